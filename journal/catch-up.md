@@ -84,6 +84,8 @@ them in that order. So a retention that had been lifted came back to life, and *
 that it had to keep**. Only the latest one counts now.
 
 ## Can a member check a trim?
+This was the answer up to 0.4.0. [The leave now comes before the gap](stored-heads.md#catch-up).
+
 Not what the entries were: they are gone. But it can check that the owner let them go, so that one member's
 wrong trim does not spread to every newcomer and outlive the last good copy.
 

@@ -31,11 +31,13 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `WhoIs`, `Introduce`, `Missing` | A member | Seats in that committee. `Missing` is answered only for a seat in the receiver's log |
 | `Admit` | A member of the latest verified charter | A seat for the receiver's own disk. It never replaces a voter |
 | `Dismiss` | A member of the latest verified charter | Only a seat that is in no charter and has no vote. From a learner to the leader of a restored committee, it changes only that learner's own number |
-| `Offer`, `BareOffer` | A member that Raft accepts as the leader of that term | Children under that committee |
+| `Offer`, `BareOffer` | A member that Raft accepts as the leader of that term | Children under that committee, and members that match a certified charter |
 | `Fetch` | A member in the source's own log | Namespaces that the committee covers. No entries of a child that has left the asker |
 | `OldUse` | A member | A namespace of that committee. The entries that are then fetched must be in the receiver's own log, or trimmed from it |
 | `Fetched` | The member that was asked | That token. Entries are checked as a batch is |
 | `Manifest`, `Certified`, `Confirmed`, `Survey`, `Warm`, `Declined` | The receiver's leader | That term and committee. A follower judges each follow again by its own policy, and checks a certificate's signatures |
+| `Heads` | The receiver's leader, or for an earlier term any member | Batches that the receiver has applied. The signatures are checked before a head is stored |
+| `Restate` | A member | Namespaces of that committee, of which at most 4,096 wait |
 | `Serving` | A member of the latest verified charter | That committee |
 | `Receipts`, `Answer` | The member that holds that request | That request. The client checks the proof |
 | `Page`, `Pulse`, `Public`, `Lagging` | The member that the gateway has chosen | That committee's namespaces. The client checks the page, and the gateway does not |

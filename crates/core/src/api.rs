@@ -164,9 +164,14 @@ pub enum Event {
     Rejected { committee: Prefix, why: &'static str },
     #[error(
         "cannot catch up: the leader lacks the entries of {ns} up to {last}, and no trim or retention allows that. \
-         Have the owner trim them, or move this node's data folder away and start it with --new-disk under another leader"
+         Have the owner trim them, or start the leader with --new-disk"
     )]
     Unexplained { ns: NsId, last: Seq },
+    #[error(
+        "cannot catch up: node {node} has other entries in {ns} than this node. \
+         Compare both with `keelway verify`, and start the wrong one with --new-disk"
+    )]
+    Differs { ns: NsId, node: PublicKey },
     #[error("the clock of node {0} is well ahead of this node's: check both")]
     ClockAhead(PublicKey),
     #[error("node {0} has gone silent")]

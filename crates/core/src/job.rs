@@ -4,12 +4,13 @@ use crate::batch::Batch;
 use crate::candidate::{self, Part};
 use crate::intake::{self, Checked, Side, Unchecked};
 use crate::member::heads;
-use crate::message::Span;
+use crate::messages::copies::{End, Leave};
 use crate::reads::{Reading, Served};
+use crate::replica::{self, Finding};
 use crate::restore::decrees::{Task, TaskDone};
 use crate::spaces::{Loaded, Lookup};
-use crate::upkeep::{Chore, Finished};
-use keelway_format::{Hashed, NsId, Prefix, Seq, Time};
+use crate::upkeep::{Chore, Finished, grounds};
+use keelway_format::{Charter, Hash, Hashed, NsId, Prefix, Seq, Time};
 use keelway_store::{Disk, Flush, Pos, Scrubber, StoreError, Update};
 use std::time::Duration;
 
@@ -58,11 +59,23 @@ pub(crate) enum Work {
         from: NsId,
         until: Time,
     },
-    /// Finds which of these sizes the index falls short of.
+    CheckEnds {
+        committee: Prefix,
+        token: u64,
+        network: NsId,
+        ends: Vec<(End, Charter)>,
+    },
+    CheckLeave {
+        committee: Prefix,
+        token: u64,
+        leave: Vec<Leave>,
+        time: Time,
+    },
+    /// Finds which of these sizes the index falls short of, and whether it has the same roots at the others.
     Compare {
         committee: Prefix,
         token: u64,
-        sizes: Vec<(NsId, Seq)>,
+        sizes: Vec<(NsId, Seq, Hash)>,
     },
 }
 
@@ -94,10 +107,11 @@ pub(crate) enum Outcome {
         found: Vec<NsId>,
         next: Option<NsId>,
     },
-    Compared {
+    /// What a catch-up has had checked.
+    Found {
         committee: Prefix,
         token: u64,
-        lacking: Vec<Span>,
+        finding: Finding,
     },
 }
 
@@ -108,11 +122,15 @@ impl Job {
             Work::Update(..) | Work::Tend => Lane::Index,
             Work::Recovery(task) => task.lane(),
             Work::Chore(chore) if chore.writes() => Lane::Index,
-            Work::CheckRequests { .. } | Work::CheckSuspects(..) | Work::CheckBatch { .. } => Lane::Cpu,
+            Work::CheckRequests { .. }
+            | Work::CheckSuspects(..)
+            | Work::CheckBatch { .. }
+            | Work::CheckEnds { .. } => Lane::Cpu,
             Work::Load { .. }
             | Work::Read(_)
             | Work::Chore(_)
             | Work::Compare { .. }
+            | Work::CheckLeave { .. }
             | Work::Uncovered { .. } => Lane::Read,
         }
     }
@@ -126,6 +144,7 @@ impl Job {
             // Never worth a turn of the node's own thread.
             Work::CheckSuspects(..) | Work::Recovery(_) => (usize::MAX, 0),
             Work::CheckBatch { batch, part, .. } => (batch.write_count().div_ceil(part.of), batch.data.len()),
+            Work::CheckEnds { ends, .. } => (ends.iter().map(|(_, charter)| charter.members.len()).sum(), 0),
             _ => (0, 0),
         };
         count + bytes / BYTES_PER_SIGNATURE
@@ -170,13 +189,17 @@ impl Work {
                 Outcome::Uncovered { committee, token, found, next }
             }
             Self::Compare { committee, token, sizes } => {
-                let mut lacking = Vec::new();
-                for (ns, to) in sizes {
-                    let held = keelway_store::size(disk, ns)?;
-                    lacking.extend((held < to).then_some(Span { ns, from: held + 1, to }));
-                }
-                Outcome::Compared { committee, token, lacking }
+                Outcome::Found { committee, token, finding: replica::compare(disk, sizes)? }
             }
+            Self::CheckEnds { committee, token, network, ends } => {
+                let finding = Finding::Certified(replica::are_certified(network, &ends));
+                Outcome::Found { committee, token, finding }
+            }
+            Self::CheckLeave { committee, token, leave, time } => Outcome::Found {
+                committee,
+                token,
+                finding: Finding::Grounds(grounds::check(disk, leave, time)?),
+            },
         })
     }
 }

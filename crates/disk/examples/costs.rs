@@ -3,6 +3,7 @@
 //! - `auto`: one namespace at 500,000 writes a second, with automatic IDs.
 //! - `named`: one namespace with named IDs, each looked up first.
 //! - `spread`: writes in turn to 200,000 namespaces, 10,000 to an update, each loaded first.
+//! - `heads`: the same, with a certified head for each write, from batches of 32 writes and three signers.
 //!
 //! The bytes are those written beside the journal. The processor time covers look-ups, flushes, updates,
 //! checkpoints and merges, but not the making of the writes.
@@ -10,6 +11,7 @@
 use keelway_format::*;
 use keelway_store::*;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 #[global_allocator]
@@ -74,6 +76,28 @@ fn grow(journal: &mut Journal, ns: NsId, tree: &mut Frontier, count: u32, time: 
     Growth { ns, tree: tree.clone(), extent, subtrees, ids, policy }
 }
 
+/// The certificates are not signed, since the store checks none.
+fn heads(growths: &[Growth]) -> Vec<Certified<Head>> {
+    let of_batch = |batch: &[Growth]| {
+        let head = |one: &Growth| {
+            let (size, root) = (one.tree.size(), one.tree.root());
+            Head { ns: one.ns, size, root, policy_hash: mix(0), time: one.extent.time }
+        };
+        let tree = ItemTree::new(batch.iter().flat_map(|one| [one.tree.root(), head(one).leaf()]).collect());
+        let statement =
+            Statement { committee: Prefix::default(), generation: 0, term: 1, index: 1, root: tree.root() };
+        let certificate = Arc::new(Certificate { statement, signatures: vec![(0, Signature([2; 64])); 3] });
+        let certified = |(position, one)| Certified {
+            item: head(one),
+            position,
+            proof: tree.prove([position]),
+            certificate: certificate.clone(),
+        };
+        Vec::from_iter((1..).step_by(2).zip(batch).map(certified))
+    };
+    growths.chunks(32).flat_map(of_batch).collect()
+}
+
 fn main() {
     let args: Vec<String> = std::env::args().collect();
     let (folder, millions) = (Path::new(&args[1]), args[3].parse::<f64>().unwrap());
@@ -118,8 +142,9 @@ fn main() {
             other_bytes += flush.bytes() as f64;
             let replay_from = timed(&mut flushing, || flush.run(&disk).unwrap());
             let checkpoint = (turn + 1) % checkpoint_every == 0;
+            let heads = if args[2] == "heads" { heads(&growths) } else { Vec::new() };
             timed(&mut filing, || {
-                Update { growths, replay_from, checkpoint, ..Update::default() }.run(&disk).unwrap()
+                Update { growths, heads, replay_from, checkpoint, ..Update::default() }.run(&disk).unwrap()
             });
             while disk.index.needs_tending() {
                 timed(&mut tending, || disk.index.tend().unwrap());

@@ -65,6 +65,11 @@ impl Policy {
         Ok(if is_shut_out { Err(NotYet::Frozen { era: self.era() }) } else { right })
     }
 
+    /// Whether a change stamped `time` is within its signers' rights. The signatures are the caller's to check.
+    pub fn entitles(&self, write: &Write, time: Time) -> bool {
+        self.rule_on(write, time) == Ok(Ok(()))
+    }
+
     fn rule_on_rights(&self, write: &Write, time: Time) -> Ruling {
         if let Some(at) = self.deleted_at() {
             return Err(Refusal::Deleted { at });

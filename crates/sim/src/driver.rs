@@ -69,6 +69,14 @@ impl Process {
     }
 }
 
+/// Runs a node's code without the rule that its build leaves out, if any.
+pub(crate) fn as_built<T>(lacks: Option<&'static str>, run: impl FnOnce() -> T) -> T {
+    match lacks {
+        Some(rule) => keelway_marks::without_rule(rule, run),
+        None => run(),
+    }
+}
+
 pub fn is_ordered(lane: Lane) -> bool {
     matches!(lane, Lane::Journal | Lane::Index)
 }
@@ -80,14 +88,14 @@ impl World {
 
     pub(crate) fn feed(&mut self, node: usize, mut input: Input) {
         let now = self.clock(node);
-        let Some(process) = &mut self.hosts[node].process else { return };
+        let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
         match &mut process.frozen {
             Some(inputs) => inputs.push(input),
             None => {
                 if let Input::Request(session, _) | Input::Closed(session) = &mut input {
                     *session = process.number(*session);
                 }
-                process.node.handle(now, input);
+                as_built(*lacks, || process.node.handle(now, input));
                 let busy = self.dice.up_to(self.plan.busy);
                 self.wake(node, busy);
             }
@@ -115,10 +123,7 @@ impl World {
         self.truth.see_clock(node, self.hosts[node].clock_ms, false);
         let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
         self.has_faulty_build |= lacks.is_some();
-        match lacks {
-            Some(rule) => keelway_marks::without_rule(rule, || process.node.poll(now, &mut outputs)),
-            None => process.node.poll(now, &mut outputs),
-        }
+        as_built(*lacks, || process.node.poll(now, &mut outputs));
         if let Some(deadline) = process.node.deadline() {
             self.wake(node, deadline.saturating_sub(now.elapsed).max(LEAST_SLEEP));
         }

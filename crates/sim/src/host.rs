@@ -1,7 +1,7 @@
 //! A machine: its disk, its clock and the node's process, and what operators and faults do to them.
 
 use crate::dice::ms;
-use crate::driver::{Process, is_ordered};
+use crate::driver::{Process, as_built, is_ordered};
 use crate::net::Party;
 use crate::trace::say;
 use crate::witness::Witness;
@@ -133,7 +133,7 @@ impl World {
             tuning,
             provenance: host.provenance,
         };
-        match Node::open(config, &host.disk, self.dice.bytes(), now) {
+        match as_built(host.lacks, || Node::open(config, &host.disk, self.dice.bytes(), now)) {
             Ok(core) => {
                 (host.lives, host.provenance) = (host.lives + 1, Provenance::Original);
                 host.process = Some(Process::new(core, node, host.lives));

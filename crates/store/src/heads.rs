@@ -4,11 +4,14 @@
 //! own, which all the heads of that batch share, and which goes when the last of them is replaced or forgotten.
 
 use crate::namespace::scan_summaries;
+use crate::page::Reader;
 use crate::rows::{self, Key, Step, go_on_if};
 use crate::summary::Summary;
 use crate::{Disk, Result, StoreError, View};
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Certificate, Certified, Hash, Head, NsId, Proof, Seq, Time, decode};
+use keelway_format::{
+    Certificate, Certified, Frontier, Hash, Head, NsId, Proof, Seq, Time, decode, subtrees,
+};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -59,13 +62,43 @@ pub fn certified_head(disk: &Disk, ns: NsId) -> Result<Option<Certified<Head>>> 
     read(&*disk.index.view()?, ns)
 }
 
-pub(crate) fn read(view: &dyn View, ns: NsId) -> Result<Option<Certified<Head>>> {
+fn read(view: &dyn View, ns: NsId) -> Result<Option<Certified<Head>>> {
     let Some(row) = rows::get(view, Key::head(ns))? else { return Ok(None) };
     let HeadRow { size, certificate, root, policy_hash, time, position, proof } = row;
     let CertificateRow { certificate, .. } =
         rows::get(view, Key::certificate(certificate))?.ok_or_else(lost_certificate)?;
     let item = Head { ns, size, root, policy_hash, time };
     Ok(Some(Certified { item, position, proof, certificate: Arc::new(certificate) }))
+}
+
+/// Where a copied part of a namespace ends, and what ties that to a longer history.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct End {
+    pub ns: NsId,
+    pub tree: Frontier,
+    /// The hashes of `subtrees(tree.size(), size)`.
+    pub right: Vec<Hash>,
+    pub size: Seq,
+    /// The stored head, if it reaches as far as `tree`. Otherwise `size` is the namespace's own.
+    pub head: Option<Certified<Head>>,
+}
+
+impl End {
+    /// The root at `size`.
+    pub fn root(&self) -> Option<Hash> {
+        self.tree.root_at(self.size, &self.right)
+    }
+}
+
+/// The end of the first `size` entries, which must include all that were trimmed.
+pub fn end_at(disk: &Disk, ns: NsId, size: Seq) -> Result<End> {
+    Reader::with(disk, ns, |reader| {
+        reader.check_holds(size.saturating_add(1), size)?;
+        let head = read(reader.view, ns)?.filter(|head| size <= head.item.size);
+        let to = head.as_ref().map_or(reader.summary.tree.size(), |head| head.item.size);
+        let right = subtrees(size, to).map(|subtree| reader.hash(subtree)).collect::<Result<_>>()?;
+        Ok(End { ns, tree: reader.tree(size)?, right, size: to, head })
+    })
 }
 
 /// The first namespaces in `ids` that have entries past their certified heads and none stamped after `until`, up to

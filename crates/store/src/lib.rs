@@ -48,7 +48,7 @@ pub use disk::{Changes, Disk, Files, Index, Uptime, View, Visit};
 pub use erasure::{Stray, Unerased};
 pub use error::StoreError;
 pub use extent::Extent;
-pub use heads::{certified_head, uncovered};
+pub use heads::{End, certified_head, end_at, uncovered};
 pub use ids::find_ids;
 pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
 pub use migration::{migrate, skipped_0_3};

@@ -62,9 +62,9 @@ pub fn tree_at(disk: &Disk, ns: NsId, size: Seq) -> Result<Frontier> {
 
 pub(crate) struct Reader<'a> {
     disk: &'a Disk,
-    view: &'a dyn View,
+    pub view: &'a dyn View,
     ns: NsId,
-    summary: &'a Summary,
+    pub summary: &'a Summary,
     known: BTreeMap<TileKey, Hash>,
 }
 
@@ -76,11 +76,11 @@ impl<'a> Reader<'a> {
         reader
     }
 
-    fn with<T>(disk: &Disk, ns: NsId, read: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
+    pub fn with<T>(disk: &Disk, ns: NsId, read: impl Fn(&mut Reader) -> Result<T>) -> Result<T> {
         extent::with_view(disk, |view| read(&mut Reader::new(disk, view, ns, &Summary::read(view, ns)?)))
     }
 
-    fn check_holds(&self, from: Seq, to: Seq) -> Result<()> {
+    pub fn check_holds(&self, from: Seq, to: Seq) -> Result<()> {
         let floor = self.summary.trimmed.size() + 1;
         if from == 0 || from - 1 > to || to > self.summary.tree.size() {
             Err(StoreError::Absent(format!("entries {from} to {to} of namespace {}", self.ns)))
@@ -133,7 +133,7 @@ impl<'a> Reader<'a> {
         self.known.extend(subtrees(0, tree.size()).map(tile_key).zip(tree.hashes().iter().copied()));
     }
 
-    fn hash(&mut self, subtree: Subtree) -> Result<Hash> {
+    pub fn hash(&mut self, subtree: Subtree) -> Result<Hash> {
         let key @ (end, level) = tile_key(subtree);
         if !self.known.contains_key(&key) {
             if level >= TILE_LEVEL { self.load_tiles(key, key) } else { self.compute_tile(end) }?;

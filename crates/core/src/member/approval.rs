@@ -34,7 +34,7 @@ impl Replica {
         self.judge_move_from(self.raft.config(), nodes, host)
     }
 
-    fn judge_move_from(
+    pub(super) fn judge_move_from(
         &self,
         config: &Config<Member>,
         nodes: &[PublicKey],

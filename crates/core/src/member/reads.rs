@@ -7,9 +7,12 @@ use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::host::{Outbox, Recipient};
 use crate::job::Work;
 use crate::message::{Envelope, Got, Span};
+use crate::messages::copies::End;
 use crate::upkeep::grounds::{self, Unapplied};
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Certified, Decline, Frontier, Head, NsId, Page, PolicyPage, Retention, Seq, Time};
+use keelway_format::{
+    Certified, Decline, Frontier, Hash, Head, NsId, Page, PolicyPage, Retention, Seq, Time,
+};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_peer::Question;
@@ -94,11 +97,14 @@ pub(crate) enum Reading {
         ns: NsId,
         from: Seq,
     },
-    /// A namespace that another replica orders comes with None.
-    Grounds {
+    Leave {
         fetch: Fetcher,
-        namespaces: Vec<(NsId, Option<Unapplied>)>,
+        namespaces: Vec<(NsId, Unapplied)>,
         time: Time,
+    },
+    Roots {
+        fetch: Fetcher,
+        sizes: Vec<(NsId, Seq)>,
     },
     Explained {
         fetch: Fetcher,
@@ -119,7 +125,7 @@ pub(crate) enum Reading {
         further: Vec<u64>,
     },
     /// It reads nothing, but waits as a list does, so a member with a slow disk does not become the witness.
-    Witness(Fetcher),
+    Witness(Fetcher, Got),
 }
 
 /// A member that is catching up, and the offer that it holds.
@@ -237,7 +243,7 @@ impl Reads {
 
     pub fn done(&mut self, served: &Served) {
         self.queue(matches!(served, Served::Reader(..) | Served::Overdue(..))).running -= 1;
-        if let Served::Part(fetch, Got::Remains(part), span, further) = served
+        if let Served::Part(fetch, Got::Remains(part, _), span, further) = served
             && let Some((cursor, (token, further))) = part.next.clone().zip(further.split_first())
         {
             let fetch = Fetcher { token: *token, ..*fetch };
@@ -256,11 +262,12 @@ impl Reading {
             | Self::Expired { fetch, .. }
             | Self::Held { fetch, .. }
             | Self::OldUses { fetch, .. }
-            | Self::Grounds { fetch, .. }
+            | Self::Leave { fetch, .. }
+            | Self::Roots { fetch, .. }
             | Self::Explained { fetch, .. }
             | Self::Entries { fetch, .. }
             | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
-            Self::Witness(_) => return self.read(disk),
+            Self::Witness(..) => return self.read(disk),
         };
         let why = match self.read(disk) {
             Err(StoreError::Trimmed { floor }) => Decline::Trimmed { floor },
@@ -277,7 +284,7 @@ impl Reading {
         Ok(match self {
             Self::Remains { fetch, span, cursor, further } => {
                 let remains = store::read_remains(disk, span.ns, span.from, Some(cursor))?;
-                Served::Part(fetch, Got::Remains(Box::new(remains)), span, further)
+                Served::Part(fetch, Got::Remains(Box::new(remains), None), span, further)
             }
             Self::Page { to, range } => {
                 let (is_arrears, aged, page) = (range.is_arrears, range.aged, range.read(disk)?);
@@ -301,9 +308,9 @@ impl Reading {
             }
             Self::List { fetch, ids, changed_since, limit } => {
                 let (sizes, next) = store::list(disk, ids, changed_since, limit)?;
-                Served::Member(fetch, Got::List { sizes, next })
+                Served::Member(fetch, Got::List { sizes: with_roots(disk, sizes)?, next })
             }
-            Self::Witness(fetch) => Served::Member(fetch, Got::Witness(fetch.stamp)),
+            Self::Witness(fetch, got) => Served::Member(fetch, got),
             Self::Dropped { fetch, ids, limit } => {
                 let (sizes, next) = store::list(disk, ids, Time(0), limit)?;
                 let floor = |(ns, _)| match store::read_runs(disk, ns, 1, 0, 1) {
@@ -334,8 +341,16 @@ impl Reading {
             Self::OldUses { fetch, ns, from } => {
                 Served::Member(fetch, Got::OldUses(ns, store::read_old_uses(disk, ns, from)?))
             }
-            Self::Grounds { fetch, namespaces, time } => {
-                Served::Member(fetch, Got::Grounds(grounds::for_gaps(disk, namespaces, time)?))
+            Self::Leave { fetch, namespaces, time } => {
+                Served::Member(fetch, Got::Leave(grounds::leave(disk, namespaces)?, time))
+            }
+            Self::Roots { fetch, sizes } => {
+                let root =
+                    |(ns, size)| root_at(disk, ns, size).map(|root| Some((ns, size, root?))).transpose();
+                Served::Member(
+                    fetch,
+                    Got::Roots(sizes.into_iter().filter_map(root).collect::<Result<_, _>>()?),
+                )
             }
             Self::Explained { fetch, floors, time, is_whole } => {
                 let mut explained = Vec::new();
@@ -352,11 +367,29 @@ impl Reading {
     }
 }
 
-/// The start of `spans`: the remains of what is trimmed, and one batch with a section for each run.
+/// None if this disk has fewer entries, or has trimmed more.
+pub(crate) fn root_at(disk: &Disk, ns: NsId, size: Seq) -> Result<Option<Hash>, StoreError> {
+    match store::tree_at(disk, ns, size) {
+        Err(StoreError::Absent(_) | StoreError::Trimmed { .. }) => Ok(None),
+        tree => Ok(Some(tree?.root())),
+    }
+}
+
+/// A namespace that has grown and been trimmed past its listed size is given as it is now.
+fn with_roots(disk: &Disk, sizes: Vec<(NsId, Seq)>) -> Result<Vec<(NsId, Seq, Hash)>, StoreError> {
+    let with_root = |(ns, size)| match root_at(disk, ns, size)? {
+        Some(root) => Ok((ns, size, root)),
+        None => store::tree_at(disk, ns, store::size(disk, ns)?).map(|tree| (ns, tree.size(), tree.root())),
+    };
+    sizes.into_iter().map(with_root).collect()
+}
+
+/// The start of `spans`: the remains of what is trimmed, one batch with a section for each run, and where each of them ends.
 fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, StoreError> {
     let (mut header, mut writes) = (Header::default(), Writes::default());
     let (mut gaps, mut parts) = (Vec::<Remains>::new(), FirstParts::default());
-    let mut spans = VecDeque::from(spans);
+    let (mut spans, mut ends) = (VecDeque::from(spans), Vec::<End>::new());
+    let length = |end: &End| borsh::object_length(end).unwrap_or_default();
     while let Some(Span { ns, mut from, to }) = spans.pop_front() {
         if from == 0 || from > to || to > store::size(disk, ns)? {
             return Ok(Got::Withdrawn);
@@ -377,11 +410,13 @@ fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, S
                 let (part, is_first) =
                     (parts.read(disk, ns, from)?, gaps.is_empty() && header.sections.is_empty());
                 let is_whole = part.next.is_none() && rule("core.gaps_are_copied_together");
+                let end = store::end_at(disk, ns, part.tree.size())?;
                 match (is_whole, is_first) {
-                    (true, _) => max_bytes = max_bytes.saturating_sub(part.encoded_len()),
-                    (false, true) => return Ok(Got::Remains(Box::new(part))),
+                    (true, _) => max_bytes = max_bytes.saturating_sub(part.encoded_len() + length(&end)),
+                    (false, true) => return Ok(Got::Remains(Box::new(part), Some(Box::new(end)))),
                     (false, false) => break,
                 }
+                ends.push(end);
                 gaps.push(part);
                 if writes.len() >= max_bytes {
                     break;
@@ -400,11 +435,14 @@ fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, S
         }
         let old = store::last_old_use(disk, ns, first..=from - 1)?;
         header.ops.extend(old.map(|seq| Op::OldThrough { ns, seq }));
+        let end = store::end_at(disk, ns, from - 1)?;
+        max_bytes = max_bytes.saturating_sub(length(&end));
+        ends.push(end);
         if from <= to || writes.len() >= max_bytes {
             break;
         }
     }
-    Ok(Got::Entries(gaps, Batch::new(header, writes).data))
+    Ok(Got::Entries(gaps, Batch::new(header, writes).data, ends))
 }
 
 #[cfg(test)]
@@ -418,12 +456,16 @@ mod tests {
         let envelope = Envelope { committee: Prefix::default(), from: member, to: member, era: 0 };
         let mut queue = Queue::default();
         for (token, (ns, epoch)) in (0..).zip([(1, 5), (1, 0), (2, 0), (2, 0), (3, 6)]) {
-            queue.push(Some(NsId([ns; 32])), epoch, Reading::Witness(Fetcher { envelope, stamp: 0, token }));
+            queue.push(
+                Some(NsId([ns; 32])),
+                epoch,
+                Reading::Witness(Fetcher { envelope, stamp: 0, token }, Got::Withdrawn),
+            );
         }
         let mut start_all = |indexed| {
             queue.running = 0;
             Vec::from_iter(std::iter::from_fn(|| match queue.start_next(indexed)? {
-                Reading::Witness(fetch) => Some(fetch.token),
+                Reading::Witness(fetch, _) => Some(fetch.token),
                 _ => None,
             }))
         };

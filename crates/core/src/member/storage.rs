@@ -12,7 +12,7 @@ use crate::member::heads::Signed;
 use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use keelway_format::{NsId, Seq, Time, encode};
+use keelway_format::{Certified, Head, NsId, Seq, Time, encode};
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -184,6 +184,12 @@ impl Storage {
     /// Stores the certified heads of an applied batch.
     pub fn keep_heads(&mut self, signed: Signed) {
         self.next_heads.push(signed);
+        self.touch();
+    }
+
+    /// Stores a head that catch-up has checked, and whose entries it has applied.
+    pub fn keep_head(&mut self, head: Certified<Head>) {
+        self.next.heads.push(head);
         self.touch();
     }
 

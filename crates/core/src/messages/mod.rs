@@ -2,6 +2,7 @@
 
 pub(crate) mod batch;
 pub(crate) mod cold;
+pub(crate) mod copies;
 pub(crate) mod early;
 pub(crate) mod introduction;
 pub(crate) mod ledger;

@@ -1,7 +1,7 @@
 //! The small values that messages between nodes carry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{DiskId, PublicKey, Seq, Time};
+use keelway_format::{DiskId, PublicKey, Time};
 use keelway_peer::Forwarded;
 use keelway_raft::Term;
 use std::time::Duration;
@@ -80,15 +80,6 @@ impl Sounding {
     pub fn behind_range(now: Duration) -> Self {
         Self { follows_range: true, ..Self::new(now, false) }
     }
-}
-
-/// Why a node's disk may lack the first entries of a namespace.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Grounds {
-    /// A trim or a limit on bytes explains a gap below this.
-    pub below: Seq,
-    /// A limit on age explains the loss of what was stamped before this.
-    pub aged: Time,
 }
 
 /// How far a node's tickets have been copied. It means something only to the process that gave it out.

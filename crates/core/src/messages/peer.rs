@@ -3,15 +3,16 @@
 //! What concerns gateways is in [`keelway_peer`].
 
 use super::batch::Batch;
+use super::copies::{End, Leave};
 use super::ledger::Ledger;
 use super::manifest::Manifest;
-use super::notes::{Forward, Grounds, Report, Sounding, TicketCursor, Word};
+use super::notes::{Forward, Report, Sounding, TicketCursor, Word};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Certificate, Decline, DecodeError, DecreeProof, Entry, Era, Handover, Member, NsId, Prefix, PublicKey,
-    Reach, Retention, Seq, Signature, Ticket, Time,
+    Certificate, Charter, Decline, DecodeError, DecreeProof, Entry, Era, Handover, Hash, Member, NsId,
+    Prefix, PublicKey, Reach, Retention, Seq, Signature, Ticket, Time,
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
@@ -47,7 +48,7 @@ impl PeerMessage {
     pub fn busy_instead(&self) -> Option<Self> {
         if let Message::Member(
             envelope,
-            MemberMessage::Fetched { token, got: Got::Entries(..) | Got::Remains(_) },
+            MemberMessage::Fetched { token, got: Got::Entries(..) | Got::Remains(..) },
         ) = self.0
         {
             return Some(Self(Message::Member(
@@ -280,11 +281,7 @@ pub(crate) struct Offer {
     /// Good for as long as the source holds every namespace that it held at `base`.
     pub stamp: u64,
     pub base: Base<Member>,
-    /// The voters at the end of the leader's log. After a restart, `base` may be from before a move that has ended.
-    pub voters: Vec<Member>,
     pub ledger: Ledger,
-    /// No batch in the leader's log is stamped later.
-    pub time: Time,
     pub carved: Vec<Prefix>,
     pub chain: Vec<Handover>,
 }
@@ -293,7 +290,7 @@ impl Offer {
     /// Whether `base` covers every trim that the source knows of. An earlier source may have applied one that a new
     /// leader holds, but cannot commit alone.
     pub fn is_current(&self) -> bool {
-        self.base.term == self.term || !keelway_marks::rule("core.new_leaders_owe_no_trim")
+        self.base.term == self.term
     }
 }
 
@@ -325,7 +322,9 @@ pub(crate) enum Want {
     /// The next few old uses of invitations, from this entry on. It needs no stamp.
     OldUses(NsId, Seq),
     /// Why the source has dropped entries of these.
-    Grounds(Vec<NsId>),
+    Leave(Vec<NsId>),
+    /// The roots at these sizes on the disk of a voter that has applied this index. It needs no stamp.
+    Roots(Index, Vec<(NsId, Seq)>),
     /// How much of these floors the receiver's own copies explain at this log time. It needs no stamp.
     Explained {
         floors: Vec<(NsId, Seq)>,
@@ -349,14 +348,14 @@ pub(crate) enum Got {
         next: Option<Prefix>,
     },
     List {
-        sizes: Vec<(NsId, Seq)>,
+        sizes: Vec<(NsId, Seq, Hash)>,
         next: Option<NsId>,
     },
     /// The start of the spans, in order: the whole remains of those that begin with trimmed entries, and all the other
     /// entries as an encoded [`crate::Batch`].
-    Entries(Vec<Remains>, Bytes),
-    /// In place of the start of the first span, which is trimmed, and whose remains take several parts.
-    Remains(Box<Remains>),
+    Entries(Vec<Remains>, Bytes, Vec<End>),
+    /// In place of the start of the first span, which is trimmed, and whose remains take several parts. Only the first has an end.
+    Remains(Box<Remains>, Option<Box<End>>),
     Tickets {
         tickets: Vec<Ticket>,
         cursor: TicketCursor,
@@ -364,8 +363,8 @@ pub(crate) enum Got {
     },
     /// The offer does not stand any more.
     Withdrawn,
-    /// The stamp with which to fetch from a witness.
-    Witness(u64),
+    /// The stamp with which to fetch from a witness, and its own committed charter and log time.
+    Witness(u64, Charter, Time),
     Carved {
         prefixes: Vec<Prefix>,
         next: Option<Prefix>,
@@ -376,7 +375,7 @@ pub(crate) enum Got {
     },
     /// A [`Got::List`] that leaves out the namespaces of these children, in which the asker has no seat.
     Screened {
-        sizes: Vec<(NsId, Seq)>,
+        sizes: Vec<(NsId, Seq, Hash)>,
         next: Option<NsId>,
         withheld: Vec<Prefix>,
     },
@@ -384,8 +383,10 @@ pub(crate) enum Got {
     /// Each namespace's entries from its floor to its size.
     Held(Vec<Span>),
     OldUses(NsId, Vec<Entry>),
-    /// For the first few of the namespaces.
-    Grounds(Vec<(NsId, Grounds)>),
+    /// For the first few of the namespaces, with a time that no batch in the source's log has passed.
+    Leave(Vec<Leave>, Time),
+    /// Those that the voter has.
+    Roots(Vec<(NsId, Seq, Hash)>),
     /// Each floor, and how much of it is explained. Where a copy may not be whole, it is all or no answer.
     Explained(Vec<(NsId, Seq, Seq)>),
 }

@@ -93,7 +93,7 @@ pub(crate) enum Row {
     Retained(NsId),
     /// An app's use, ticket and block.
     App(PublicKey),
-    /// The last of a namespace's entries that catch-up found trimmed, while nothing in its policy allows that.
+    /// Up to 0.4.0, the end of a gap that catch-up had passed before it found the trim. It is ignored.
     Unexplained(NsId),
     /// The floor that the log has agreed for a namespace that has, or has had, a retention.
     Floor(NsId),

@@ -227,9 +227,9 @@ impl Node {
                 }
             }
             Outcome::Loaded(results) => host.spaces.loaded(results, host.now.elapsed, &host.tuning),
-            Outcome::Compared { committee, token, lacking } => {
+            Outcome::Found { committee, token, finding } => {
                 if let Some(replica) = committees.touch(&committee) {
-                    replica.compared(token, lacking);
+                    replica.found(token, finding, host);
                 }
             }
             Outcome::Recovery(done) => {

@@ -156,7 +156,7 @@ fn a_newcomer_goes_by_the_latest_retention_among_trimmed_entries() {
 
 #[test]
 fn a_leader_that_has_dropped_entries_without_leave_brings_in_no_member() {
-    needs("core.trims_need_a_policy", "the move waits", || {
+    needs("core.gaps_have_a_witness", "the move waits", || {
         let mut stage = Stage::new()?;
         bids(&mut stage, 30)?;
         stage.change(Change::Trim { floor: 10 })?;
@@ -213,7 +213,7 @@ fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim()
         stage.end()
     };
     holds(|| script(false));
-    needs("core.new_leaders_owe_no_trim", STUCK, || script(true));
+    holds(|| script(true));
 }
 
 #[test]

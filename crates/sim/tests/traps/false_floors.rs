@@ -3,9 +3,10 @@
 use crate::catching_up::{floor, plant};
 use crate::full::{fill, with_small_disks};
 use crate::stage::*;
-use keelway_format::{Action, Change, Retention, encode};
+use keelway_format::{Action, Change, Entry, Retention, encode};
 use keelway_sim::{Failure, World, ms};
 
+const OWN_CHECK: &str = "core.members_check_floors";
 const KEPT: &str = "the others keep every entry";
 const A_DAY: Retention = Retention { max_age_ms: Some(86_400_000), max_bytes: None };
 
@@ -50,9 +51,45 @@ fn ends_whole(mut stage: Stage) -> Verdict {
     expect(stage.floor(user, &app)? == 1, KEPT)
 }
 
+/// A leads as a build that asks nobody about floors, and takes the retention for a millisecond.
+fn is_led_by_a_trimmer() -> Result<Stage, Failure> {
+    let mut stage = auction(30)?;
+    stage.hosts[A].lacks = Some("core.floors_need_a_majority");
+    let retained = encode(&(b'm', 7u8, stage.app.ns));
+    mislead(&mut stage, retained, encode(&Retention { max_age_ms: Some(1), max_bytes: None }))?;
+    Ok(stage)
+}
+
+#[test]
+fn a_leader_that_commits_a_floor_which_no_retention_allows_gains_nothing() {
+    needs(OWN_CHECK, KEPT, || {
+        let mut stage = is_led_by_a_trimmer()?;
+        let applied = |stage: &Stage| stage.replica(B, root()).map(|b| b.applied);
+        let before = applied(&stage);
+        stage.run_for(ms(22_000))?;
+        expect(applied(&stage) > before, "B applies the batch")?;
+        ends_whole(stage)
+    });
+}
+
+#[test]
+fn nor_does_it_from_a_member_that_stops_before_it_has_checked_the_floor() {
+    needs(OWN_CHECK, KEPT, || {
+        let mut stage = is_led_by_a_trimmer()?;
+        let (key, index) = (encode(&(b'm', 10u8, stage.app.ns)), stage.hosts[C].memory.disk().index);
+        let row = || index.view().and_then(|view| view.get(&key)).expect("it works").map(|row| row.to_vec());
+        stage.demand("C has the floor", |_| row() != Some(encode(&1u64)))?;
+        stage.checkpoint(C);
+        stage.kill(A);
+        stage.restart(C);
+        stage.run_for(ms(2_000))?;
+        ends_whole(stage)
+    });
+}
+
 #[test]
 fn a_leader_that_goes_by_a_wrong_retention_drops_nothing() {
-    needs("core.floors_need_a_majority", KEPT, || {
+    needs_beside(OWN_CHECK, "core.floors_need_a_majority", KEPT, || {
         let mut stage = auction(30)?;
         let retained = encode(&(b'm', 7u8, stage.app.ns));
         mislead(&mut stage, retained, encode(&Retention { max_age_ms: Some(1), max_bytes: None }))?;
@@ -64,7 +101,7 @@ fn a_leader_that_goes_by_a_wrong_retention_drops_nothing() {
 
 #[test]
 fn a_leader_that_miscounts_drops_only_what_a_majority_lets_go() {
-    needs("core.floors_need_a_majority", KEPT, || {
+    needs_beside(OWN_CHECK, "core.floors_need_a_majority", KEPT, || {
         let mut stage = auction(30)?;
         stage.tell("A's index says that the auction holds 4 kB more than it does");
         let (key, disk) = (encode(&(b'n', stage.app.ns)), stage.hosts[A].memory.disk());
@@ -88,6 +125,7 @@ fn a_leader_that_miscounts_drops_only_what_a_majority_lets_go() {
 fn copies_a_false_floor(is_heard: bool) -> Verdict {
     let mut stage = auction(25)?;
     let floor_key = encode(&(b'm', 10u8, stage.app.ns));
+    stage.hosts[A].lacks = Some(OWN_CHECK);
     mislead(&mut stage, floor_key, encode(&20u64))?;
     returns(stage, is_heard)
 }
@@ -113,7 +151,7 @@ fn returns(mut stage: Stage, is_heard: bool) -> Verdict {
 
 #[test]
 fn a_member_that_catches_up_takes_no_floor_that_its_witness_lacks() {
-    needs("core.floors_have_a_witness", KEPT, || copies_a_false_floor(true));
+    needs_beside(OWN_CHECK, "core.floors_have_a_witness", KEPT, || copies_a_false_floor(true));
 }
 
 #[test]
@@ -123,14 +161,54 @@ fn a_member_that_catches_up_passes_over_no_entries_that_another_still_holds() {
 
 #[test]
 fn a_member_that_hears_only_a_faulty_leader_keeps_its_entries() {
-    needs("core.lone_voters_want_grounds", KEPT, || copies_a_false_floor(false));
+    needs(OWN_CHECK, KEPT, || copies_a_false_floor(false));
     needs("core.lone_voters_want_grounds", KEPT, || meets_a_false_gap(false));
+}
+
+#[test]
+fn nor_does_it_give_them_up_for_a_trim_that_the_owner_never_signed() {
+    for is_in_the_owners_name in [false, true] {
+        needs("core.leave_is_signed", KEPT, || {
+            let mut stage = auction(10)?;
+            let seq = stage.change(Change::SetOpen(false))?;
+            stage.run_for(ms(1_000))?;
+            let (ns, time, owner, stranger) =
+                (stage.app.ns, stage.time(), stage.app.owner.clone(), stage.new_key());
+            let signer = if is_in_the_owners_name { &owner } else { &stranger };
+            let floor = if is_in_the_owners_name { 2 } else { 20 };
+            let mut write =
+                stage.sign(ns, signer, Action::change(Change::Trim { floor }), time.plus_ms(10_000));
+            write.body.action = Action::change(Change::Trim { floor: 20 });
+            // The policy rows of the first shelf.
+            let key = encode(&(b's', 1u64.to_be_bytes(), 3u8, seq.to_be_bytes()));
+            mislead(&mut stage, key, encode(&Entry { seq, time, write }))?;
+            drop_alone(&mut stage)?;
+            returns(stage, false)
+        });
+    }
+}
+
+#[test]
+fn a_member_that_hears_only_its_leader_passes_over_what_a_new_owner_has_trimmed() {
+    holds(|| {
+        let mut stage = auction(10)?;
+        let heir = stage.new_key();
+        stage.change(Change::SetRetention(Retention::default()))?;
+        stage.change(Change::SetOwners(keelway_format::Owners::new(1, vec![heir.public()])))?;
+        stage.app.owner = heir;
+        stage.change(Change::Trim { floor: 25 })?;
+        stage.run_for(ms(1_000))?;
+        stage.freeze(B);
+        stage.start(C);
+        stage.bid(A, "on A and C")?;
+        stage.end()
+    });
 }
 
 #[test]
 fn a_floor_of_0_2_0_that_no_retention_explains_drops_nothing() {
     for reporter in [A, C] {
-        needs("core.old_floors_need_a_majority", "is dropped before its true time", || {
+        needs_beside(OWN_CHECK, "core.old_floors_need_a_majority", "is dropped before its true time", || {
             let mut stage = auction(30)?;
             let inherited = encode(&(b'm', 11u8, stage.app.ns));
             plant(&mut stage, reporter, inherited, encode(&20u64));

@@ -146,7 +146,7 @@ fn a_late_answer_to_a_querys_first_sending_is_not_called_a_lie() {
 
 #[test]
 fn catch_up_carries_an_unsettled_child_that_lies_under_a_settled_one() {
-    needs("core.nearest_child_decides", STUCK, || {
+    needs_beside("core.children_are_certified", "core.nearest_child_decides", STUCK, || {
         let mut plan = plan();
         (plan.tuning.log_window_bytes, plan.tuning.raft.election) = (0, ms(1_000));
         let mut stage = Stage::with(plan)?;

@@ -24,6 +24,7 @@ mod early_stamps;
 mod elections;
 mod erasure;
 mod false_floors;
+mod false_offers;
 mod floods;
 mod floors;
 mod found;

@@ -33,7 +33,7 @@ fn many_births_after_many_moves_fit_their_messages() {
 
 #[test]
 fn trap_27_a_member_that_catches_up_past_a_carve_out_makes_the_child_whole() {
-    needs("core.catch_up_carries_births", STUCK, || {
+    needs_beside("core.children_are_certified", "core.catch_up_carries_births", STUCK, || {
         let mut stage = Stage::with(no_log_window())?;
         let child = stage.child();
         stage.tell("C misses a bid and the carve-out, and B is too slow to make the child");

@@ -211,7 +211,7 @@ fn c_fetches(stage: &mut Stage, ns: NsId, to: Seq) -> Verdict {
     stage.forge((C, A), envelope, "Fetch", &encode(&(0u64, token, WITNESS, 0u64)));
     stage.run_for(ms(50))?;
     let answer = stage.take_letters().into_iter().find(|letter| letter.kind == "Fetched").expect("A answers");
-    let stamp: [u8; 8] = *answer.body.last_chunk().expect("it ends with the stamp");
+    let stamp: [u8; 8] = *answer.body[9..].first_chunk().expect("the stamp follows the token and the kind");
     stage.forge((C, A), envelope, "Fetch", &encode(&(stamp, token, ENTRIES, vec![(ns, 1u64, to)])));
     stage.run_for(ms(50))
 }

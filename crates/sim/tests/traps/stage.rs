@@ -48,11 +48,17 @@ pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
     }
 }
 
+/// The script passes, and it [`needs`] `rule` once `backstop` is gone, which would make up for it.
+#[track_caller]
+pub fn needs_beside(backstop: &'static str, rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    holds(&script);
+    without_rule(backstop, || needs(rule, broken, script));
+}
+
 /// As [`needs`], for a rule that clearances would make up for in this script.
 #[track_caller]
 pub fn needs_without_clearances(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
-    holds(&script);
-    without_rule("raft.cold_quorums_need_a_clearance", || needs(rule, broken, script));
+    needs_beside("raft.cold_quorums_need_a_clearance", rule, broken, script);
 }
 
 /// As [`holds`], once with the leader as the member that serves, and once with a follower.

@@ -25,7 +25,7 @@ fn are_covered(stage: &mut Stage, members: &[usize], namespaces: &[NsId], within
 }
 
 /// The keys of the node's rows of heads and of certificates.
-fn rows(stage: &Stage, node: usize) -> Vec<Vec<u8>> {
+pub fn rows(stage: &Stage, node: usize) -> Vec<Vec<u8>> {
     let (index, mut keys) = (stage.hosts[node].memory.disk().index, Vec::new());
     let mut note = |key: &[u8], _: &[u8]| {
         keys.push(key.to_vec());

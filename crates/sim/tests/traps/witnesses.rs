@@ -9,7 +9,7 @@ use keelway_sim::{Failure, Party, Plan, ms};
 
 #[test]
 fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
-    needs("core.witnesses_sit_at_the_tip", STUCK, || {
+    needs("core.witnesses_are_certified", STUCK, || {
         let mut stage = Stage::new()?;
         let backups = [D, E].map(|node| (node, stage.hosts[node].memory.backup()));
         stage.move_to(root(), &[A, D, E])?;
@@ -90,7 +90,7 @@ fn a_voter_that_had_no_witness_gets_what_its_leader_had_lost_once_one_returns() 
 
 #[test]
 fn a_late_answer_to_an_earlier_catch_up_makes_no_witness() {
-    needs("core.witnesses_answer_this_catch_up", "the floor fell", || {
+    let script = || {
         let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
         plan.tuning.log_window_bytes = 0;
         let mut stage = Stage::with(plan)?;
@@ -122,5 +122,12 @@ fn a_late_answer_to_an_earlier_catch_up_makes_no_witness() {
         stage.make_leader(root(), C)?;
         expect(floor > 10 && stage.floor(user, &app)? == floor, "C has the floor")?;
         stage.end()
-    });
+    };
+    // That answer's log time would give it away too.
+    needs_beside(
+        "core.witnesses_bound_the_time",
+        "core.witnesses_answer_this_catch_up",
+        "the floor fell",
+        script,
+    );
 }

@@ -3,7 +3,7 @@
 //! An offer names a committed position. What the member then fetches is at least that new, and often
 //! newer, which does no harm: replaying a batch skips the entries that a namespace already has.
 
-use super::Replica;
+use super::{Replica, charter};
 use crate::host::Host;
 use crate::message::{Got, MemberMessage, Offer, Want};
 use crate::reads::{Fetcher, Reading};
@@ -26,14 +26,11 @@ impl Replica {
         // and this node may have left the child.
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let at = if rule("core.witnesses_sit_at_the_tip") { self.raft.last_index() } else { self.applied };
         let mut offer = Box::new(Offer {
             term: self.raft.term(),
             stamp: self.stamp,
             base: self.raft.base_at(self.applied),
-            voters: self.raft.config_at(at).all_voters().collect(),
             ledger,
-            time: self.latest_time(host),
             carved: self.carved.committed(),
             chain: host.chain(&self.committee),
         });
@@ -82,7 +79,7 @@ impl Replica {
             }
             Got::List { mut sizes, next } => {
                 let mut withheld = Vec::from_iter(next.and_then(hider));
-                sizes.retain(|(ns, _)| hider(*ns).map(|child| withheld.push(child)).is_none());
+                sizes.retain(|(ns, ..)| hider(*ns).map(|child| withheld.push(child)).is_none());
                 withheld.dedup();
                 let next = screen_next(next);
                 if withheld.is_empty() {
@@ -107,6 +104,7 @@ impl Replica {
                     | Want::Dropped(_)
                     | Want::Expired(_)
                     | Want::Held(..)
+                    | Want::Roots(..)
                     | Want::Explained { .. }
                     | Want::OldUses(..)
             );
@@ -114,7 +112,14 @@ impl Replica {
             return answer(Got::Withdrawn);
         }
         let reading = match want {
-            Want::Witness(index) if index <= self.applied => Reading::Witness(fetch),
+            Want::Witness(index) if index <= self.applied => {
+                let own = charter(self.committee, self.raft.config_at(self.applied));
+                Reading::Witness(fetch, Got::Witness(self.stamp, own, self.ledger.time))
+            }
+            Want::Roots(applied, mut sizes) if applied <= self.applied => {
+                sizes.retain(|(ns, _)| may_copy(*ns));
+                Reading::Roots { fetch, sizes }
+            }
             Want::Carved(index, start) => {
                 let Some(mut children) = self.carved.as_of(index, start) else {
                     return answer(Got::Withdrawn);
@@ -152,11 +157,11 @@ impl Replica {
                 Reading::Held { fetch, namespaces }
             }
             Want::OldUses(ns, from) if may_copy(ns) => Reading::OldUses { fetch, ns, from },
-            Want::Grounds(mut namespaces) => {
+            Want::Leave(mut namespaces) => {
                 namespaces.retain(|ns| may_copy(*ns));
                 let mut unapplied = self.left_by_earlier_terms();
-                let with_log = |ns| (ns, self.owns(ns).then(|| unapplied.remove(&ns).unwrap_or_default()));
-                Reading::Grounds { fetch, namespaces: namespaces.into_iter().map(with_log).collect(), time }
+                let with_log = |ns| (ns, unapplied.remove(&ns).unwrap_or_default());
+                Reading::Leave { fetch, namespaces: namespaces.into_iter().map(with_log).collect(), time }
             }
             Want::Explained { mut floors, time, whole_at } if self.raft.leader() == Some(from) => {
                 floors.retain(|(ns, _)| self.owns(*ns));

@@ -10,6 +10,7 @@ use crate::Tuning;
 use crate::batch::Batch;
 use crate::host::Outbox;
 use crate::message::{Got, Span, Want};
+use crate::messages::copies::End;
 use keelway_format::{NsId, Seq};
 use keelway_marks::{mark, rule};
 use keelway_store::{Remains, RemainsCursor};
@@ -151,7 +152,7 @@ impl Fetches {
     /// Takes these gaps, and then the batch's entries, off the first step. False if the entries are not the start of it.
     pub fn tick_off(
         &mut self,
-        (gaps, batch): (&[Remains], &Batch),
+        (gaps, batch, ends): (&[Remains], &Batch, &[End]),
         lookahead: &mut Lookahead,
         tuning: &Tuning,
     ) -> bool {
@@ -173,6 +174,7 @@ impl Fetches {
             });
         let left = entries(spans);
         let bytes = batch.data.len() + gaps.iter().map(Remains::encoded_len).sum::<usize>();
+        let bytes = bytes + borsh::object_length(ends).unwrap_or_default();
         let count = wanted.saturating_sub(left).saturating_add(passed);
         self.entry_bytes = Some(bytes.div_ceil(count.max(1) as usize));
         if left == 0 {

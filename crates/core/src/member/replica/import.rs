@@ -1,43 +1,44 @@
 //! The lagging member's side of catch-up.
 //!
-//! It lists the namespaces that have changed since its own log time (`survey`), fetches the entries that it
-//! lacks (`fetches`), and checks them as it would a leader's batch. They are committed, so they go straight to
-//! the index, and a catch-up that breaks off loses nothing. Only when they are all on disk does Raft
-//! jump to the offer's position. Before that, a second member confirms that nothing is missing (`witness`).
+//! It weighs the leader's offer (`offers`), lists the namespaces that have changed since its own log time (`survey`),
+//! and fetches the entries that it lacks (`fetches`). It checks them as it would a leader's batch, and that they are
+//! committed (`ends`). Then they go straight to the index, so a catch-up that breaks off loses nothing. It passes over
+//! trimmed entries only with leave to drop them (`gaps`), and with all their IDs (`tally`).
 //!
-//! Trimmed entries cannot be checked, but the right to trim them can. It shows in an owner's entry that
-//! may come much later, so the gap is noted, and no catch-up ends while one is unexplained. How far a retention
-//! has gone, a second voter must confirm (`gaps`).
+//! Raft jumps to the offer's position once a second member has confirmed that nothing is missing (`witness`), and all
+//! is on disk.
 
 use super::Replica;
+use super::ends::Ends;
 use super::fetches::Fetches;
-use super::gaps::{Gap, Gaps};
+use super::gaps::Gaps;
 use super::ledger::Carved;
+use super::offers::Credit;
 use super::survey::Survey;
 use super::tally::Tally;
-use super::witness::{Search, Witnesses};
+use super::witness::{Peers, Search, Verdict, Witnesses};
 use crate::Event;
 use crate::candidate::{Candidate, Check};
 use crate::host::Host;
 use crate::job::Work;
 use crate::message::{Got, MemberMessage, Offer, Span, Want};
-use crate::reads::{Fetcher, Reading};
 use crate::record::{Origin, Record, Step};
-use crate::upkeep;
-use keelway_format::{Entry, Member, NsId, Prefix, Seq, Time, limits};
+use crate::upkeep::{self, grounds::Grounds};
+use keelway_format::{Charter, Entry, Member, NsId, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Base;
 use keelway_store::Remains;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+const FALSE_MEMBERS: &str = "its offer names members that the committee has not agreed on";
 const BATCHES_AHEAD: usize = 4;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
 pub(super) struct Import {
-    leader: Member,
-    /// The leader, and later a witness.
-    source: Member,
+    peers: Peers,
+    /// The offer's configuration, while only the leader says that it is committed.
+    unproven: Option<Charter>,
     witnesses: Witnesses,
     gaps: Gaps,
     /// The log time from which it checks an earlier copy, if that is all that it does.
@@ -55,16 +56,15 @@ pub(super) struct Import {
     not_before: Duration,
     /// How many times the node's rate it may go.
     speed_up: usize,
-    pub batches: VecDeque<Candidate>,
+    pub batches: VecDeque<(Candidate, Ends)>,
     /// What is left of trimmed entries, to be filed after the batches.
     remains: VecDeque<Remains>,
+    ends_of_remains: Ends,
     /// The entries that came with them, to be checked once they are filed. None if they came as a part of a long copy.
     after_remains: Option<Candidate>,
     tally: Tally,
     /// The entries in that copy that decide its retention.
     retention: Vec<Entry>,
-    /// The token with which it has asked its own disk about floors that had no witness.
-    weighing: Option<u64>,
     /// The update after which all is on disk.
     sync: Option<u64>,
 }
@@ -72,7 +72,17 @@ pub(super) struct Import {
 /// Why a copy is not taken.
 enum Stop {
     Invalid(&'static str),
+    Unconfirmed,
     NoRoom,
+}
+
+/// What a job has found for a catch-up.
+pub(crate) enum Finding {
+    Lacking(Vec<Span>),
+    /// The source lists another history of this namespace than the index holds.
+    Differs(NsId),
+    Certified(bool),
+    Grounds(Vec<(NsId, Grounds)>),
 }
 
 impl Replica {
@@ -86,7 +96,8 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
-        let may_try = offer.voters.contains(&self.seat.member) && !self.is_left_behind(host);
+        let peers = Peers::new(self.seat.member, from, self.known_voters(&offer, host), offer.base.index);
+        let may_try = peers.is_voter() && !self.is_left_behind(host);
         if host.is_full() && !(may_try && rule("core.full_members_copy_changes")) {
             return self.fall_behind(from, host);
         }
@@ -94,40 +105,39 @@ impl Replica {
         if !has_chain {
             return;
         }
-        let within = |child: &Prefix| self.committee.is_above(child);
-        if self.import.as_ref().is_some_and(|import| import.leader == from && import.late_since.is_none())
-            || !(offer.base.config.is_well_formed()
-                && offer.voters.len() <= 2 * limits::MEMBERS
-                && offer.carved.iter().chain(offer.ledger.births.keys()).all(within))
+        if self
+            .import
+            .as_ref()
+            .is_some_and(|import| import.peers.leader == from && import.late_since.is_none())
         {
             return;
         }
+        let unproven = match self.credit(&offer, host) {
+            Credit::Sound => None,
+            Credit::NeedsWitness(charter) => Some(charter),
+            Credit::False => {
+                return host.out.event(Event::Rejected { committee: self.committee, why: FALSE_MEMBERS });
+            }
+        };
         mark("core.import_started");
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
-        let witnesses = Witnesses::new(&offer, from, self.seat.member);
-        self.begin_import(from, witnesses, Survey::new(self.committee, offer, is_bare), None, host);
-        let has_tickets = host.apps.has_tickets() && rule("core.catch_up_carries_tickets");
-        if let Some(import) = self.import.as_mut().filter(|_| has_tickets) {
+        let mut import = self.new_import(peers, Survey::new(self.committee, offer, is_bare), host);
+        (import.witnesses, import.unproven) = (Witnesses::new(&import.peers), unproven);
+        if host.apps.has_tickets() && rule("core.catch_up_carries_tickets") {
             import.survey.next_tickets = Some(host.apps.copied.get(&from.node).copied().unwrap_or_default());
         }
+        self.import = Some(import);
     }
 
-    fn begin_import(
-        &mut self,
-        from: Member,
-        witnesses: Witnesses,
-        survey: Survey,
-        late_since: Option<Time>,
-        host: &Host,
-    ) {
+    fn new_import(&mut self, peers: Peers, survey: Survey, host: &Host) -> Box<Import> {
         let now = host.now.elapsed;
-        self.import = Some(Box::new(Import {
-            leader: from,
-            source: from,
-            witnesses,
+        Box::new(Import {
+            peers,
+            unproven: None,
+            witnesses: Witnesses::default(),
             gaps: Gaps::default(),
-            late_since,
+            late_since: None,
             survey,
             asked: None,
             asked_at: now,
@@ -138,12 +148,12 @@ impl Replica {
             speed_up: self.rounds.begin(now),
             batches: VecDeque::new(),
             remains: VecDeque::new(),
+            ends_of_remains: Ends::default(),
             after_remains: None,
             tally: Tally::default(),
             retention: Vec::new(),
-            weighing: None,
             sync: None,
-        }));
+        })
     }
 
     /// Holds an earlier copy against a witness that has answered only now. Raft stays where it is.
@@ -155,24 +165,21 @@ impl Replica {
             (self.raft.term(), self.raft.base_at(self.applied), self.carved.committed());
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let voters = self.raft.config().all_voters().collect();
-        let time = self.latest_time(host);
-        let offer = Offer { term, stamp, base, voters, ledger, time, carved, chain: Vec::new() };
-        self.begin_import(
-            witness,
-            Witnesses::default(),
-            Survey::new(self.committee, offer, false),
-            Some(since),
-            host,
-        );
+        let offer = Offer { term, stamp, base, ledger, carved, chain: Vec::new() };
+        let leader = self.raft.leader().unwrap_or(witness);
+        let mut peers = Peers::new(self.seat.member, leader, self.known_voters(&offer, host), self.applied);
+        peers.source = witness;
+        let mut import = self.new_import(peers, Survey::new(self.committee, offer, false), host);
+        import.late_since = Some(since);
+        self.import = Some(import);
     }
 
     pub(super) fn on_fetched(&mut self, from: Member, token: u64, got: Got, host: &mut Host) {
         host.catch_up.arrivals.note_if_late(token, host.now.elapsed);
-        if matches!(got, Got::Entries(..) | Got::Remains(_)) && rule("core.copies_wait_behind_each_other") {
+        if matches!(got, Got::Entries(..) | Got::Remains(..)) && rule("core.copies_wait_behind_each_other") {
             host.catch_up.arrivals.note(token, host.now.elapsed);
         }
-        if let Got::Witness(stamp) = got
+        if let Got::Witness(stamp, ..) = got
             && self.takes_late_witness(token)
         {
             return self.hear_late_witness(from, stamp, host);
@@ -180,38 +187,43 @@ impl Replica {
         if let (Got::Expired(floors), Some(lead)) = (&got, &mut self.lead) {
             return floors.iter().for_each(|floor| lead.count_floor(from, *floor, self.raft.config(), host));
         }
-        if let Some(import) = self.import.as_mut().filter(|import| import.weighing == Some(token)) {
-            let Got::Explained(floors) = got else { return self.import = None };
-            return import.finish(floors.into_iter().map(|(ns, _, part)| (ns, part)).collect(), host);
-        }
         if let Got::OldUses(ns, entries) = got {
             return self.on_old_uses(ns, entries, host);
         }
         if let Got::Explained(floors) = got {
             return self.on_explained(from, floors, host);
         }
-        let Some(import) = self.import.as_mut() else { return };
-        if let Got::Held(held) = got {
-            let is_second = from != import.source && import.survey.offer.voters.contains(&from);
-            if is_second {
-                import.gaps.hear(held);
-            }
-            return;
-        }
-        if let Got::Witness(stamp) = got
-            && import.witnesses.take(from, token)
+        if let Some(mut import) =
+            self.import.take_if(|import| import.peers.source == from && import.gaps.awaits(token))
         {
-            mark("core.witness_found");
-            self.rounds.end(host.now.elapsed);
-            (import.source, import.speed_up) = (from, self.rounds.begin(host.now.elapsed));
-            return import.survey.list_again(stamp);
+            import.gaps.take_leave(got, self, host);
+            return self.import = Some(import);
         }
-        if import.source != from || import.gaps.takes_grounds(token, &got) {
-            return;
+        let Some(import) = self.import.as_mut() else { return };
+        let is_second = import.peers.others().any(|voter| voter == from);
+        match got {
+            Got::Held(held) if is_second => return import.gaps.hear(held),
+            Got::Roots(roots) if is_second => return import.all_ends().for_each(|ends| ends.hear(&roots)),
+            // Its log time is that of a later position, and no entry from before it would ever be listed again.
+            Got::Witness(.., time)
+                if time < import.survey.offer.ledger.time && rule("core.witnesses_bound_the_time") =>
+            {
+                return import.witnesses.object(from, token);
+            }
+            Got::Witness(stamp, charter, _) if import.witnesses.take(from, token) => {
+                mark("core.witness_found");
+                import.unproven.take_if(|offered| *offered == charter);
+                self.rounds.end(host.now.elapsed);
+                (import.peers.source, import.peers.is_alone) = (from, false);
+                import.speed_up = self.rounds.begin(host.now.elapsed);
+                return import.survey.list_again(stamp);
+            }
+            _ if import.peers.source != from => return,
+            _ => {}
         }
         let now = host.now.elapsed;
         if import.asked.take_if(|asked| *asked == (token, true)).is_none() {
-            let bytes = if let Got::Entries(_, data) = &got { data.len() } else { 0 };
+            let bytes = if let Got::Entries(_, data, _) = &got { data.len() } else { 0 };
             if let Some(paid) = import.fetches.answer(token, got, now) {
                 import.heard = now;
                 import.pay(bytes.saturating_sub(paid), host);
@@ -237,6 +249,9 @@ impl Replica {
             Got::Births { births, next } => {
                 births.chunks(1).for_each(|birth| host.learn(birth));
                 import.survey.next_birth = next;
+                if next.is_none() {
+                    import.survey.heed_births(&host.directory);
+                }
             }
             Got::Tickets { tickets, cursor, has_more } => {
                 tickets.into_iter().for_each(|ticket| _ = host.apps.keep(ticket, &mut host.storage));
@@ -245,7 +260,8 @@ impl Replica {
             }
             Got::Floors { floors, next } => import.survey.add_floors(floors, next),
             Got::List { sizes, next } => {
-                let (sizes, token) = (import.survey.listed(sizes, next), host.out.token());
+                let (mut sizes, token) = (import.survey.listed(sizes, next), host.out.token());
+                sizes.retain(|(ns, ..)| !host.is_decreed_away(*ns, self.committee));
                 import.asked = Some((token, false));
                 host.out.job(Work::Compare { committee: self.committee, token, sizes });
             }
@@ -256,40 +272,45 @@ impl Replica {
         }
     }
 
-    pub fn compared(&mut self, token: u64, lacking: Vec<Span>) {
-        if let Some(import) = self.import.as_mut().filter(|import| import.asked == Some((token, false))) {
-            import.asked = None;
-            import.fetches.add(lacking);
+    pub fn found(&mut self, token: u64, finding: Finding, host: &mut Host) {
+        let Some(import) = self.import.as_mut() else { return };
+        match finding {
+            Finding::Certified(holds) => import.all_ends().for_each(|ends| ends.checked(token, holds)),
+            Finding::Grounds(grounds) => import.gaps.checked(token, grounds),
+            _ if import.asked != Some((token, false)) => {}
+            Finding::Lacking(spans) => {
+                import.asked = None;
+                import.fetches.add(spans);
+            }
+            Finding::Differs(ns) => {
+                host.out.event(Event::Differs { ns, node: import.peers.source.node });
+                self.import = None;
+            }
         }
     }
 
     /// A question to `node` may have been lost.
     pub fn abandon_import_from(&mut self, node: keelway_format::PublicKey) -> bool {
-        self.import.take_if(|import| import.source.node == node && import.sync.is_none()).is_some()
+        self.import.take_if(|import| import.peers.source.node == node && import.sync.is_none()).is_some()
     }
 
     pub(super) fn drive_import(&mut self, host: &mut Host) {
         self.seek_late_witness(host);
         let Some(mut import) = self.import.take() else { return };
         let now = host.now.elapsed;
-        if host.is_full()
-            && (import.late_since.is_some() || !import.survey.offer.voters.contains(&self.seat.member))
-        {
+        if host.is_full() && (import.late_since.is_some() || !import.peers.is_voter()) {
             return;
         }
         loop {
-            match self.take_batches(&mut import, host) {
-                Ok(()) => {}
-                Err(Stop::NoRoom) => return self.fall_behind(import.leader, host),
+            let taken = self.take_batches(&mut import, host);
+            match taken.and_then(|()| self.take_remains(&mut import, host)) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(Stop::NoRoom) => return self.fall_behind(import.peers.leader, host),
+                Err(Stop::Unconfirmed) => return,
                 Err(Stop::Invalid(why)) => {
                     return host.out.event(Event::Rejected { committee: self.committee, why });
                 }
-            }
-            match import.batches.is_empty().then(|| import.file_remains(self, host)) {
-                Some(Gap::MayPass) if !import.batches.is_empty() => continue,
-                Some(Gap::Waits) => self.wake_by(now + CONTENTION_WAIT),
-                Some(Gap::Unconfirmed) => return mark("core.gap_unconfirmed"),
-                Some(Gap::MayPass) | None => {}
             }
             let Some(got) =
                 import.has_room().then(|| import.fetches.take(&mut host.catch_up.lookahead)).flatten()
@@ -300,7 +321,7 @@ impl Replica {
                 let why = "its copy of trimmed entries lacks some of their IDs";
                 return host.out.event(Event::Rejected { committee: self.committee, why });
             }
-            if !import.queue(got, self.committee, host) {
+            if !import.queue(got, self, host) {
                 return mark("core.offer_withdrawn");
             }
         }
@@ -310,19 +331,9 @@ impl Replica {
         self.ask_ahead(&mut import, host);
         if import.is_idle()
             && import.survey.next_want(import.late_since.unwrap_or(self.ledger.time)).is_none()
+            && let Err(why) = self.seek_witness(&mut import, host)
         {
-            let survey = &mut import.survey;
-            let gap =
-                host.upkeep.retention.unexplained(self.committee).find(|(ns, _)| !survey.is_settled(*ns));
-            match gap.filter(|_| survey.offer.is_current() && rule("core.trims_need_a_policy")) {
-                None => self.seek_witness(&mut import, host),
-                Some(gap) if survey.relisted.replace(gap) == Some(gap) => {
-                    return host.out.event(Event::Unexplained { ns: gap.0, last: gap.1 });
-                }
-                Some((from, _)) => {
-                    self.survey(&mut import, Want::List { from, changed_since: Time(0) }, host)
-                }
-            }
+            return host.out.event(Event::Rejected { committee: self.committee, why });
         }
         if import.is_owed_an_answer() {
             if host.catch_up.arrivals.deadline(import.heard) <= now {
@@ -350,29 +361,23 @@ impl Replica {
     }
 
     /// Ends the copy once a witness has been heard out, or there is none to wait for.
-    fn seek_witness(&mut self, import: &mut Import, host: &mut Host) {
+    fn seek_witness(&mut self, import: &mut Import, host: &mut Host) -> Result<(), &'static str> {
         match import.witnesses.search(host.now.elapsed) {
+            Search::Objected => {
+                return Err("its offer has a later log time than another voter that is as far on");
+            }
+            Search::Over if import.unproven.is_some() => return Err(FALSE_MEMBERS),
             Search::Over => {
                 if import.witnesses.is_missed {
-                    self.owe_a_witness(import.leader, host);
+                    self.owe_a_witness(import.peers.leader, host);
                 }
-                let is_on_one_word = |(ns, floor): &(NsId, Seq)| {
-                    import.witnesses.is_missed
-                        && host.upkeep.retention.floor(*ns).is_some_and(|known| known < *floor)
-                        && rule("core.lone_voters_want_grounds")
-                };
-                let floors = Vec::from_iter(
-                    import.survey.floors.extract_if(.., |ns, floor| is_on_one_word(&(*ns, *floor))),
-                );
-                if floors.is_empty() {
-                    return import.finish(floors, host);
+                let time = import.survey.offer.ledger.time;
+                for (ns, floor) in std::mem::take(&mut import.survey.floors) {
+                    if !host.is_decreed_away(ns, self.committee) {
+                        host.upkeep.take_floor((ns, floor, time), &mut host.storage);
+                    }
                 }
-                mark("core.floors_have_no_witness");
-                let token = *import.weighing.insert(host.out.token());
-                let fetch = Fetcher { envelope: self.envelope(self.seat.member), stamp: self.stamp, token };
-                let time = import.survey.offer.time.max(self.latest_time(host));
-                host.reads
-                    .push(host.storage.hurry(), Reading::Explained { fetch, floors, time, is_whole: true });
+                import.sync = Some(host.storage.sync());
             }
             Search::Wait(until) => self.wake_by(until),
             Search::Ask(until) => {
@@ -384,6 +389,7 @@ impl Replica {
                 self.wake_by(until);
             }
         }
+        Ok(())
     }
 
     fn ask_ahead(&mut self, import: &mut Import, host: &mut Host) {
@@ -419,20 +425,33 @@ impl Replica {
     fn ask(&self, import: &mut Import, token: u64, want: Want, host: &mut Host) {
         import.last_token = token;
         let stamp = import.survey.offer.stamp;
-        host.out.post(self.envelope(import.source), MemberMessage::Fetch { stamp, token, want });
+        host.out.post(self.envelope(import.peers.source), MemberMessage::Fetch { stamp, token, want });
     }
 
     fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), Stop> {
         if host.is_full() && !import.remains.is_empty() {
             return Err(Stop::NoRoom);
         }
-        for candidate in &mut import.batches {
+        for (candidate, _) in &mut import.batches {
             candidate.start(self.committee, host.tuning.workers, host);
         }
-        while let Some(candidate) =
+        while let Some((candidate, ends)) =
             import.batches.front_mut().filter(|_| !host.storage.is_backlogged(&host.tuning))
         {
-            let stop = match candidate.check(self.committee, host) {
+            let verdict = ends.judge(&mut import.peers, self, host);
+            if !self.may_go_on(verdict)? {
+                break;
+            }
+            let check = candidate.check(self.committee, host);
+            let growths = if let Check::Valid(effects) = &check { &effects.growths[..] } else { &[] };
+            let trees = BTreeMap::from_iter(growths.iter().map(|growth| (growth.ns, &growth.tree)));
+            let reach_their_ends = trees.iter().all(|(ns, tree)| ends.has(*ns, tree));
+            let heads =
+                Vec::from_iter(trees.iter().filter_map(|(ns, tree)| ends.take_head(*ns, tree.size())));
+            let stop = match check {
+                Check::Valid(_) if !reach_their_ends => {
+                    Some(Stop::Invalid("its copy holds other entries than its head covers"))
+                }
                 // As from the log, a full voter takes all but data.
                 Check::Valid(effects) if host.is_full() => {
                     let is_applied = self.apply_without_room(&candidate.batch, effects.growths, host);
@@ -458,9 +477,45 @@ impl Replica {
                 sections.iter().for_each(|section| host.spaces.rewind(section.ns, self.committee));
                 return Err(stop);
             }
+            heads.into_iter().for_each(|head| host.storage.keep_head(head));
             import.batches.pop_front();
         }
         Ok(())
+    }
+
+    /// Files as many remains as it can, once the batches before them are applied. Returns whether it has then queued the
+    /// entries that came with them.
+    fn take_remains(&mut self, import: &mut Import, host: &mut Host) -> Result<bool, Stop> {
+        if !import.batches.is_empty() || import.remains.is_empty() {
+            return Ok(false);
+        }
+        while let Some(remains) = import.remains.front() {
+            if !import.ends_of_remains.has(remains.ns, &remains.tree) {
+                return Err(Stop::Invalid("its trimmed entries are not those that its head covers"));
+            }
+            let verdict = match import.ends_of_remains.judge(&mut import.peers, self, host) {
+                Verdict::MayPass => import.file_next(self, host),
+                verdict => verdict,
+            };
+            if !self.may_go_on(verdict)? {
+                return Ok(false);
+            }
+        }
+        let after = import.after_remains.take().filter(|after| after.batch.write_count() > 0);
+        import.batches.extend(after.map(|after| (after, std::mem::take(&mut import.ends_of_remains))));
+        Ok(!import.batches.is_empty())
+    }
+
+    fn may_go_on(&mut self, verdict: Verdict) -> Result<bool, Stop> {
+        match verdict {
+            Verdict::MayPass => Ok(true),
+            Verdict::Waits(until) => {
+                until.into_iter().for_each(|at| self.wake_by(at));
+                Ok(false)
+            }
+            Verdict::Unconfirmed => Err(Stop::Unconfirmed),
+            Verdict::False(why) => Err(Stop::Invalid(why)),
+        }
     }
 
     /// Raft has jumped to the offer's position.
@@ -491,16 +546,11 @@ impl Import {
 
     fn is_idle(&self) -> bool {
         let holds_nothing = self.batches.is_empty() && self.remains.is_empty();
-        let is_ending = self.weighing.is_some() || self.sync.is_some();
-        holds_nothing && self.asked.is_none() && self.fetches.is_done() && !is_ending
+        holds_nothing && self.asked.is_none() && self.fetches.is_done() && self.sync.is_none()
     }
 
-    /// Takes the survey's floors and these, and has all that is copied made durable.
-    fn finish(&mut self, explained: Vec<(NsId, Seq)>, host: &mut Host) {
-        for (ns, floor) in std::mem::take(&mut self.survey.floors).into_iter().chain(explained) {
-            host.upkeep.trim_to_agreed(ns, floor, &mut host.storage);
-        }
-        (self.weighing, self.sync) = (None, Some(host.storage.sync()));
+    fn all_ends(&mut self) -> impl Iterator<Item = &mut Ends> {
+        self.batches.iter_mut().map(|(_, ends)| ends).chain([&mut self.ends_of_remains])
     }
 
     fn pay(&mut self, bytes: usize, host: &mut Host) {
@@ -510,9 +560,9 @@ impl Import {
     }
 
     /// Takes the answer to the first step. False if it is not the start of what was asked for.
-    fn queue(&mut self, got: Got, committee: Prefix, host: &mut Host) -> bool {
+    fn queue(&mut self, got: Got, replica: &Replica, host: &mut Host) -> bool {
         match got {
-            Got::Entries(gaps, data) => {
+            Got::Entries(gaps, data, ends) => {
                 let candidate = Candidate::copied(data);
                 let is_wanted = |gap: &Remains| {
                     gap.next.is_none()
@@ -520,21 +570,26 @@ impl Import {
                 };
                 let fits = gaps.iter().all(is_wanted)
                     && self.fetches.tick_off(
-                        (&gaps, &candidate.batch),
+                        (&gaps, &candidate.batch, &ends),
                         &mut host.catch_up.lookahead,
                         &host.tuning,
                     );
+                let (committee, ends) = (replica.committee, Ends::new(ends, replica, host));
                 if gaps.is_empty() {
-                    self.batches.push_back(candidate);
+                    self.batches.push_back((candidate, ends));
                 } else if fits {
                     for gap in &gaps {
                         host.spaces.want(gap.ns, committee, gap.time, host.now.elapsed, &mut host.storage);
                     }
-                    (self.remains, self.after_remains) = (gaps.into(), Some(candidate));
+                    (self.remains, self.ends_of_remains, self.after_remains) =
+                        (gaps.into(), ends, Some(candidate));
                 }
                 fits
             }
-            Got::Remains(remains) => {
+            Got::Remains(remains, end) => {
+                if let Some(end) = end {
+                    self.ends_of_remains = Ends::new(vec![*end], replica, host);
+                }
                 let is_for = |span: &Span| span.ns == remains.ns && span.from <= remains.tree.size();
                 let fits = self.fetches.first().is_some_and(is_for);
                 self.remains.push_back(*remains);
@@ -547,8 +602,8 @@ impl Import {
     /// Tallies the remains in the first step's answer. False if a copy is incomplete.
     fn counts_every_id(&mut self, got: &Got) -> bool {
         let parts = match got {
-            Got::Entries(gaps, _) => &gaps[..],
-            Got::Remains(part) => std::slice::from_ref(&**part),
+            Got::Entries(gaps, ..) => &gaps[..],
+            Got::Remains(part, _) => std::slice::from_ref(&**part),
             _ => &[],
         };
         parts.iter().all(|part| {
@@ -557,48 +612,30 @@ impl Import {
         })
     }
 
-    /// Files as many remains as it can, and after the last queues the entries that came with them.
-    fn file_remains(&mut self, replica: &Replica, host: &mut Host) -> Gap {
-        while let Some(remains) = self.remains.pop_front() {
-            let gap = self.file(remains, replica, host);
-            if gap != Gap::MayPass {
-                return gap;
-            }
-        }
-        self.batches.extend(self.after_remains.take().filter(|after| after.batch.write_count() > 0));
-        Gap::MayPass
-    }
-
-    /// What the trimmed entries were, the source is believed.
-    fn file(&mut self, remains: Remains, replica: &Replica, host: &mut Host) -> Gap {
-        let (ns, size, committee) = (remains.ns, remains.tree.size(), replica.committee);
-        // The list was compared with the index, which the tip may be well ahead of.
-        let tip = host.spaces.want(ns, committee, remains.time, host.now.elapsed, &mut host.storage);
-        let since = tip.as_ref().map_or(Time(0), |tip| tip.applied_time);
-        let held = tip.map(|tip| (tip.applied, tip.log.policy().map(|policy| policy.creator())));
-        let is_news = held.map(|(applied, _)| applied < size);
-        let ends_a_gap = is_news == Some(true) && remains.next.is_none();
-        let source = (self.source, &self.survey.offer);
-        let gap = if ends_a_gap {
-            let coming = [ns].into_iter().chain(self.remains.iter().map(|later| later.ns));
-            self.gaps.judge((ns, size, since), source, coming.chain(self.fetches.namespaces()), replica, host)
-        } else {
-            Gap::MayPass
+    /// Files the first of the remains, unless it must wait. For their IDs and policy entries, the source is believed.
+    fn file_next(&mut self, replica: &Replica, host: &mut Host) -> Verdict {
+        let (now, committee) = (host.now.elapsed, replica.committee);
+        let Some(Remains { ns, tree, time, next, .. }) = self.remains.front() else {
+            return Verdict::MayPass;
         };
-        if gap == Gap::Unconfirmed {
-            if self.gaps.is_denied() {
-                host.out.event(Event::Unexplained { ns, last: size });
+        let (ns, size, busy) = (*ns, tree.size(), Verdict::Waits(Some(now + CONTENTION_WAIT)));
+        // The list was compared with the index, which the tip may be well ahead of.
+        let Some(tip) = host.spaces.want(ns, committee, *time, now, &mut host.storage) else { return busy };
+        let (applied, since, app) =
+            (tip.applied, tip.applied_time, tip.log.policy().map(|policy| policy.creator()));
+        let (is_news, ends_a_gap) = (applied < size, applied < size && next.is_none());
+        if is_news {
+            let coming = self.remains.iter().map(|later| later.ns).chain(self.fetches.namespaces());
+            let source = (&mut self.peers, &self.survey.offer);
+            match self.gaps.judge((ns, size, since), source, coming, replica, host) {
+                Verdict::MayPass => {}
+                verdict => return verdict,
             }
-            return gap;
         }
-        if is_news.is_none()
-            || gap == Gap::Waits
-            || host.storage.is_backlogged(&host.tuning)
-            || (ends_a_gap && !host.spaces.skip_to(ns, size, host.now.elapsed))
-        {
-            self.remains.push_front(remains);
-            return Gap::Waits;
+        if host.storage.is_backlogged(&host.tuning) || (ends_a_gap && !host.spaces.skip_to(ns, size, now)) {
+            return busy;
         }
+        let remains = self.remains.pop_front().expect("it was looked at");
         mark("core.import_of_trimmed");
         if self.after_remains.is_none() {
             self.fetches.skip((ns, size), remains.next.clone(), &mut host.catch_up.lookahead, &host.tuning);
@@ -607,11 +644,15 @@ impl Import {
         let setters = if remains.next.is_none() { std::mem::take(&mut self.retention) } else { Vec::new() };
         if ends_a_gap {
             host.upkeep.skip(ns, size, &setters, &mut host.storage);
+            self.ends_of_remains
+                .take_head(ns, size)
+                .into_iter()
+                .for_each(|head| host.storage.keep_head(head));
         }
-        if let Some((applied, app)) = held.filter(|_| is_news == Some(true)) {
+        if is_news {
             host.apps.charge_remains(app, applied, &remains);
             host.storage.file(remains, host.apps.has_tickets() && rule("core.overtaken_ids_are_counted"));
         }
-        Gap::MayPass
+        Verdict::MayPass
     }
 }

@@ -181,7 +181,9 @@ impl Replica {
             Op::Narrower { width_ms } => self.ledger.early.narrow(self.ledger.time, *width_ms),
             Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),
             Op::Trim { ns, .. } if host.is_decreed_away(*ns, self.committee) => {}
-            Op::Trim { ns, floor, .. } => host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage),
+            Op::Trim { ns, floor, .. } => {
+                host.upkeep.take_floor((*ns, *floor, self.ledger.time), &mut host.storage)
+            }
             Op::Certify(_) | Op::OldThrough { .. } => {}
             Op::Record(handovers) => {
                 host.learn(handovers);

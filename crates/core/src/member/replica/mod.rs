@@ -7,12 +7,14 @@ mod arrivals;
 mod carry;
 mod catch_up;
 mod certifier;
+mod ends;
 mod fetches;
 mod gaps;
 mod held;
 mod import;
 mod inheritance;
 mod ledger;
+mod offers;
 mod old_uses;
 mod pipeline;
 mod room;
@@ -25,8 +27,11 @@ mod witness;
 
 pub(crate) use crate::messages::ledger::{Birth, Ledger};
 pub(crate) use arrivals::Arrivals;
+pub(crate) use ends::are_certified;
 pub(crate) use fetches::Lookahead;
+pub(crate) use import::Finding;
 pub(crate) use ledger::{charter, proven};
+pub(crate) use survey::compare;
 
 use crate::Event;
 use crate::batch::Batch;
@@ -137,13 +142,20 @@ impl Replica {
         }
         let mut certifier = Certifier::default();
         certifier.heads.missed(ledger.time, now);
+        let carved = Carved::new(carved, applied);
+        host.upkeep.check_floors_again(
+            committee,
+            |ns| !carved.covers(ns),
+            ledger.time,
+            host.storage.next_epoch(),
+        );
         Self {
             committee,
             seat,
             raft,
             clock: LogClock::new(ledger.time, now),
             ledger,
-            carved: Carved::new(carved, applied),
+            carved,
             applied,
             slots,
             checked: 0,

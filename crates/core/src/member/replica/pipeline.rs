@@ -137,7 +137,8 @@ impl Replica {
 
     pub fn verified(&mut self, part: Part, writes: Option<Vec<Hashed>>) {
         let slots = self.slots.iter_mut().map(|slot| &mut slot.candidate);
-        let imports = self.import.iter_mut().flat_map(|import| &mut import.batches);
+        let imports =
+            self.import.iter_mut().flat_map(|import| import.batches.iter_mut().map(|(batch, _)| batch));
         if let Some(candidate) = slots.chain(imports).find(|candidate| candidate.awaits(part)) {
             candidate.verified(part, writes);
         }

@@ -1,10 +1,27 @@
 //! What a lagging member must learn before it fetches entries: the committee's children, their births,
 //! and the namespaces that have changed. Those of a child that looks after itself are left out.
 
-use crate::message::{Offer, Want};
-use keelway_format::{NsId, Prefix, PrefixMap, Seq, Time};
+use super::Finding;
+use crate::message::{Offer, Span, Want};
+use crate::reads::root_at;
+use keelway_format::{Directory, Hash, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_marks::rule;
+use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
+
+/// Holds a part of a source's list against this disk.
+pub(crate) fn compare(disk: &Disk, listed: Vec<(NsId, Seq, Hash)>) -> Result<Finding, StoreError> {
+    let mut lacking = Vec::new();
+    for (ns, to, root) in listed {
+        let held = keelway_store::size(disk, ns)?;
+        if held < to {
+            lacking.push(Span { ns, from: held + 1, to });
+        } else if root_at(disk, ns, to)?.is_some_and(|own| own != root) && rule("core.lists_have_roots") {
+            return Ok(Finding::Differs(ns));
+        }
+    }
+    Ok(Finding::Lacking(lacking))
+}
 
 pub(super) struct Survey {
     committee: Prefix,
@@ -20,8 +37,6 @@ pub(super) struct Survey {
     next_listed: Option<NsId>,
     /// A floor rises with no new entry, so the list does not show it. Each is the lowest that any source has named.
     pub floors: BTreeMap<NsId, Seq>,
-    /// The unexplained gap for which its namespace was last listed anew, in case the trim was newer than the list.
-    pub relisted: Option<(NsId, Seq)>,
 }
 
 impl Survey {
@@ -38,7 +53,6 @@ impl Survey {
             next_floor: rule("core.catch_up_carries_floors").then(|| *committee.ids().start()),
             floors: BTreeMap::new(),
             next_listed: Some(*committee.ids().start()),
-            relisted: None,
         };
         survey.add_children(carved);
         survey
@@ -46,7 +60,7 @@ impl Survey {
 
     /// Begins the floors and the list again, for the source that has given this stamp.
     pub fn list_again(&mut self, stamp: u64) {
-        (self.offer.stamp, self.relisted) = (stamp, None);
+        self.offer.stamp = stamp;
         self.next_listed = Some(*self.committee.ids().start());
         self.next_floor = self.next_listed.filter(|_| !self.floors.is_empty());
     }
@@ -77,12 +91,13 @@ impl Survey {
     }
 
     /// Takes a part of the list, and returns those on it that this catch-up must copy.
-    pub fn listed(&mut self, mut sizes: Vec<(NsId, Seq)>, next: Option<NsId>) -> Vec<(NsId, Seq)> {
-        sizes.retain(|(ns, _)| self.must_copy(*ns));
-        match self.relisted {
-            Some((gap, _)) => sizes.retain(|(ns, _)| *ns == gap),
-            None => self.next_listed = next.and_then(|next| self.skip_settled(next)),
-        }
+    pub fn listed(
+        &mut self,
+        mut sizes: Vec<(NsId, Seq, Hash)>,
+        next: Option<NsId>,
+    ) -> Vec<(NsId, Seq, Hash)> {
+        sizes.retain(|(ns, ..)| self.must_copy(*ns));
+        self.next_listed = next.and_then(|next| self.skip_settled(next));
         sizes
     }
 
@@ -102,7 +117,16 @@ impl Survey {
         }
     }
 
-    pub fn is_settled(&self, ns: NsId) -> bool {
+    /// The births have all come. Only a certified one shows that a child looks after its own namespaces.
+    pub fn heed_births(&mut self, directory: &Directory) {
+        let is_unproven =
+            |child: &&Prefix| directory.latest(child).is_none() && rule("core.children_are_certified");
+        for child in self.offer.carved.iter().filter(is_unproven) {
+            self.settled.insert(*child, false);
+        }
+    }
+
+    fn is_settled(&self, ns: NsId) -> bool {
         let nearest = if rule("core.nearest_child_decides") { 1 } else { usize::MAX };
         self.settled.covering(ns).take(nearest).any(|(_, settled)| *settled)
     }

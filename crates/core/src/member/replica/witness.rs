@@ -1,6 +1,6 @@
 //! Holds what catch-up has copied from the leader against a second member's list.
 //!
-//! Entries prove themselves, but only the source's index says that there are no others. So the survey
+//! A certified head proves its entries, but nothing proves that there are no later ones, and no other namespaces. So the survey
 //! is made again with another voter that has reached the offer's position, and anything more that it
 //! holds is fetched from there.
 //!
@@ -10,15 +10,62 @@
 
 use super::Replica;
 use crate::host::Host;
-use crate::message::{MemberMessage, Offer, Want};
+use crate::message::{MemberMessage, Want};
 use crate::record::Row;
 use keelway_format::Member;
 use keelway_marks::{mark, rule};
+use keelway_raft::Index;
 use std::time::Duration;
 
 pub(super) const ASK_EVERY: Duration = Duration::from_millis(100);
 pub(super) const VOTER_WAITS: Duration = Duration::from_millis(500);
+/// A sound voter has what its leader has within this time. After it, the next offer starts afresh.
+pub(super) const DOUBT_LASTS: Duration = Duration::from_secs(5);
 const ASK_LATER_EVERY: Duration = Duration::from_secs(10);
+
+/// The members that one catch-up deals with.
+pub(super) struct Peers {
+    me: Member,
+    pub leader: Member,
+    /// The leader, and later a witness.
+    pub source: Member,
+    /// Those of the certified charter.
+    voters: Vec<Member>,
+    /// The offer's position, which a voter must have reached for its word to count.
+    pub index: Index,
+    /// Whether it has waited in vain for a second voter's word on its leader's entries, which it does only once.
+    pub is_alone: bool,
+}
+
+/// Whether a part of a copy may be taken.
+pub(super) enum Verdict {
+    MayPass,
+    /// For an answer, or until this time at most.
+    Waits(Option<Duration>),
+    Unconfirmed,
+    False(&'static str),
+}
+
+impl Peers {
+    pub fn new(me: Member, leader: Member, voters: Vec<Member>, index: Index) -> Self {
+        Self { me, leader, source: leader, voters, index, is_alone: false }
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.voters.contains(&self.me)
+    }
+
+    /// The voters that can bear the source out.
+    pub fn others(&self) -> impl Iterator<Item = Member> {
+        self.voters.iter().copied().filter(|voter| ![self.source.node, self.me.node].contains(&voter.node))
+    }
+
+    /// Only a voter may, and only on its leader's word. Returns whether it does.
+    pub fn go_on_alone(&mut self) -> bool {
+        self.is_alone = self.is_voter() && self.source == self.leader && rule("core.voters_go_on_alone");
+        self.is_alone
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Witnesses {
@@ -27,6 +74,7 @@ pub(super) struct Witnesses {
     is_required: bool,
     /// Whether it has gone on without one.
     pub is_missed: bool,
+    is_objected_to: bool,
     /// When they were first asked, and when they are next.
     asking: Option<(Duration, Duration)>,
     /// Of all its questions. An answer to an earlier catch-up is about an earlier position.
@@ -38,14 +86,14 @@ pub(super) enum Search {
     Ask(Duration),
     Wait(Duration),
     Over,
+    /// Some have objected to the offer, and none has agreed.
+    Objected,
 }
 
 impl Witnesses {
-    pub fn new(offer: &Offer, leader: Member, me: Member) -> Self {
-        let is_third = |voter: &Member| voter.node != leader.node && voter.node != me.node;
-        let voters = offer.voters.iter().copied();
-        let others = voters.filter(|voter| is_third(voter) && rule("core.copies_have_a_witness"));
-        Self { candidates: others.collect(), is_required: !offer.voters.contains(&me), ..Self::default() }
+    pub fn new(peers: &Peers) -> Self {
+        let candidates = peers.others().filter(|_| rule("core.copies_have_a_witness")).collect();
+        Self { candidates, is_required: !peers.is_voter(), ..Self::default() }
     }
 
     /// Whether `member` is the first to agree.
@@ -59,8 +107,16 @@ impl Witnesses {
         is_taken
     }
 
+    /// `member` has reached the offer's position, and has another state there.
+    pub fn object(&mut self, member: Member, token: u64) {
+        self.is_objected_to |= self.token == Some(token) && self.candidates.contains(&member);
+    }
+
     pub fn search(&mut self, now: Duration) -> Search {
         let (since, next) = self.asking.get_or_insert((now, now));
+        if self.is_objected_to && *since + VOTER_WAITS <= now && !self.candidates.is_empty() {
+            return Search::Objected;
+        }
         if !self.is_required && *since + VOTER_WAITS <= now && !self.candidates.is_empty() {
             mark("core.copy_has_no_witness");
             self.is_missed = true;

@@ -5,18 +5,28 @@
 //! floor that a sound committee has agreed, since that was worked out for a time which the log has reached.
 
 use super::changes;
-pub(crate) use crate::messages::notes::Grounds;
-use keelway_format::{Change, Entry, NsId, Retention, Seq, Time};
+use crate::messages::copies::Leave;
+use keelway_format::{Action, Change, Entry, Hashed, NsId, Retention, Seq, Setting, Time, check_writes};
+use keelway_log::Policy;
+use keelway_marks::rule;
 use keelway_store::{self as store, Disk, StoreError};
 
 /// How far the stamp of a floor's batch may be behind the time for which the floor was worked out.
 pub(crate) const STAMP_LAG_MS: u64 = 5_000;
-/// One answer ends once this many policy entries have been read for it.
+/// One answer ends once this many policy entries have been read for it, or this many are in it.
 const READ_PER_ANSWER: usize = 1 << 16;
+const SENT_PER_ANSWER: usize = 1 << 10;
+
+/// Why a node's disk may lack the first entries of a namespace.
+#[derive(Clone, Copy)]
+pub(crate) struct Grounds {
+    /// A trim or a limit on bytes explains a gap below this.
+    below: Seq,
+    /// A limit on age explains the loss of what was stamped before this.
+    aged: Time,
+}
 
 impl Grounds {
-    pub const ANY: Self = Self { below: Seq::MAX, aged: Time(0) };
-
     /// Whether they explain a gap up to entry `last`, which was stamped `since` or later.
     pub fn explain(self, last: Seq, since: Time) -> bool {
         last < self.below || since < self.aged
@@ -37,28 +47,21 @@ struct History {
     aged: Time,
     /// The lowest limit on bytes, and the entry that ended the last one.
     sized: Option<(u64, Seq)>,
-    entries: usize,
 }
 
 impl History {
-    fn read(disk: &Disk, ns: NsId, unapplied: &[Entry], now: Time) -> Result<Self, StoreError> {
-        let (mut history, mut from) = (Self::default(), Some(1));
-        while let Some(first) = from {
-            let (entries, more) = store::read_policy(disk, ns, first, Seq::MAX)?;
-            entries.iter().for_each(|entry| history.fold(entry));
-            from = entries.last().filter(|_| more).map(|last| last.seq + 1);
-        }
-        unapplied.iter().for_each(|entry| history.fold(entry));
+    fn of(entries: &[Entry], now: Time) -> Self {
+        let mut history = Self::default();
+        entries.iter().for_each(|entry| history.fold(entry));
         history.end_retention(Seq::MAX, now);
-        Ok(history)
+        history
     }
 
     fn fold(&mut self, entry: &Entry) {
-        self.entries += 1;
         for change in changes(entry) {
             match *change {
                 Change::Trim { floor } => self.trimmed = self.trimmed.max(floor.min(entry.seq)),
-                Change::Delete => self.trimmed = entry.seq + 1,
+                Change::Delete => self.trimmed = entry.seq.saturating_add(1),
                 _ if let Some(retention) = self.retention.after(change) => {
                     self.end_retention(entry.seq, entry.time);
                     self.retention = retention;
@@ -79,33 +82,86 @@ impl History {
     }
 }
 
-/// The grounds for what this disk has dropped of the first few namespaces, at the log time `now`.
-pub(crate) fn for_gaps(
-    disk: &Disk,
-    namespaces: Vec<(NsId, Option<Unapplied>)>,
-    now: Time,
-) -> Result<Vec<(NsId, Grounds)>, StoreError> {
-    let (mut all, mut read) = (Vec::new(), 0);
-    for (ns, unapplied) in namespaces {
-        let Some(Unapplied { changes, bytes }) = unapplied else {
-            all.push((ns, Grounds::ANY));
-            continue;
-        };
-        let held = store::held_bytes(disk, ns)? + bytes;
-        let History { trimmed, aged, sized, entries, .. } = History::read(disk, ns, &changes, now)?;
-        let sized = sized.filter(|(fewest, _)| *fewest <= held).map_or(0, |(_, until)| until);
-        all.push((ns, Grounds { below: trimmed.max(sized), aged }));
-        read += entries;
-        if read >= READ_PER_ANSWER {
+/// Adds a later policy entry, if it trims, sets a retention or says who may. Of the trims, only the highest stays.
+fn keep(kept: &mut Vec<Entry>, entry: Entry) {
+    let trim = |entry: &Entry| match changes(entry) {
+        [Change::Trim { floor }] => Some(entry.seq.min(*floor)),
+        _ => None,
+    };
+    let bears = |change: &Change| {
+        let is_it =
+            |one: &Setting| matches!(one, Setting::MaxAge(_) | Setting::MaxBytes(_) | Setting::Recovery(_));
+        matches!(change, Change::Delete | Change::SetOwners(_) | Change::Recover(_))
+            || change.settings().iter().any(is_it)
+    };
+    if let Some(floor) = trim(&entry) {
+        kept.retain(|earlier| trim(earlier).is_none_or(|earlier| floor < earlier));
+        if kept.iter().all(|earlier| trim(earlier).is_none()) {
+            kept.push(entry);
+        }
+    } else if entry.seq == 1 || changes(&entry).iter().any(bears) {
+        kept.push(entry);
+    }
+}
+
+/// Those of the policy entries on this disk that [`keep`] keeps. It adds the number that it has read to `read`.
+fn bearing(disk: &Disk, ns: NsId, read: &mut usize) -> Result<Vec<Entry>, StoreError> {
+    let (mut kept, mut from) = (Vec::new(), Some(1));
+    while let Some(first) = from {
+        let (entries, more) = store::read_policy(disk, ns, first, Seq::MAX)?;
+        (from, *read) = (entries.last().filter(|_| more).map(|last| last.seq + 1), *read + entries.len());
+        entries.into_iter().for_each(|entry| keep(&mut kept, entry));
+    }
+    Ok(kept)
+}
+
+/// This disk's leave for what it has dropped of the first few namespaces.
+pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<Vec<Leave>, StoreError> {
+    let (mut all, mut read, mut sent) = (Vec::new(), 0, 0);
+    for (ns, Unapplied { changes, bytes }) in namespaces {
+        let mut entries = bearing(disk, ns, &mut read)?;
+        changes.into_iter().for_each(|entry| keep(&mut entries, entry));
+        sent += entries.len();
+        all.push(Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes });
+        if read >= READ_PER_ANSWER || sent >= SENT_PER_ANSWER {
             break;
         }
     }
     Ok(all)
 }
 
+/// The grounds that another node's leave gives at the log time `now`. This disk's own entries go first, and a later one
+/// counts only if it is none of those again, and its signers had the right.
+pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(NsId, Grounds)>, StoreError> {
+    let mut all = Vec::new();
+    for Leave { ns, entries, bytes } in leave {
+        let (mut last, mut known, mut policy) = (store::size(disk, ns)?, bearing(disk, ns, &mut 0)?, None);
+        known.iter().for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq));
+        for entry in entries {
+            let is_entitled = match (&policy, &entry.write.body.action) {
+                (None, Action::Create(first)) => first.id() == ns,
+                (Some(policy), Action::Change(_)) => policy.entitles(&entry.write, entry.time),
+                _ => false,
+            };
+            let is_signed = || check_writes([&Hashed::new(entry.write.clone())].into_iter()) == [Ok(())];
+            let is_new =
+                entry.write.body.ns == ns && known.iter().all(|one| one.write.body != entry.write.body);
+            if last < entry.seq && ((is_entitled && is_new && is_signed()) || !rule("core.leave_is_signed")) {
+                last = entry.seq;
+                Policy::fold(&mut policy, &entry.write, entry.seq);
+                known.push(entry);
+            }
+        }
+        let History { trimmed, aged, sized, .. } = History::of(&known, now);
+        let sized = sized.filter(|(fewest, _)| *fewest <= bytes).map_or(0, |(_, until)| until);
+        all.push((ns, Grounds { below: trimmed.max(sized), aged }));
+    }
+    Ok(all)
+}
+
 /// `floor`, or as much of it as this disk's copy of the namespace explains at the log time `now`.
 pub(crate) fn explained(disk: &Disk, ns: NsId, floor: Seq, now: Time) -> Result<Seq, StoreError> {
-    let History { trimmed, aged, sized, .. } = History::read(disk, ns, &[], now)?;
+    let History { trimmed, aged, sized, .. } = History::of(&bearing(disk, ns, &mut 0)?, now);
     let most = store::highest_floor(disk, ns, floor, |extent, bytes_after| match sized {
         _ if extent.time < aged => extent.last() + 1,
         Some((fewest, until)) if fewest <= bytes_after => until.min(extent.last() + 1),

@@ -6,6 +6,7 @@
 //! retention, where a namespace has asked for it, and a daily scrub.
 
 mod erasure;
+mod floors;
 pub(crate) mod grounds;
 mod inherited;
 mod retention;
@@ -54,6 +55,7 @@ pub(crate) enum Chore {
     Clean(Cleaner, Pos, bool),
     /// With another member's old uses of invitations.
     Mend(NsId, Vec<Entry>),
+    CheckFloors(Vec<floors::Given>),
     Refunds,
     Scrub(Scrubber),
     Measure,
@@ -67,6 +69,7 @@ pub(crate) enum Finished {
     Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Mended(NsId),
+    CheckedFloors(Vec<(NsId, Seq, Seq)>),
     Refunds(Vec<(keelway_format::PublicKey, store::Refund)>),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
@@ -110,6 +113,7 @@ impl Chore {
             Self::Mend(ns, entries) => {
                 inherited::take_old_uses(disk, ns, entries).map(|()| Finished::Mended(ns))?
             }
+            Self::CheckFloors(given) => Finished::CheckedFloors(floors::check(disk, given)?),
             Self::Refunds => Finished::Refunds(store::refunds(disk)?),
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
             Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
@@ -130,6 +134,7 @@ pub(crate) struct Upkeep {
     seek_at: Option<Duration>,
     sought: BTreeSet<Prefix>,
     pub retention: Retentions,
+    unchecked: floors::Unchecked,
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
     cleaner: Cleaner,
@@ -226,7 +231,6 @@ impl Upkeep {
                     }
                     _ => continue,
                 };
-                self.retention.explain(ns, floor, storage);
                 self.trim(ns, floor, storage);
             }
         }
@@ -234,19 +238,14 @@ impl Upkeep {
 
     /// Catch-up has skipped trimmed entries up to `last`. `setters` are those of them that [`keep_setter`] kept.
     pub fn skip(&mut self, ns: NsId, last: Seq, setters: &[Entry], storage: &mut Storage) {
-        let is_deleted = setters.iter().flat_map(changes).any(|change| *change == Change::Delete);
         self.heed(ns, setters, storage);
         self.trim(ns, last + 1, storage);
-        if !is_deleted {
-            self.retention.skip(ns, last, storage);
-        }
     }
 
-    /// Takes a committed floor. No leader's word drops the entries of a namespace that has never had a retention.
+    /// Takes a floor that has been checked. None drops the entries of a namespace that has never had a retention.
     pub fn trim_to_agreed(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
         if floor > 1 && self.retention.floor(ns).is_some() {
             self.retention.raise(ns, floor, storage);
-            // Catch-up may have brought the floor before the entries, so one that is known is trimmed to again.
             self.trim(ns, floor, storage);
         }
     }
@@ -305,6 +304,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
         .or_else(|| strays::seek(committees, host))
         .or_else(|| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds))
         .or_else(|| mend(host))
+        .or_else(|| host.upkeep.floors_to_check(host.storage.indexed).map(Chore::CheckFloors))
         .or_else(|| decrees::next_to_forget(host).map(Chore::Clear))
         .or_else(|| forget(committees, host))
         .or_else(|| clean(host))
@@ -456,6 +456,10 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             host.spaces.reload(ns, host.now.elapsed);
         }
         Finished::Cleared(forgot) => decrees::on_forgot(forgot, host),
+        Finished::CheckedFloors(checked) => {
+            upkeep.floors_checked(checked, storage);
+            upkeep.resume_at = None;
+        }
         Finished::Strays(held) => strays::forget(held, committees, host),
         Finished::Refunds(refunds) => {
             apps.refund(refunds, storage);

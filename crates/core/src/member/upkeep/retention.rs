@@ -49,8 +49,6 @@ pub(crate) struct Retentions {
     parked: BTreeMap<NsId, Enforced>,
     /// See [`Row::Floor`]. A floor outlasts its retention.
     floors: BTreeMap<NsId, Seq>,
-    /// See [`Row::Unexplained`].
-    unexplained: BTreeMap<NsId, Seq>,
     /// See [`Row::Unwitnessed`].
     pub unwitnessed: BTreeMap<Prefix, (Time, PublicKey)>,
     /// See [`Row::Inherited`].
@@ -73,7 +71,6 @@ impl Retentions {
         match row {
             Row::Retained(ns) => _ = self.enforced.insert(ns, Enforced::new(decode(value)?, 0)),
             Row::Floor(ns) => _ = self.floors.insert(ns, decode(value)?),
-            Row::Unexplained(ns) => _ = self.unexplained.insert(ns, decode(value)?),
             Row::Inherited(ns) => _ = self.inherited.insert(ns, decode(value)?),
             Row::Unwitnessed(committee) => _ = self.unwitnessed.insert(committee, decode(value)?),
             Row::FloorsSought => self.has_sought_floors = true,
@@ -133,13 +130,19 @@ impl Retentions {
         }
     }
 
+    /// Lowers a floor to the part of it that has passed this member's check.
+    pub fn take_back(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
+        if let Some(known) = self.floors.get_mut(&ns).filter(|known| floor < **known) {
+            *known = floor;
+            storage.put(Row::Floor(ns), &floor);
+        }
+    }
+
     pub fn set(&mut self, ns: NsId, retention: Retention, storage: &mut Storage) {
         let had_one = self.enforced.remove(&ns).is_some() | self.parked.remove(&ns).is_some();
         if retention != Retention::default() {
             self.enforced.insert(ns, Enforced::new(retention, storage.next_epoch()));
             storage.put(Row::Retained(ns), &retention);
-            // The times and lengths that it went by are gone with the entries.
-            self.explain(ns, Seq::MAX, storage);
         } else if had_one {
             storage.delete(Row::Retained(ns));
         }
@@ -166,7 +169,6 @@ impl Retentions {
             storage.delete(Row::Floor(ns));
         }
         self.set(ns, Retention::default(), storage);
-        self.explain(ns, Seq::MAX, storage);
     }
 
     /// The namespace has new entries.
@@ -236,25 +238,5 @@ impl Retentions {
     pub fn deadline(&self) -> Option<Duration> {
         let due = if self.overdue.is_empty() { self.due.max(self.paused_until) } else { Duration::ZERO };
         (!self.enforced.is_empty() && !self.is_looking).then_some(due)
-    }
-
-    /// The entries up to `last` were gone at the source. Unless a retention was in force, a later entry must explain it.
-    pub fn skip(&mut self, ns: NsId, last: Seq, storage: &mut Storage) {
-        if self.of(ns).is_none() {
-            self.unexplained.insert(ns, last);
-            storage.put(Row::Unexplained(ns), &last);
-        }
-    }
-
-    /// A checked entry lets all below `floor` go.
-    pub fn explain(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
-        if self.unexplained.get(&ns).is_some_and(|last| *last < floor) {
-            self.unexplained.remove(&ns);
-            storage.delete(Row::Unexplained(ns));
-        }
-    }
-
-    pub fn unexplained(&self, committee: Prefix) -> impl Iterator<Item = (NsId, Seq)> {
-        self.unexplained.range(committee.ids()).map(|(ns, last)| (*ns, *last))
     }
 }
