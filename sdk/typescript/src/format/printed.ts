@@ -23,7 +23,8 @@ export function parseKey(text: string): string {
     ? "it fails its checksum, so a character is wrong, missing or extra"
     : "give kw1 and 58 more characters, or 64 hexadecimal digits";
   // The text may be most of a secret.
-  throw new TypeError(`${JSON.stringify(String(text).slice(0, 16))}… is not a public key: ${cure}`);
+  const start = String(text).replace(/^(.{16}).+/s, "$1…");
+  throw new TypeError(`${JSON.stringify(start)} is not a public key: ${cure}`);
 }
 
 /** A public key in either form, with a checksum, for people to copy. */
