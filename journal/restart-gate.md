@@ -67,8 +67,6 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | former members | 1 term, all 3 replaced by 1, and all 3 restored | 123,405 |
 | two restores | The same with 2 terms and 2 restored | 1,665,843 |
 | lone founder | 1 member that grows to 3, 1 restore, 1 reboot | 279,266 |
-| adoption | 1 term, one voter replaced, and any of the new members restored and [confirmed](bugs/staggered-backups-never-restore.md) | 1,368,024 |
-| lone adopter | The same with 1 of 3 voters left | 4,456 |
 | restore, 3 terms | With lost answers | 1,384,890 |
 | moved disk, 3 terms | With lost answers and 1 process restart | 1,576,491 |
 | change and restore, 2 terms | | 598,915 |
@@ -76,15 +74,12 @@ a child commits only after its carve-out, and that somebody can be elected. No s
 | carve-out and change | 1 term each, 1 restore | 9,020,413 |
 | five, 2 terms | 1 restore | 9,878,602 |
 
-`cargo test -p keelway-model` runs the first nineteen, and then removes each of 22 rules and demands a counterexample (4 to 14 steps).
-It took 30 s on four cores of a busy machine. `cargo run --release -p keelway-model` runs them all.
+`cargo test -p keelway-model` runs those down to the lone founder, and then removes each rule and demands a counterexample.
+`cargo run --release -p keelway-model -- 6 committee` runs them all. [Cold starts and decrees](recovery-model.md) have searches of their own.
 
 The bounds are small, and a restore without a backup goes to the founding state. A request and its answer are one step, flushes are instant, and certificates
 and the contents of namespaces are left out. Two carve-out rules are obeyed but not shown to be needed: none during a joint configuration, and no change of
 members until the child has committed. They concern certificates and the deletion of removed replicas, which the model lacks.
-
-A second, coarser model, `Eras`, has the histories that [confirmed restores](bugs/lost-charter-erases-restored-committee.md) begin: three restores from any of two backups, with one wrong clock, a move in each history, and a member that is put back.
-An entry commits there in one step, and it has no carve-outs and no newcomers. It finds no loss and no fork in 41,100 states, and one without each of its 8 rules.
 
 ## What the gate does not cover
 
