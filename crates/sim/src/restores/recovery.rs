@@ -140,8 +140,12 @@ impl Run {
     pub(super) fn recover(&mut self) -> Verdict {
         self.mend();
         self.start_present();
-        if self.stewards.is_unfinished {
-            // It may be out of date by now.
+        // The last plan may be out of date by now, or its new members may need a vouch.
+        if self.stewards.is_unfinished
+            && self.apply(self.stewards.plans.len() - 1)?.is_err()
+            && self.stewards.is_unfinished
+        {
+            self.all_are_led()?;
             _ = self.apply(self.stewards.plans.len() - 1)?;
         }
         for is_forced in [false, true] {

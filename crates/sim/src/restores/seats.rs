@@ -107,9 +107,14 @@ impl Seats {
             && seats.all(|(prefix, known)| has_replica(prefix, known))
     }
 
-    /// The committees that none of these nodes leads.
+    /// The committees that these nodes do not lead, or have no majority of. An idle leader is slow to notice that.
     pub fn leaderless(&self, world: &World, nodes: &[usize]) -> Vec<Prefix> {
-        let leaders = nodes.iter().flat_map(|node| replicas_of(world, *node)).filter(|one| one.leads);
+        let has_most = |keys: &[PublicKey]| {
+            is_most(&nodes.iter().copied().collect(), &nodes_of(world, keys.iter().copied()))
+        };
+        let leaders = nodes.iter().flat_map(|node| replicas_of(world, *node)).filter(|one| {
+            one.leads && has_most(&one.members) && (one.outgoing.is_empty() || has_most(&one.outgoing))
+        });
         let led = BTreeSet::from_iter(leaders.map(|one| (prefix_of(&one), era_of(one.generation))));
         let unled =
             self.living.iter().filter(|(prefix, one)| !led.contains(&(**prefix, era_of(one.generation))));
