@@ -163,7 +163,7 @@ impl Client {
     }
 
     fn leave(&mut self, fault: Fault) {
-        let (lost, lied) = (fault != Fault::Moved, matches!(fault, Fault::Lied(_)));
+        let (lost, lied) = (fault != Fault::Moved, matches!(fault, Fault::Lied(_) | Fault::Replaced(_)));
         self.link.leave(fault);
         self.parked.clear();
         self.parked_bytes = 0;
@@ -253,9 +253,9 @@ impl Client {
                     let committee = certificate.statement.committee;
                     return self.park(committee, ns, Query::Decree { era }, reply, parkings + 1);
                 }
-                checked => checked.map_err(Fault::lie)?,
+                checked => checked.map_err(Fault::unproven)?,
             }
-            self.link.trust.check_era(certificate, ns).map_err(Fault::lie)?;
+            self.link.trust.check_era(certificate, ns).map_err(Fault::unproven)?;
         }
         if let Some((tag, error)) = self.check_head(&reply)? {
             return self.fail_query(tag, error);

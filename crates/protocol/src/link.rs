@@ -13,7 +13,7 @@ use crate::job::{Job, Work};
 use crate::nodes::Nodes;
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
-use keelway_format::{NsId, PublicKey, Ticket, Time};
+use keelway_format::{Era, NsId, ProofError, PublicKey, Ticket, Time};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
 
@@ -61,6 +61,9 @@ pub enum Fault {
     WrongVersion(u16),
     #[error("the node sent something false: {0}")]
     Lied(String),
+    /// An honest node does this if its answer was on its way, or it has yet to hear of the decree.
+    #[error("the node answered for a committee that the decree of era {0} has replaced")]
+    Replaced(Era),
     #[error(
         "its clock and this machine's disagree, and it gave no certified time: set the clock, or try again"
     )]
@@ -73,6 +76,13 @@ impl Fault {
     pub(crate) fn lie(what: impl ToString) -> Self {
         keelway_marks::mark("protocol.lie");
         Self::Lied(what.to_string())
+    }
+
+    pub(crate) fn unproven(error: ProofError) -> Self {
+        match error {
+            ProofError::Replaced { era, .. } => Self::Replaced(era),
+            error => Self::lie(error),
+        }
     }
 }
 

@@ -118,10 +118,7 @@ impl Open {
         }
         head.check_inclusion().map_err(Fault::lie)?;
         if shown.era < floor.era {
-            return Err(Fault::lie(format!(
-                "it answered from era {}, which era {} has ended",
-                shown.era, floor.era
-            )));
+            return Err(Fault::Replaced(floor.era));
         } else if !self.low_heads.is_reached_with(nodes) {
             return Err(Fault::lie(format!("it showed {size} entries where there are {seen}")));
         }

@@ -137,7 +137,7 @@ impl Writes {
             certificate.covers(items, &proof).map_err(Fault::lie)?;
         }
         let check_era = |(_, receipt): &(u32, Receipt)| link.trust.check_era(&certificate, receipt.ns);
-        receipts.iter().try_for_each(check_era).map_err(Fault::lie)?;
+        receipts.iter().try_for_each(check_era).map_err(Fault::unproven)?;
         link.progressed();
         let era = certificate.statement.era();
         let batch = Arc::new(Receipts { receipts, proof, certificate });

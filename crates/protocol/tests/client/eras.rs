@@ -47,6 +47,11 @@ fn bid(world: &mut World) -> Outcome {
     world.written(id).outcome
 }
 
+/// It is no lie, since an honest node may not have heard of the decree.
+fn has_left_the_replaced(world: &World) -> bool {
+    world.faults().contains(&Fault::Replaced(1)) && lies(world) == 0
+}
+
 fn lies(world: &World) -> usize {
     world.faults().iter().filter(|fault| matches!(fault, Fault::Lied(_))).count()
 }
@@ -197,7 +202,7 @@ fn a_replaced_majority_that_runs_on_is_refused() {
     });
     let id = world.command(Command::Submit { write, timeout: TIMEOUT });
     world.run();
-    assert!(matches!(world.written(id).outcome, Outcome::Unknown(_)) && lies(&world) > 0);
+    assert!(matches!(world.written(id).outcome, Outcome::Unknown(_)) && has_left_the_replaced(&world));
     let reloaded = Trust::new(world.trust.network());
     reloaded.load(&world.trust.to_bytes().unwrap()).unwrap();
     let old = backup.page(world.ns, 1, 0).head.certificate.clone();
@@ -222,7 +227,7 @@ fn a_cursor_of_a_later_era_does_not_resume_among_the_replaced() {
     let (mut world, _) = backed_up(&["one"]);
     let cursor = Cursor { era: 1, ..cursor_at(&mut world, 3) };
     let id = world.read(world.all().start(Start::After(cursor)));
-    assert!(world.entries(id).is_empty() && lies(&world) > 0);
+    assert!(world.entries(id).is_empty() && has_left_the_replaced(&world));
 }
 
 #[test]
