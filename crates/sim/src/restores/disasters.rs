@@ -218,8 +218,15 @@ impl Run {
         let mut informed = &sound - &named_lost;
         informed.retain(|node| roots().all(|prefix| knows(node, prefix)));
         let is_outvoted = |(prefix, _, members): &&(Prefix, _, Nodes)| {
-            let outsiders = &Nodes::from_iter(0..NODES) - members;
-            !prefix.covers(self.world.network) || !is_most(&(&outsiders - &informed), &outsiders)
+            // An image may list any of the latecomers.
+            let late = &self.world.plan.latecomers;
+            let unlisted = [&late[..0], &late[..late.len().min(1)], &late[late.len().min(1)..], &late[..]];
+            let is_told = |unlisted: &&[usize]| {
+                let outsiders =
+                    &Nodes::from_iter((0..NODES).filter(|node| !unlisted.contains(node))) - members;
+                !outsiders.is_empty() && !is_most(&(&outsiders - &informed), &outsiders)
+            };
+            !prefix.covers(self.world.network) || unlisted.iter().all(is_told)
         };
         let is_present =
             self.seats.living.values().flat_map(|one| &one.sets).any(|set| outage.may_revive(set));

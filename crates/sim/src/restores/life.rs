@@ -19,6 +19,7 @@ pub enum Step {
     /// Writes enough for a seed of several parts.
     Flood,
     Tend,
+    Join,
     BackUp,
     Carve,
     Move,
@@ -37,7 +38,7 @@ pub enum Step {
 /// How often one seed takes each step.
 pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
     use Step::*;
-    let always = [(Write, 8), (Cheat, 1), (Tend, 3), (BackUp, 3), (SwitchOn, 2), (Mend, 1)];
+    let always = [(Write, 8), (Cheat, 1), (Tend, 3), (Join, 3), (BackUp, 3), (SwitchOn, 2), (Mend, 1)];
     let others = [
         (Revoke, 2),
         (Trim, 1),
@@ -105,6 +106,7 @@ impl Run {
             }
             Step::Reapply => self.reapply(|_| true)?,
             Step::Tend if !self.ledger.begun.is_empty() => _ = self.tend(at)?,
+            Step::Join if !is_away && self.world.plan.latecomers.contains(&node) => _ = self.join(node)?,
             Step::BackUp => self.back_up()?,
             Step::Carve if committee.bit_len() < Prefix::WHOLE_ID_BITS => {
                 let prefix = Prefix::of(ns, committee.bit_len() + self.dice.pick(&[1, 1, 256]));
@@ -124,7 +126,7 @@ impl Run {
             }
             Step::Mend => self.mend(),
             Step::Return if is_away && !self.gone.contains(&node) => self.bring_back(&[node].into()),
-            Step::Tend | Step::Carve | Step::SwitchOn | Step::Return => {}
+            Step::Tend | Step::Join | Step::Carve | Step::SwitchOn | Step::Return => {}
         }
         Ok(())
     }

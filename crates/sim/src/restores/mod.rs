@@ -5,6 +5,7 @@
 mod copies;
 mod disasters;
 mod followers;
+mod joining;
 mod ledger;
 mod life;
 mod owners;
@@ -63,16 +64,19 @@ struct Run {
 
 fn plan(dice: &mut Dice) -> Plan {
     let members = dice.weighted(&[(1, 1), (3, 16), (5, 3)]);
+    let founders = NODES - dice.pick(&[0, 0, 0, 1, 2]);
     let committees =
-        (0..dice.pick(&[1, 1, 2])).map(|_| dice.shuffled(0..NODES)[..members].to_vec()).collect();
+        (0..dice.pick(&[1, 1, 2])).map(|_| dice.shuffled(0..founders)[..members].to_vec()).collect();
     let calm = Plan {
         committees,
+        latecomers: (founders..NODES).collect(),
         tickets: dice.chance(0.1),
         own_committees: dice.chance(0.05),
         ..Plan::calm(NODES, &[])
     };
-    let Plan { tuning, link_delay, flush, index, has_time_outs, .. } = Plan::random(dice);
-    if dice.chance(0.4) {
+    let Plan { tuning, link_delay, flush, index, has_time_outs, segment_bytes, busy, stray, .. } =
+        Plan::random(dice);
+    if dice.chance(0.3) {
         return calm;
     }
     let Tuning { index_every, log_window_bytes, catch_up_bytes, offer_bytes, catch_up_namespaces, .. } =
@@ -84,10 +88,17 @@ fn plan(dice: &mut Dice) -> Plan {
         catch_up_bytes,
         offer_bytes,
         catch_up_namespaces,
+        chain_bytes: tuning.chain_bytes,
+        index_backlog_entries: tuning.index_backlog_entries,
+        sleep_after: tuning.sleep_after,
+        awake_namespaces: tuning.awake_namespaces,
+        recent_ids: tuning.recent_ids,
+        chore_gap: tuning.chore_gap,
+        retain_every: tuning.retain_every,
         repair,
         ..calm.tuning.clone()
     };
-    Plan { tuning, link_delay, flush, index, has_time_outs, ..calm }
+    Plan { tuning, link_delay, flush, index, has_time_outs, segment_bytes, busy, stray, ..calm }
 }
 
 impl Run {
@@ -95,7 +106,8 @@ impl Run {
         let mut dice = Dice::new(seed);
         let mut world = World::new(plan(&mut dice), dice.seed(), detail);
         say!(world, Story, "seed {seed}: {:?}, and the roster is {:?}", world.plan.committees, world.network);
-        let (veteran, roster) = (world.user(&dice.shuffled(0..NODES), true), world.roster.clone());
+        let (veteran, roster) =
+            (world.user(&dice.shuffled(0..NODES - world.plan.latecomers.len()), true), world.roster.clone());
         world.save(veteran, roster.ns, &roster.owner, roster.creation())?;
         let owners =
             (0..NAMESPACES).map(|_| Owner::found(&mut world, veteran)).collect::<Result<Vec<_>, _>>()?;

@@ -198,6 +198,9 @@ impl Run {
         if !self.stalled().is_empty() && self.vouch() {
             self.await_leaders()?;
         }
+        if !self.world.plan.latecomers.is_empty() && self.try_joining_all()? && !self.stalled().is_empty() {
+            self.await_leaders()?;
+        }
         Ok(self.stalled().is_empty())
     }
 

@@ -71,6 +71,7 @@ impl Run {
         // The veteran may be among the nodes that are away, with a majority that runs on.
         let is_reached = !self.outage.away.iter().any(|node| self.world.is_running(*node));
         let ways = Vec::from_iter(self.present().into_iter().map(Some).chain(is_reached.then_some(None)));
+        self.join_all()?;
         self.ledger.served.clear();
         let mut wanted =
             Vec::from_iter((0..self.owners.len()).flat_map(|at| ways.iter().map(move |via| (at, *via))));
