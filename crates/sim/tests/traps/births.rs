@@ -4,6 +4,7 @@ use crate::full::{RESERVE, leave_free};
 use crate::stage::*;
 use keelway_core::{Command, Lane};
 use keelway_format::Prefix;
+use keelway_protocol::Draft;
 use keelway_sim::{Failure, Party, Plan, ms};
 
 /// Five members and two gateways. Whoever misses an entry must catch up.
@@ -88,6 +89,30 @@ fn a_member_joins_a_child_though_it_missed_the_birth_and_the_parent_is_down() {
     needs("core.children_outlive_their_parents", STUCK, || {
         let mut stage = Stage::new()?;
         stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.move_to(child, &[A, B, C, D, E])?;
+        stage.bid(D, "on the child")?;
+        [A, B].into_iter().for_each(|node| stage.kill(node));
+        stage.start(C);
+        stage.bid(D, "on C, D and E")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn so_does_one_whose_log_of_the_parent_ends_in_a_write_that_it_has_not_seen_committed() {
+    needs("core.old_tails_hold_no_namespace", STUCK, || {
+        let mut stage = Stage::new()?;
+        stage.run_for(ms(1_000))?;
+        stage.isolate(&[B]);
+        stage.cut_before(|heard| heard.from == C);
+        let (user, app) = (stage.via(A), stage.app.clone());
+        stage.send(user, Draft::data(app.ns, &app.owner, "in the tail of C"), ms(5_000));
+        stage.run_for(ms(20))?;
+        stage.kill(C);
+        stage.mend();
         stage.bid(A, "which C lacks")?;
         let child = stage.child();
         stage.carve(root(), child)?;

@@ -146,8 +146,16 @@ impl Replica {
 
     /// Checks as many batches as are ready. Returns whether Raft has news.
     pub(super) fn check(&mut self, host: &mut Host) -> bool {
+        // A log that cannot lead may wait long for a leader. Its tail must not keep a namespace from a child meanwhile.
+        let is_idle =
+            self.raft.leader().is_none() && self.raft.is_outrun() && rule("core.old_tails_hold_no_namespace");
+        let committed = (self.raft.commit().saturating_sub(self.applied)) as usize;
+        let due = if is_idle { committed.min(self.slots.len()) } else { self.slots.len() };
+        if self.checked > due {
+            self.rewind(host);
+        }
         let mut news = false;
-        while self.checked < self.slots.len()
+        while self.checked < due
             && self.import.is_none()
             && !self.raft.is_disputed()
             && !host.storage.is_backlogged(&host.tuning)
