@@ -50,12 +50,29 @@ These came from reasoning alone, and have no switch:
 
 ## The counts
 
-COUNTS
+No search below breaks a promise outside the four limits. `keelway-model THREADS committee|network|walks COUNT` runs the long ones.
+
+| Model | Search | States |
+|---|---|---|
+| Committee | Two former members return from images, and the third may be a deposed leader | 869,236 |
+| | The same with a reboot and no write | 3,372,930 |
+| | A power cut in a move, of two members and of three | 20,967 and 1,035,212 |
+| | A power cut in the birth of the roster's committee | 140,637 |
+| | A decree with one member named lost: 1 term, 2 terms, with backups and a reboot, and in a move | 3,121, 48,891, 279,910 and 110,685 |
+| | Approvals and changes of mind, 1 term and 2 | 114,944 and 4,428,800 |
+| Network | 27 wide searches, six of them with faults between the steps of a recovery | 101,528,431, of which the largest has 18,794,886 |
+| | 2.1 million random walks of up to 60 steps, in 13 wider bounds | |
+
+The wide searches and 1.6 million of the walks ran before the last change to the judge, which only excuses more. One search of the original, with three images
+and two recoveries, took 87 million states, and now has two images so that it fits in 12 GB.
+
+The tests remove each of the committee's 30 rules and the network's 44, and demand a counterexample, and they search the same bounds with the rule in place.
+They also show each limit. They took 51 s on two cores of a busy machine, of which the network's took 4.
 
 ## Wrong guesses
 
 - The first search with a decree in the committee's model let a majority be put back at any time, and "found" the first stated limit. Those searches now restore only once the move has finished or the era has begun.
-- Mend 9 was first looked for nowhere. It appeared within a second of splitting "store the decree" into one step for each node, and then again in the committee's model and in a random walk.
+- Nobody had thought of mend 9. It appeared within a second of splitting "store the decree" into one step for each node, and then again in the committee's model and in a random walk.
 - A random walk broke the judge and not a rule. A member of a superseded decree was put back, passed a roll call that had no outsiders, and was warm by the time that the later era began. That is the second limit, and the judge now applies the limits from the moment that a decree's nodes have all reported.
 - Removing "a clearance names its starts" from the committee's model needs two terms and a reboot, which is millions of states. The network's model shows it in 54,238.
 

@@ -10,7 +10,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [Random restores that still fail](restores-that-still-fail.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
 
 ## Open after a failed attempt
@@ -249,6 +248,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A restored parent trimmed the namespace of a child that lived elsewhere](restored-parent-trims-living-child.md) |  |
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-roster-undoes-new-addresses` |
+| [Random restores that still fail](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
@@ -268,6 +268,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
+| [A former member read a recovered roster for ever](shorter-roster-is-read-for-ever.md) |  |
 | [A pinned committee that shrank dropped a chosen member that was well](shrink-drops-healthy-chosen-member.md) | `shrink-drops-healthy-chosen-member` |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
@@ -290,6 +291,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
 | [A stale proposal landed by half if its submitter could not read](stale-proposal-lands-by-half.md) | `stale-proposal-lands-by-half` |
 | [A late reply made TypeScript wait 23 s for a frozen node](stale-reply-keeps-frozen-node.md) |  |
+| [A parent's stale tail kept a member from copying a child](stale-tail-holds-childs-namespace.md) |  |
 | [A stall passed for distance, and readers then held up writes](stall-passes-for-distance.md) | `readers-hold-up-writes` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
 | [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |

@@ -1,7 +1,9 @@
 # Random restores that still fail
 
 Scripts: none
-State: open for lack of time
+State: fixed
+
+[Decrees](../decrees.md) replaced what these runs tested, and [the runs were rewritten](../random-restores.md). The seeds and tests below are gone with it.
 
 The simulator's random restores found these. Of the seeds 116020000..116023000, 11 failed, and none of those lost a saved write. Of the 4,000 before them, on an earlier build, 9 failed, and one of those gave a number twice.
 Each kind has an ignored test in `traps/lost_twice.rs`, `lost_histories.rs`, `lost_births.rs` or `lost_backups.rs`.
