@@ -251,6 +251,9 @@ impl World {
     fn tell_user(&mut self, user: usize, event: protocol::Event) {
         match event {
             protocol::Event::Connected { url, .. } => say!(self, Story, "u{user} is at {url}"),
+            // A node shows no chain for a committee that a decree has replaced since it answered.
+            protocol::Event::Disconnected { why: Fault::Lied(why), .. }
+                if why.ends_with("is not known yet") && self.truth.has_decree => {}
             protocol::Event::Disconnected { why: Fault::Lied(why), .. } if !self.users[user].was_lied_to => {
                 self.fail(Failure::Lied { user, why });
             }
