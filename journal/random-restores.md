@@ -52,6 +52,11 @@ Each rule was removed for the seeds 0..120, before latecomers were added.
 | `recover.resume_outranks_size` | 2 |
 | `core.joint_charters_are_read_back`, `core.decrees_name_their_starts` | 0. These have scripts |
 
+## Where it stands
+
+On the builds that first had clearances, the seeds 0..2000 passed before latecomers were added, and 0..600 and 2000..2600 with them, but for the one that showed the stale tail.
+A seed has about 75,000 events, three disasters and 110 s of simulated time, and took 0.6 to 1 s of a thread in a debug build on an overloaded machine.
+
 ## Wrong guesses
 
 - The first 2,500 seeds lost nothing on a build that had no clearances at all. The images came back among nodes that knew better, and were told at once. Once they were left alone together just after a move, one seed in 40 forked.

@@ -141,10 +141,8 @@ impl Run {
         self.mend();
         self.start_present();
         // The last plan may be out of date by now, or its new members may need a vouch.
-        if self.stewards.is_unfinished
-            && self.apply(self.stewards.plans.len() - 1)?.is_err()
-            && self.stewards.is_unfinished
-        {
+        let has_failed = self.stewards.is_unfinished && self.apply(self.stewards.plans.len() - 1)?.is_err();
+        if has_failed && self.stewards.is_unfinished {
             self.all_are_led()?;
             _ = self.apply(self.stewards.plans.len() - 1)?;
         }
