@@ -19,7 +19,7 @@ impl Stall {
 
     /// What the operators can do about it.
     pub fn advice(&self) -> Vec<String> {
-        let (Self { vouch, copied, restored, outrun, .. }, mut advice) = (self, Vec::new());
+        let (Self { vouch, copied, restored, outrun, emptied, .. }, mut advice) = (self, Vec::new());
         if !outrun.is_empty() {
             advice.push(format!(
                 "the data of {} ends before a change of members that is known to have happened. Start a member that has \
@@ -38,6 +38,12 @@ impl Stall {
                 "{} run on copies of their data, and do not count until the committee has met again. Start the members \
                  that it waits for. If their data is lost, the stewards must recover the committee: see `keelway recover --help`",
                 restored.join(", ")
+            ));
+        } else if !emptied.is_empty() {
+            advice.push(format!(
+                "{} answer, but do not hold its data. If that is lost, the stewards must recover the committee: see \
+                 `keelway recover --help`",
+                emptied.join(", ")
             ));
         }
         if !vouch.is_empty() {

@@ -153,6 +153,9 @@ pub struct Stall {
     /// The members that answer, if all their logs end before a change of members that is known to have happened.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub outrun: Vec<String>,
+    /// The members that answer without its data, if the others are no majority.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub emptied: Vec<String>,
     /// What it waits for outside itself, if all its members are back from a cold start.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cold: Option<String>,
@@ -387,10 +390,21 @@ impl Survey {
                 copied: copied(),
                 restored: restored(),
                 outrun: outrun(),
+                emptied: self.emptied(committee),
                 cold: cold.map(|awaited| awaited.explain(|node| self.name(node))),
             })
         };
         self.committees.iter().filter_map(stall).collect()
+    }
+
+    fn emptied(&self, committee: &Committee) -> Vec<String> {
+        let lists_all = |member: &PublicKey| {
+            let seats = self.nodes.get(member).and_then(|node| node.seats.as_ref());
+            seats.is_some_and(|seats| seats.total == seats.seats.len())
+        };
+        let is_empty = |member: &&PublicKey| lists_all(member) && !committee.present.contains_key(*member);
+        let empty = Vec::from_iter(committee.members.iter().filter(is_empty).map(|member| self.name(member)));
+        if 2 * empty.len() >= committee.members.len() { empty } else { Vec::new() }
     }
 
     /// The stalls in which any of `nodes` would have a part, were they all stopped.
@@ -426,6 +440,7 @@ impl Survey {
                     copied: Vec::new(),
                     restored: Vec::new(),
                     outrun: Vec::new(),
+                    emptied: Vec::new(),
                     cold: None,
                 }
             })

@@ -175,3 +175,10 @@ fn a_survey_says_that_it_may_lack_the_children_of_a_committee_that_is_wholly_sil
     survey.add(keelway_core::Charted { committee, generation: 0, members, outgoing: Vec::new() });
     assert!(may_be_short(&survey) && survey.unsurveyed() == [committee]);
 }
+
+#[test]
+fn a_majority_that_answers_on_new_disks_is_sent_to_the_stewards() {
+    let nodes = MEMBERS.into_iter().zip([1, 0, 0]).map(|(key, held)| member(key, held));
+    let stalls = Survey::new(nodes.collect(), [].iter(), None).stalls(&[]);
+    assert!(stalls[0].advice()[0].contains("keelway recover") && stalls[0].emptied.len() == 2);
+}
