@@ -20,7 +20,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
-| [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short` |
+| [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 
 ## Fixed
@@ -149,12 +149,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
-| [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `vouching-in-turn-splits-members`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard` |
+| [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `staggered-backups-never-restore`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard` |
 | [A lost birth passed for that of a new child of the same name](lost-birth-passes-for-its-namesake.md) |  |
-| [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `lost-birth-strands-namespace`, `power-cut-strands-reborn-child` |
+| [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `gateway-keeps-lost-child` |
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
-| [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-child-spreads-by-witness`, `lost-child-blocks-restore` |
-| [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `one-confirmed-backup-erases-two-members`, `mending-overtaken-copies-loses-writes` |
+| [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-backup-brings-lost-child` |
+| [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
@@ -175,7 +175,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
 | [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
-| [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `newcomer-with-lost-child-strands-namespace` |
+| [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
 | [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
 | [`node init` saved settings that it refused, and other commands did not read them](node-commands-and-their-settings.md) |  |
@@ -202,7 +202,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
-| [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `leaderless-parent-stops-objecting`, `crash-backup-passes-over-objection` |
+| [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
 | [After repeated partial cuts, a failover took 12 s](patient-leader-delays-failover.md) |  |
 | [A paused TypeScript client made a spare dial for each slow answer](paused-client-dials-again.md) |  |
 | [A TypeScript follow timed out 30 s after its program had paused](paused-follow-times-out.md) | `paused-follow-times-out` |
@@ -249,6 +249,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-roster-undoes-new-addresses` |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
+| [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-parent-forks-living-child` |
+| [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-parent-forks-living-child` |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
@@ -257,7 +259,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
-| [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `rsynced-snapshots-make-no-leap` |
+| [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `lost-backup-replaces-saved-writes` |
 | [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
 | [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
 | [Saved names behind a refused write were told `predecessor_lost`](saved-names-told-predecessor-lost.md) |  |

@@ -1,6 +1,6 @@
 # After a restore, namespaces went to a child that nobody held
 
-Scripts: `lost-birth-strands-namespace`, `power-cut-strands-reborn-child`
+Scripts: `gateway-keeps-lost-child`
 State: fixed
 
 A model that tested restores found both ways. In each, a restore had lost a child's birth, new writes were saved, and the parent then recorded a child that no member had. Nobody served its namespaces again. Both came with [the fix for lost charters](lost-charter-erases-restored-committee.md), and 0.3.0 has neither.

@@ -1,6 +1,6 @@
 # Handovers of a lost history erased a restored committee
 
-Scripts: `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`, `lost-grandchild-takes-namespaces`, `second-restore-leaps-short`
+Scripts: `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`
 State: open after a failed attempt
 
 A model that tested restores found both. Three members were restored from before a move, were confirmed, and saved new writes. A gateway that had been off still held the move's charters. When a member rebooted and asked around, all three learned them, gave up their seats and erased their data.

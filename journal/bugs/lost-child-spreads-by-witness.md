@@ -1,6 +1,6 @@
 # A lost child's entries spread through its parent, and replaced saved writes
 
-Scripts: `lost-child-spreads-by-witness`, `lost-child-blocks-restore`
+Scripts: `lost-backup-brings-lost-child`
 State: fixed
 
 A model that tested [the fix for lost children](lost-backup-replaces-saved-writes.md) found both, and that fix had brought them in. Two members were put back from backups beside a third that kept its disk, and at least one backup held a child that an earlier restore had lost.

@@ -1,6 +1,6 @@
 # Confirmed backups of an undone history went on beside the present one
 
-Scripts: `one-confirmed-backup-erases-two-members`, `mending-overtaken-copies-loses-writes`
+Scripts: `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child`
 State: fixed
 
 The simulator's random restores found it in seeds 118200506 and 120000633, and a model that tested restores found it on real processes. A restore had undone a carve-out or a move. A backup from before that restore was later put back and confirmed, while the present members ran and reached it.

@@ -1,6 +1,6 @@
 # A newcomer whose backup held a lost child took a namespace from the whole network
 
-Scripts: `newcomer-with-lost-child-strands-namespace`
+Scripts: `crash-backup-passes-over-objection`
 State: fixed
 
 A model that tested the operator's tools found it. A namespace was carved out and moved, and a restore undid that. A node with no seat was later put back from a backup that held the child. It got a seat in the parent, and led it.

@@ -1,6 +1,6 @@
 # A parent stopped objecting before it had borne a lost child again
 
-Scripts: `leaderless-parent-stops-objecting`, `crash-backup-passes-over-objection`
+Scripts: `crash-backup-passes-over-objection`
 State: fixed
 
 A model that tested [objections](lost-history-goes-on-beside-the-present.md) found both on real processes. Its scripts were lost, and these were written again from their names.

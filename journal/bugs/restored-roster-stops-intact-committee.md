@@ -1,6 +1,6 @@
 # Restoring the roster stopped a committee that had lost nothing
 
-Scripts: `restored-roster-stops-intact-committee`
+Scripts: `restored-parent-forks-living-child`
 State: fixed
 
 A model that tested the operator's tools found it, in [the fix for a lost roster](gateway-keeps-lost-roster.md). Three nodes joined after the founders' backups, and a namespace's own committee moved to them. Seconds after the founders were restored and confirmed, that committee stopped, with all its members running on their own disks.

@@ -1,6 +1,6 @@
 # A restored roster undid new addresses, and stopped a committee that had lost nothing
 
-Scripts: `restored-roster-undoes-new-addresses`
+Scripts: `restored-parent-forks-living-child`
 State: fixed
 
 A model that tested restores found it. The members of a namespace's own committee got new addresses after the roster's backups. Once the roster was restored they went on over their open links, and lost each other at their next restarts.

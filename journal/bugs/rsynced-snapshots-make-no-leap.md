@@ -1,6 +1,6 @@
 # A network that was rsynced back from snapshots made no leap
 
-Scripts: `rsynced-snapshots-make-no-leap`
+Scripts: `lost-backup-replaces-saved-writes`
 State: fixed
 
 A model that tested restores found it. Three running nodes were put back from snapshots with `rsync -a --delete`. None noticed, so the committee went on unconfirmed and without a leap of terms. One member later came back from a snapshot of the undone history, and its entries replaced saved writes.
