@@ -186,6 +186,9 @@ pub struct ReplicaStatus {
     pub last_index: u64,
     pub commit: u64,
     pub applied: u64,
+    /// The namespaces' entries in its log past that. It does not know them to be committed, so no backup holds them.
+    #[serde(default)]
+    pub unsettled_entries: u64,
     pub log_time_ms: u64,
 }
 

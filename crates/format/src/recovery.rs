@@ -87,6 +87,8 @@ pub struct Seat {
     pub generation: u64,
     /// Zero if it has yet to copy the committee's data.
     pub last_index: u64,
+    /// The namespaces' entries in its log that it has not applied, and that no backup holds.
+    pub unsettled_entries: u64,
     /// Whether the committee has yet to take this start back.
     pub is_gated: bool,
     /// Whether it is gated, and its data is known to have been copied.

@@ -53,6 +53,9 @@ impl Stall {
                 vouch.join(", ")
             ));
         }
+        if advice.is_empty() && !self.waits_for.is_empty() {
+            advice.push("if their data is lost, the stewards must recover the committee: see `keelway recover --help`".into());
+        }
         advice
     }
 }

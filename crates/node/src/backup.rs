@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
-use keelway_core::{Command, begin_backup, entries_past_checkpoint};
+use keelway_core::{Command, ReplicaStatus, Status, begin_backup, entries_past_checkpoint};
 use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
 use keelway_store::StoreError;
 use serde::Deserialize;
@@ -48,7 +48,7 @@ pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter
 pub struct Saved {
     pub network: NsId,
     pub was_running: bool,
-    /// See [`entries_past_checkpoint`].
+    /// The entries in the node's journal that it does not know to be committed, but for those that a leader is settling.
     pub left_out: u64,
 }
 
@@ -66,11 +66,15 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
         Err(StoreError::Locked(_)) => {
             let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
             let cure = "the running node did not finish the backup: see its log, and try again";
-            return admin.download(&path, out).await.context(cure).map(|()| Saved {
-                network,
-                was_running: true,
-                left_out: 0,
-            });
+            admin.download(&path, out).await.context(cure)?;
+            let is_stalled_there = |one: &&ReplicaStatus| {
+                let overlaps =
+                    |other: Prefix| other == prefix || other.is_above(&prefix) || prefix.is_above(&other);
+                one.leader.is_none() && one.committee.parse().is_ok_and(overlaps)
+            };
+            let replicas = admin.get::<Status>("/status").await.context(cure)?.replicas;
+            let left_out = replicas.iter().filter(is_stalled_there).map(|one| one.unsettled_entries).sum();
+            return Ok(Saved { network, was_running: true, left_out });
         }
         disk => disk.with_context(|| data.to_string())?,
     };

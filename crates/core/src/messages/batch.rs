@@ -205,6 +205,12 @@ impl Batch {
         Run { time: section.time, count, writes: self.data.slice(at..at + len as usize) }
     }
 
+    /// How many entries it gives the namespaces under `prefix`.
+    pub(crate) fn entries_under(&self, prefix: Prefix) -> u64 {
+        let sections = self.header.sections.iter().filter(|section| prefix.covers(section.ns));
+        sections.map(|section| u64::from(section.accepted.count)).sum()
+    }
+
     pub(crate) fn write_count(&self) -> usize {
         self.header.sections.iter().map(Section::writes).sum()
     }

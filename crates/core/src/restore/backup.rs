@@ -2,8 +2,9 @@
 
 use crate::admission::Standing;
 use crate::batch::Batch;
-use crate::record::{Record, Row, Step};
+use crate::record::{Checkpoint, Record, Row, Step};
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use keelway_format::{Directory, FirstPolicy, Handover, Prefix, PublicKey, Time, decode};
 use keelway_recover::{Backup, Range, Source};
 use keelway_store::{Disk, StoreError};
@@ -35,17 +36,26 @@ pub fn begin_backup(
     Ok(Backup::new(Source { node, time, directory, tickets }, Range::new(prefix, &[])))
 }
 
-/// How many entries under `prefix` a stopped node has journalled since its last checkpoint. No backup holds them, since
-/// only their committee can tell whether they were committed.
+/// How many entries under `prefix` a stopped node's journal holds that its index does not. No backup holds them.
 pub fn entries_past_checkpoint(disk: &Disk, prefix: Prefix) -> Result<u64, StoreError> {
-    let mut entries = 0;
-    for (_, record) in keelway_store::journal_tail(disk)? {
+    let count = |record: Bytes| {
         let mut body = &record[..];
-        if let Ok(Record::Replica(_, Step::Entry { config: None, .. })) = Record::deserialize(&mut body) {
-            let sections = Batch::parse(record.slice_ref(body)).unwrap_or_default().header.sections;
-            let counts = sections.iter().filter(|section| prefix.covers(section.ns));
-            entries += counts.map(|section| u64::from(section.accepted.count)).sum::<u64>();
+        match Record::deserialize(&mut body) {
+            Ok(
+                Record::Replica(_, Step::Entry { config: None, .. })
+                | Record::Copy(_, Step::Entry { config: None, .. }),
+            ) => Batch::parse(record.slice_ref(body)).unwrap_or_default().entries_under(prefix),
+            _ => 0,
         }
-    }
+    };
+    let mut entries = keelway_store::journal_tail(disk)?.into_iter().map(|(_, record)| count(record)).sum();
+    keelway_store::scan_meta(disk, |key, value| {
+        if let Row::Replica(_) = decode(key)? {
+            for at in decode::<Checkpoint>(value)?.tail {
+                entries += count(keelway_store::read_record(disk, at)?);
+            }
+        }
+        Ok(())
+    })?;
     Ok(entries)
 }

@@ -300,6 +300,21 @@ fn a_backup_holds_what_was_just_saved_or_says_that_it_does_not() {
 }
 
 #[test]
+fn a_survivor_that_was_killed_gives_each_saved_entry_or_counts_it() {
+    let shell = Shell::with_network(3);
+    shell.ok(&format!("{CREATE}; seq 200 | keelway write auction --lines"));
+    // With node3 away, node1 is in the last write's majority.
+    shell.ok("kill -KILL $(cat home/dev/node3/node.pid); keelway write auction last; keelway dev stop");
+    shell.ok("keelway dev start node1");
+    eventually(&shell, "keelway status | grep 'the stewards must recover'; test ${PIPESTATUS[1]} = 0");
+    let made = shell.json(0, &on("node1", "--replace"));
+    let (entries, left_out) = (made["entries"].as_u64().unwrap(), made["left_out"].as_u64().unwrap());
+    assert_eq!(entries + left_out, 204, "{made}");
+    let plan = shell.json(0, "keelway recover plan node1.kwb --lost-silent --out plan --timeout 2s");
+    assert_eq!(plan["unsettled"][0]["entries"].as_u64().unwrap_or(0), left_out, "{plan}");
+}
+
+#[test]
 fn bad_files_and_a_second_plan_for_one_era_are_refused() {
     let (shell, other) = (Shell::with_network(3), Shell::offline());
     other.ok(&format!("keelway dev --detach --nodes 1; {}", on("node1", "--replace")));

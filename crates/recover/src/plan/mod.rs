@@ -57,6 +57,15 @@ pub struct Findings {
     pub taken: Taken,
     /// The nodes that are named lost, and answer.
     pub answering_lost: Named,
+    pub unsettled: Vec<Unsettled>,
+}
+
+/// Entries in one member's log that it does not know to be committed. The plan has them only if another member knew.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unsettled {
+    pub node: PublicKey,
+    pub committee: Prefix,
+    pub entries: u64,
 }
 
 /// Makes an unsigned plan from the named `backups`, and writes its seeds to `seed`.
@@ -119,6 +128,11 @@ pub fn plan(
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
     }
+    let seats = all_surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(|seat| (*node, seat)));
+    let unsettled = seats
+        .filter(|(_, seat)| seat.unsettled_entries > 0 && decree.replaces(&seat.committee))
+        .map(|(node, seat)| Unsettled { node, committee: seat.committee, entries: seat.unsettled_entries })
+        .collect();
     let writes = roster.writes_for(&decree, &directory);
     let head = file::Head {
         founding: options.founding,
@@ -130,7 +144,7 @@ pub fn plan(
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),
-        Findings { origins, taken, answering_lost: inquest.name(answering_lost) },
+        Findings { origins, taken, answering_lost: inquest.name(answering_lost), unsettled },
     ))
 }
 

@@ -160,8 +160,17 @@ impl Nodes {
         let disk = &self.holders[at].as_ref()?.disk;
         let (committee, member) = (Prefix::default(), crate::support::members(&[at as u32])[0]);
         let (is_gated, is_copy, has_leader, leads) = (false, false, true, true);
-        let seat =
-            Seat { committee, member, generation: 0, last_index: 9, is_gated, is_copy, has_leader, leads };
+        let seat = Seat {
+            committee,
+            member,
+            generation: 0,
+            last_index: 9,
+            unsettled_entries: 3,
+            is_gated,
+            is_copy,
+            has_leader,
+            leads,
+        };
         Some(match step {
             Step::Survey { .. } => {
                 let (eras, rotations, next) = Default::default();

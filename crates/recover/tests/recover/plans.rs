@@ -2,7 +2,7 @@ use crate::paper::{History, Holder, Nodes, Planned, STEWARD, damaged, options};
 use crate::support::{decree, decreed, directory, key, node_key};
 use keelway_format::{Change, Grants, Prefix, Retention};
 use keelway_marks::without_rule;
-use keelway_recover::{Error, Options, PassedOver, Plan, Tail, apply};
+use keelway_recover::{Error, Options, PassedOver, Plan, Tail, Unsettled, apply};
 use std::io::Cursor;
 
 fn lot() -> History {
@@ -115,7 +115,8 @@ fn a_committee_that_has_a_leader_is_never_replaced() {
 #[test]
 fn an_idle_leader_whose_members_have_new_disks_is_replaced() {
     let plan = || Nodes { leader: Some(1), has_new_disks: true, ..Nodes::emptied() }.plan(options(), &[]);
-    assert!(plan().is_ok());
+    let unsettled = Unsettled { node: node_key(1).public(), committee: Prefix::default(), entries: 3 };
+    assert_eq!(plan().unwrap().findings.unsettled, [unsettled]);
     assert!(matches!(without_rule("recover.leaders_need_their_disks", plan), Err(Error::NothingLost)));
 }
 

@@ -650,6 +650,7 @@ impl Replica {
             last_index: self.raft.last_index(),
             commit: self.raft.commit(),
             applied: self.applied,
+            unsettled_entries: self.slots.iter().map(|slot| slot.entries()).sum(),
             log_time_ms: self.ledger.time.0,
         }
     }

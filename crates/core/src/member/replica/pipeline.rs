@@ -36,6 +36,10 @@ impl Slot {
         Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None }
     }
 
+    pub fn entries(&self) -> u64 {
+        self.candidate.batch.entries_under(Default::default())
+    }
+
     /// None for Raft's own entries.
     pub fn time(&self) -> Option<Time> {
         Batch::time_of(&self.candidate.batch.data)

@@ -49,6 +49,7 @@ impl Surveyor {
                 member: replica.seat.member,
                 generation: status.generation,
                 last_index: status.last_index,
+                unsettled_entries: status.unsettled_entries,
                 is_gated: status.gated,
                 is_copy: status.copied,
                 has_leader,

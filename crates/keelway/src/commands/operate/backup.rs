@@ -43,9 +43,14 @@ impl Args {
         (json["network"], json["bytes"], json["online"]) = (json!(network), json!(bytes), json!(was_running));
         json["left_out"] = json!(left_out);
         if left_out > 0 {
+            let cure = if was_running {
+                "Another member's backup may hold them"
+            } else {
+                "Start it, and back it up again"
+            };
             print::note(format_args!(
-                "The backup lacks the {left_out} entries that the node took after its last checkpoint, which may have been \
-                 saved. To get them, start the node, let it rejoin its committees and back it up again."
+                "The backup lacks {left_out} entries in the node's journal that may have been saved, but that it does not \
+                 know to be committed. {cure}."
             ));
         }
         let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use keelway_client::{Client, Trust};
 use keelway_format::Prefix;
 use keelway_ops::recovery::{self, Sockets};
-use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals};
+use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled};
 use serde_json::json;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -138,7 +138,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -154,6 +154,10 @@ fn describe(
     json["uncertified"] = taken.tails.iter().map(tail).collect();
     let passed_over = |&PassedOver { ns, size, backup, resumed_in }| json!({"ns": ns, "last_seq": size, "file": files[backup], "resumed_in": resumed_in});
     json["passed_over"] = taken.passed_over.iter().map(passed_over).collect();
+    let unsettled = unsettled.iter().map(|Unsettled { node, committee, entries }| {
+        json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
+    });
+    json["unsettled"] = unsettled.collect();
     json["answering_lost"] =
         answering_lost.0.iter().map(|(key, name)| json!({"key": key, "name": name})).collect();
     json
@@ -161,7 +165,7 @@ fn describe(
 
 fn show(
     plan: &Plan,
-    Findings { origins, taken, .. }: &Findings,
+    Findings { origins, taken, unsettled, .. }: &Findings,
     files: &[String],
     out: &mut Out,
 ) -> Result<()> {
@@ -174,6 +178,13 @@ fn show(
         out.text(format_args!(
             "Committee {} keeps {entries} entries of {namespaces} namespaces",
             new.committee
+        ))?;
+    }
+    for Unsettled { node, committee, entries } in unsettled {
+        let node = plan.name(node).map_or_else(|| node.to_string(), String::from);
+        out.text(format_args!(
+            "{node} holds {entries} more entries of committee {committee}, which it does not know to be committed. \
+             They may have been saved, and are lost unless another backup holds them"
         ))?;
     }
     for Tail { ns, first, last, backup } in taken.tails.iter().take(LISTED) {
