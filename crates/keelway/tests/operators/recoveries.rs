@@ -309,7 +309,8 @@ fn a_survivor_that_was_killed_gives_each_saved_entry_or_counts_it() {
     eventually(&shell, "keelway status | grep 'the stewards must recover'; test ${PIPESTATUS[1]} = 0");
     let made = shell.json(0, &on("node1", "--replace"));
     let (entries, left_out) = (made["entries"].as_u64().unwrap(), made["left_out"].as_u64().unwrap());
-    assert_eq!(entries + left_out, 204, "{made}");
+    // The roster has one entry, `shared` two and `auction` 202.
+    assert_eq!(entries + left_out, 205, "{made}");
     let plan = shell.json(0, "keelway recover plan node1.kwb --lost-silent --out plan --timeout 2s");
     assert_eq!(plan["unsettled"][0]["entries"].as_u64().unwrap_or(0), left_out, "{plan}");
 }
