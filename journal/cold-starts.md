@@ -58,4 +58,6 @@ The second goes by the leader's committed entries, and not by its term. Otherwis
 ## What else turned up
 
 `a_leader_does_not_give_its_surplus_away_twice` passed on its one seed and failed on four of ten, once the inquiry's timers were gone. A node that had just been given leads judged its share by reports that did not show the others' gains yet.
-It now waits two reviews after gaining one, and all ten seeds take the least number of handovers.
+It now waits two reviews after gaining one. Its neighbour then failed in the same way, since a lead that is changing hands is in no report, so a leader goes by the highest total that it has lately seen. Both pass on twelve seeds.
+
+Seed 2298 left a move joint for good. The roster's log time was ten minutes behind, so each post's deadline was too far ahead, and each errand's client forgot the correction. That used to cost only a late record. An errand now signs once more.

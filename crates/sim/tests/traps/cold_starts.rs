@@ -243,6 +243,19 @@ fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
     });
 }
 
+#[test]
+fn members_whose_clocks_are_ahead_of_the_rosters_still_record_their_move() {
+    needs("core.posts_go_by_the_rosters_time", "the end of the move", || {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        for node in [A, B, C, D] {
+            stage.hosts[node].clock_ms = 3_600_000;
+            stage.restart(node);
+        }
+        try_move(&mut stage, child, &[A, B, D])?;
+        stage.insist("the end of the move", |world| has_moved(world, child))
+    });
+}
+
 // Rule 4.
 
 /// The roster's committee moves to D, E and F, and its former members' images reach only `reached`.

@@ -33,6 +33,7 @@ mod half_served;
 mod idle;
 mod invitations;
 mod late_seats;
+mod leaps;
 mod members;
 mod moves;
 mod newcomers;

@@ -115,6 +115,12 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     // Other leaders see the same light member. If each drew level with it, it would end up with the most.
     let peers = || heirs.iter().filter(|heir| !heir.has_slow_disk && is_no_farther(heir));
     let total: u64 = peers().map(|heir| u64::from(heir.report.leads)).sum();
+    // A lead that is changing hands may be in neither node's report.
+    let (most, seen_at) = &mut lead.care.most_leads;
+    if total >= *most || *seen_at + 2 * repair.review_every <= now {
+        (*most, *seen_at) = (total, now);
+    }
+    let total = if rule("core.leads_are_evened_once_a_period") { *most } else { total };
     let has_surplus = u64::from(own.report.leads) > total.div_ceil(peers().count().max(1) as u64)
         || !rule("core.leaders_give_only_their_surplus");
     let is_strained = host.link.strain.patience(now) > host.tuning.ping_timeout;

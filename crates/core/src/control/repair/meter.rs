@@ -128,6 +128,8 @@ pub(crate) struct Care {
     pub writers: Option<(String, Duration)>,
     /// Since when this leader's disk has been much slower than a follower's.
     pub slow_since: Option<Duration>,
+    /// The most leads that the members have lately had between them, and when.
+    pub most_leads: (u64, Duration),
     /// A committed index that this leader has yet to flush, and since when.
     pub(super) outpaced: Option<(Index, Duration)>,
     pub slowest_flight: Flights,

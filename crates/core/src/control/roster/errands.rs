@@ -6,7 +6,7 @@
 use crate::host::Host;
 use crate::{Event, Input, Session};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Decline, Seq};
+use keelway_format::{Decline, NotYet, Refusal, Seq};
 use keelway_marks::{mark, rule};
 use keelway_protocol::{
     self as client, Client, Command, Conn, Draft, Id, Place, Read, ReadError, Start, Trust,
@@ -30,6 +30,8 @@ struct Errand {
     client: Client,
     session: Session,
     conn: Conn,
+    /// A post that may be signed once more, if its deadline turns out not to suit the roster's time.
+    draft: Option<Draft>,
 }
 
 #[derive(Default)]
@@ -138,12 +140,14 @@ impl Errands {
             read_ahead_bytes: READ_AHEAD_BYTES,
             ..Default::default()
         };
+        let draft = if let Command::Write { draft, .. } = &command { Some(draft.clone()) } else { None };
         let config = client::Config { urls: vec!["this node".into()], discover: false, tuning };
         let mut client = Client::new(config, trust, host.random.random());
         client.handle(now(host), client::Input::Command(ERRAND, command));
         self.sessions += 1;
         let session = Session(u64::MAX - self.sessions % crate::outbox::ERRAND_SESSIONS);
-        (self.open, self.due) = (Some(Box::new(Errand { client, session, conn: Conn(0) })), host.now.elapsed);
+        (self.open, self.due) =
+            (Some(Box::new(Errand { client, session, conn: Conn(0), draft })), host.now.elapsed);
     }
 }
 
@@ -229,6 +233,15 @@ impl Errand {
                         }
                         return Some(result.is_ok());
                     }
+                    // The answer has corrected this client's clock, and the next errand's would be as wrong as before.
+                    client::Output::Event(client::Event::Written(_, written))
+                        if is_mistimed(written.outcome)
+                            && rule("core.posts_go_by_the_rosters_time")
+                            && let Some(draft) = self.draft.take() =>
+                    {
+                        let write = Command::Write { draft, timeout: PATIENCE };
+                        self.client.handle(now, client::Input::Command(ERRAND, write));
+                    }
                     client::Output::Event(client::Event::Written(_, written)) => {
                         match written.saved() {
                             Ok(seq) => host.control.folded.hear_of(seq),
@@ -241,6 +254,14 @@ impl Errand {
             }
         }
     }
+}
+
+fn is_mistimed(outcome: client::Outcome) -> bool {
+    use client::Outcome;
+    matches!(
+        outcome,
+        Outcome::NotYet(NotYet::DeadlineTooFar { .. }) | Outcome::Refused(Refusal::Expired { .. })
+    )
 }
 
 /// A recovered roster may lack handovers until it holds its own decree, so until then no read of it is good enough.
