@@ -155,6 +155,7 @@ impl Recovered {
                     self.tombstones.remove(&committee);
                 }
             }
+            Step::Commit { index, term } => self.replica(&committee)?.commit = Some((index, term)),
             Step::Vote(vote) => self.replica(&committee)?.vote = vote,
             Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
             Step::Entry { index, term, config } => {

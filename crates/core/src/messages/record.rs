@@ -48,6 +48,11 @@ pub(crate) enum Step {
     Discard,
     /// Only 0.4.0 wrote it. The replica is dropped, and leaves no tombstone.
     Abandon,
+    /// This entry is committed. A replica that restarts and finds no leader can still apply up to it.
+    Commit {
+        index: Index,
+        term: Term,
+    },
 }
 
 /// A node's place on a committee.

@@ -297,7 +297,7 @@ fn a_deposed_leader_that_restarts_in_mid_catch_up_finds_no_fault_with_its_old_ta
 
 #[test]
 fn a_bad_batch_in_an_overtaken_tail_does_not_block_an_election_that_needs_everyone() {
-    needs("raft.quorums_end_disputes", STUCK, || {
+    needs_after_forgetting("raft.quorums_end_disputes", STUCK, || {
         let mut plan = plan();
         (plan.tuning.index_every, plan.tuning.log_window_bytes, plan.link_delay) = (ms(20_000), 2_000, ms(5));
         let mut stage = Stage::with(plan)?;

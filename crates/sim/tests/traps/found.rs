@@ -116,7 +116,7 @@ fn a_power_cut_just_after_a_move_does_not_strand_a_member_that_missed_it() {
         stage.end()
     };
     holds(script);
-    unannounced(|| needs("core.handovers_are_learned_from_the_tail", STUCK, script));
+    unannounced(|| needs_after_forgetting("core.handovers_are_learned_from_the_tail", STUCK, script));
 }
 
 #[test]

@@ -61,6 +61,14 @@ pub fn needs_without_clearances(rule: &'static str, broken: &str, script: impl F
     needs_beside("raft.cold_quorums_need_a_clearance", rule, broken, script);
 }
 
+/// As [`needs`], for a script in which a restarted member must have forgotten what was committed. That is so only of
+/// its last batches, which are hard to aim at, so the rule is removed from members that forget all since a checkpoint.
+#[track_caller]
+pub fn needs_after_forgetting(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
+    holds(&script);
+    needs(rule, broken, || without_rule("core.commits_are_journalled", &script));
+}
+
 /// As [`holds`], once with the leader as the member that serves, and once with a follower.
 #[track_caller]
 pub fn holds_at_each_member(script: impl Fn(usize) -> Verdict) {

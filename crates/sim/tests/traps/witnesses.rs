@@ -9,7 +9,7 @@ use keelway_sim::{Failure, Party, Plan, ms};
 
 #[test]
 fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
-    needs("core.witnesses_are_certified", STUCK, || {
+    needs_after_forgetting("core.witnesses_are_certified", STUCK, || {
         let mut stage = Stage::new()?;
         let backups = [D, E].map(|node| (node, stage.hosts[node].memory.backup()));
         stage.move_to(root(), &[A, D, E])?;

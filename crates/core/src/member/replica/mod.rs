@@ -121,22 +121,25 @@ pub(crate) struct Saved {
     pub vote: Vote<Member>,
     pub origin: Origin,
     pub tail: Vec<(Entry<Member>, Placed)>,
+    /// The last entry that the journal says is committed.
+    pub commit: Option<(Index, keelway_raft::Term)>,
 }
 
 impl Saved {
     pub fn new(seat: Seat, vote: Vote<Member>, origin: Origin) -> Self {
-        Self { seat, vote, origin, tail: Vec::new() }
+        Self { seat, vote, origin, tail: Vec::new(), commit: None }
     }
 }
 
 impl Replica {
     pub fn new(committee: Prefix, saved: Saved, host: &mut Host) -> Self {
-        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail } = saved;
+        let Saved { seat, vote, origin: Origin { base, ledger, carved }, tail, commit } = saved;
         let (applied, now) = (base.index, host.now.elapsed);
         let slots = tail.iter().map(|(entry, placed)| Slot::new(entry, *placed)).collect();
         let entries = tail.into_iter().map(|(entry, _)| entry).collect();
         let seed = host.random.next_u64();
         let mut raft = Raft::new(seat.member, host.start, vote, base, entries, host.tuning.raft, seed, now);
+        commit.into_iter().for_each(|(index, term)| raft.learn_commit(index, term));
         if host.restore.vouched {
             raft.vouch(now);
         }
@@ -482,7 +485,7 @@ impl Replica {
     }
 
     pub fn perform_effects(&mut self, host: &mut Host) {
-        let mut last_ticket = None;
+        let (mut last_ticket, mut saves_entries) = (None, false);
         let (committee, window) = (self.committee, host.tuning.raft.in_flight_bytes);
         let may_carry =
             |to: Member, bytes| host.link.windows.take(to.node, committee, bytes, window, host.now.elapsed);
@@ -512,7 +515,7 @@ impl Replica {
                     let placed =
                         host.storage.append(&Record::Replica(self.committee, step), entry.data.clone());
                     self.push(index, Slot::new(&entry, placed), host);
-                    last_ticket = Some(ticket);
+                    (last_ticket, saves_entries) = (Some(ticket), true);
                     continue;
                 }
                 Effect::SaveVote { vote, ticket } => (Step::Vote(vote), Bytes::new(), ticket),
@@ -521,6 +524,14 @@ impl Replica {
             };
             host.storage.append(&Record::Replica(self.committee, step), body);
             last_ticket = Some(ticket);
+        }
+        // It rides on the entries' flush, so the last batches of a burst stay unknown until the next checkpoint.
+        if saves_entries
+            && let Some(term) =
+                self.raft.term_at(self.raft.commit()).filter(|_| rule("core.commits_are_journalled"))
+        {
+            let step = Step::Commit { index: self.raft.commit(), term };
+            host.storage.append(&Record::Replica(self.committee, step), Bytes::new());
         }
         host.link.windows.send_marks(host.now.elapsed, &mut host.out);
         if let Some(ticket) = last_ticket {

@@ -128,3 +128,20 @@ fn a_seed_carries_trims_retentions_deletions_and_the_ids_of_trimmed_writes() {
         stage.end()
     });
 }
+
+#[test]
+fn a_survivor_that_has_crashed_since_its_last_checkpoint_lacks_only_the_last_batch() {
+    needs("core.commits_are_journalled", WRONG_LOG, || {
+        for survivor in [A, B] {
+            let mut stage = staged(two_committees(7), right())?;
+            ["second", "third", "in doubt"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
+            stage.run_for(ms(10))?;
+            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+            stage.start(survivor);
+            stage.run_for(ms(3_000))?;
+            stage.recover()?;
+            stage.end_in(1, G, &["first", "second", "third"])?;
+        }
+        Ok(())
+    });
+}
