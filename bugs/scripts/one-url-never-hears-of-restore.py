@@ -46,7 +46,7 @@ with Network() as net:
     program = node_program(net, [balancer.url], SCRIPT)
     got["typescript"] = collect(program.stdout)
     cursor = net.home / "lot.cursor"
-    command = net.spawn(
+    net.spawn(
         "read",
         "lot",
         "--follow",
@@ -55,10 +55,11 @@ with Network() as net:
         cursor,
         "--profile",
         "outside",
-        stdout=subprocess.PIPE,
+        stdout=open(net.home / "read.out", "a"),
         stderr=subprocess.STDOUT,
     )
-    got["command"] = collect(command.stdout)
+    net.children.append(subprocess.Popen(["tail", "-fn+1", net.home / "read.out"], stdout=subprocess.PIPE))
+    got["command"] = collect(net.children[-1].stdout)
 
     def follow():
         try:
