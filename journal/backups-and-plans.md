@@ -60,6 +60,9 @@ One node, entries of 1,000 bytes, and a development build. The host's 32 cores h
 
 The node's peak memory rose by at most 1 MB during an online backup. Checking holds a window of 32 MiB, one namespace's named IDs and its automatic IDs that have not expired.
 
+An auction of 2,000 bids a second on three nodes ran for 8 s, alternately alone and while the leader backed up 200 MB over and over. Its p99 was 268, 152 and 150 ms alone, and 243, 194 and 246 ms beside the backups.
+The host's load was over 100, so that shows little. It needs measuring again on a calm host, and a backup has no throttle until then.
+
 ## Limits
 
 - A plan cannot be made from a roster that lacks a change of stewards which some node knows of. It needs a later backup, or that node named lost.
@@ -83,3 +86,4 @@ Thirty-three scripts confirmed a restore or used a kit that did, apart from thos
 | `staggered-backups-never-restore` | `vouching-in-turn-splits-members` |
 
 The variants that set clocks wrong, or timed a fault against a confirmation, went with the leap that they tested.
+`discard-waits-for-dead-parent` now demands that the newcomer votes while the roster is down, and that the move ends once it is back, since a move stays joint until the roster records it.

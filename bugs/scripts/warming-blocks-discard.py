@@ -19,7 +19,7 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     move(net, "00/0", [n1, n2, n4], 40) or setup_failed("n3 does not leave")
     client = keelway.connect([n1.url], net.id, key=own_key(net), timeout=60)
     keys = [keelway.Key.generate().public for _ in range(8400)]
-    rooms = [net.create(f"room{number}", "--public") for number in range(60)]
+    rooms = [net.create(f"room{number}") for number in range(60)]
     for room in rooms:
         net.ok("ns", "resume", room)
         for first in range(0, len(keys), 4200):
