@@ -17,6 +17,27 @@ Anybody can make a key, so with no gate anybody can fill every disk. Yet whether
 - The leader adds what it has let through but not yet committed. Otherwise a bulk creation would overshoot by all the batches in flight.
 - Writes come in runs of one namespace, so the last app is remembered, and an ordinary write costs a comparison of keys.
 
+## Several leaders fill one node
+
+Up to 0.4.0 each leader went by its own node's count. A node follows many leaders, so [it held up to four times the limit](bugs/ticket-limit-overshoots.md).
+
+| Option | Why not |
+|---|---|
+| Say that the limit is for each leader | It is a weaker promise, and tells an operator nothing about its disk |
+| Give each committee a fixed part of the limit | A lone namespace would get a sixteenth of it, and a limit of 10 would allow none |
+| Followers report their counts, and leaders go by the highest | Leaders that act at once all see the same room. A bulk creation overshoots before any report comes |
+| A follower withholds its acknowledgement | It would stop the app's neighbours, and a majority commits without it |
+| Ask every member before each write | A round trip to the furthest member for each quiet app's write |
+| **Members lend their room for a few seconds, and leaders have a small overdraft** | Chosen |
+
+- A loan is never given back or stored. It lapses, and what the member counts meanwhile is taken off its loans, so that room is not counted twice near the limit.
+- The overdrafts of all nodes together are 1/128 of the limit on bytes, which members keep back. With 10 GiB and 1,200 nodes that is 70 kB for each leader, so a quiet app asks nothing. Namespaces have no overdraft, so their limit is exact.
+- A quarter of a flood's writes timed out as busy in the first test. Two guesses at wasted loans changed nothing. The limit had been reached in a tenth of a second, and the gateway was slowing a key that is over its quota, as it always has.
+- A leader counted only- A leader counted only a write's payload until it was committed. It now counts what the members will.
+- A voter that is silent for a second is passed over, or one dead node would stop every creation. It can then pass the limit when it catches up.
+- A leader that restarts forgets its overdrafts, and so can run them again.
+- Any strict limit for each node lets a member stop an app by saying that it is full. That is a stall and loses nothing, and a lying member could already cause one by taking the lead.
+
 ## What it lacks
 Counts never fall, since the store does not say whose bytes a trim has freed. Catch-up does not carry tickets, so a new member limits an app only once it has seen one.
 A block holds only where the operator's node leads: a follower that refused batches would stop the app's neighbours too.

@@ -6,6 +6,7 @@ pub(crate) mod copies;
 pub(crate) mod early;
 pub(crate) mod introduction;
 pub(crate) mod ledger;
+pub(crate) mod loans;
 pub(crate) mod manifest;
 pub(crate) mod notes;
 pub(crate) mod peer;

@@ -212,6 +212,9 @@ pub(crate) enum MemberMessage {
     Warm(NsId),
     /// A reader waits for this namespace's floor to pass entries that have aged out.
     Overdue(NsId),
+    /// Answered by `Loan`.
+    Borrow(Box<super::loans::LoanRequest>),
+    Loan(Box<super::loans::LoanRequest>, super::loans::LoanAnswer),
     /// The sender's node has no such replica, or does not know the receiver as a member.
     Missing,
     /// Is this one a voter? The sender's log does not show it.

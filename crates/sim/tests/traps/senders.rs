@@ -41,7 +41,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Member, &["Approved"], &[]),
     (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
-    (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue"], &[]),
+    (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue", "Borrow", "Loan"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),

@@ -2,8 +2,8 @@
 
 use crate::admissions::{govern, opened};
 use crate::stage::*;
-use keelway_format::{Action, Change, NotYet, Ticket, encode, wire::Request};
-use keelway_protocol::{Command, Draft, Outcome};
+use keelway_format::{Action, Change, FirstPolicy, NotYet, Prefix, Ticket, encode, wire::Request};
+use keelway_protocol::{Command, Doubt, Draft, Outcome};
 use keelway_sim::{App, Detail, Failure, Plan, World, ms};
 
 #[test]
@@ -305,4 +305,77 @@ fn a_seat_that_returns_is_counted_once() {
             expect(on_c == on_a && on_d == Some((0, 0)), "C counts as A does")
         });
     }
+}
+
+/// C follows in two committees, which A and D lead. It returns an app of one owner's for each of them in turn.
+fn two_leaders(max_namespaces: u64, max_bytes: u64) -> Result<(World, Vec<App>), Failure> {
+    let mut world =
+        World::new(Plan { tickets: true, ..Plan::calm(7, &[&[A, B, C], &[D, E, C]]) }, 0, Detail::Story);
+    let halves = ["00/1", "80/1"].map(|half| half.parse::<Prefix>().expect("it is a prefix"));
+    world.make_leader(halves[0], A)?;
+    world.make_leader(halves[1], D)?;
+    let app = world.app_under(halves[0]);
+    let named =
+        |number| App::new(app.owner.clone(), FirstPolicy { name: format!("n{number}"), ..app.first.clone() });
+    let mut names = (0..).map(named);
+    let apps =
+        (0..40).map(|at| names.find(|one| halves[at % 2].covers(one.ns)).expect("names never end")).collect();
+    let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+    let ticket =
+        Ticket { max_namespaces, max_bytes, ..draft }.signed(&world.operator_keys[A], world.network());
+    [A, D].into_iter().for_each(|node| world.request(node, Request::Ticket(Box::new(ticket))));
+    Ok((world, apps))
+}
+
+/// Sends them all at once, to A and D in turn, and returns what C then counts.
+fn flood(world: &mut World, drafts: impl Iterator<Item = Draft>) -> Result<(u64, u64), Failure> {
+    let users = [A, D].map(|node| world.user(&[node], false));
+    let sent =
+        Vec::from_iter(drafts.enumerate().map(|(at, draft)| world.send(users[at % 2], draft, ms(20_000))));
+    for write in sent {
+        // A gateway passes on only a trickle of the writes of a key that is over its quota.
+        let is_fit = matches!(
+            world.await_outcome(write)?,
+            Outcome::Saved(_) | OVER_QUOTA | Outcome::Unknown(Doubt::Busy)
+        );
+        expect(is_fit, "each is saved or turned away")?;
+    }
+    world.run_for(ms(1_000))?;
+    Ok(world.app_counts(C).iter().fold((0, 0), |sum, one| (sum.0 + one.namespaces, sum.1 + one.bytes)))
+}
+
+fn creations(apps: &[App]) -> impl Iterator<Item = Draft> {
+    apps.iter().map(|app| Draft::new(app.ns, &app.owner, app.creation()))
+}
+
+#[test]
+fn a_follower_of_two_leaders_comes_to_the_limit_on_namespaces_and_no_further() {
+    needs("core.members_lend_their_room", "the limit holds", || {
+        let (mut world, apps) = two_leaders(10, 1 << 30)?;
+        expect(flood(&mut world, creations(&apps))?.0 == 10, "the limit holds")
+    });
+}
+
+#[test]
+fn a_follower_of_two_leaders_comes_to_the_limit_on_bytes_and_no_further() {
+    needs("core.members_lend_their_room", "the limit holds", || {
+        let (mut world, apps) = two_leaders(10, 1_000_000)?;
+        flood(&mut world, creations(&apps[..2]))?;
+        let writes = (0..2_000).map(|at| Draft::data(apps[at % 2].ns, &apps[0].owner, vec![0; 700]));
+        expect((985_000..=1_000_000).contains(&flood(&mut world, writes)?.1), "the limit holds")
+    });
+}
+
+#[test]
+fn a_member_that_is_down_stops_no_write() {
+    holds(|| {
+        let (mut world, apps) = two_leaders(100, 1 << 30)?;
+        world.kill(C);
+        let user = world.user(&[A], false);
+        for draft in creations(&apps).step_by(2) {
+            let creation = world.send(user, draft, ms(3_000));
+            expect(world.await_outcome(creation)? == Outcome::Saved(1), "it is saved")?;
+        }
+        Ok(())
+    });
 }

@@ -1,20 +1,21 @@
 //! Tickets, quotas and blocks. An app is the key that signed a namespace's first entry.
 //!
-//! Where the network has tickets, every member counts what each app has put on its own disk, and the
-//! leader holds its count against the app's tickets. No node asks another, so a limit is for each
-//! node. The counts go to disk with the entries that they count.
+//! Where the network has tickets, every member counts what each app has put on its own disk. A limit is for each node,
+//! and a leader keeps every member within it by [loans](super::loans). The counts go to disk with the entries that they count.
 //!
 //! A leader puts an app's tickets in the first batch of its term that concerns the app, and again when they change.
 //! A member that skips batches by catching up copies its source's tickets.
 
 use super::allowances::Allowances;
+use super::loans::{Borrower, Lender, Shortfall};
 use super::recall::Recalls;
-use super::tickets::{Standing, Use};
+use super::tickets::Standing;
+use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
 use crate::messages::notes::TicketCursor;
 use crate::record::Row;
 use crate::storage::Storage;
 use foldhash::HashMap;
-use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
+use keelway_format::{Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
 use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
@@ -23,8 +24,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// By now whatever a leader has let through is either counted or lost.
-const SETTLES_IN: Duration = Duration::from_secs(2);
+/// A loan takes one round trip to the members.
+const LOAN_RETRY_MS: u32 = 5;
+
+/// An app, and what one of its tickets allows.
+type Limit = (PublicKey, Use);
 
 /// Each that is news costs its receiver a signature check.
 const TICKETS_PER_STEP: usize = 128;
@@ -36,8 +40,6 @@ pub(crate) type Told = HashMap<PublicKey, u64>;
 struct App {
     key: PublicKey,
     standing: Standing,
-    /// Its use once the batches in flight commit, and until when that holds.
-    promised: (Use, Duration),
     is_unsaved: bool,
     /// Its key in [`Apps::versions`], or 0 if it has no ticket.
     version: u64,
@@ -83,6 +85,8 @@ pub(crate) struct Apps {
     pub copied: HashMap<PublicKey, TicketCursor>,
     arriving: HashMap<NsId, Arriving>,
     pub(super) recalls: Recalls,
+    lender: Lender,
+    borrower: Borrower,
     pub allowances: Allowances,
 }
 
@@ -262,15 +266,56 @@ impl Apps {
         storage.sync();
     }
 
-    /// The leader's word on a write that `log` would accept.
+    /// The leader's word on a write that `log` would accept, for a committee with these voters.
     pub fn admit(
+        &mut self,
+        (log, write): (&Log, &Write),
+        voters: impl Iterator<Item = Member> + Clone,
+        roster: &Roster,
+        time: Time,
+        now: Duration,
+    ) -> Result<(), Decline> {
+        let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? else {
+            return Ok(());
+        };
+        let voters = voters.filter(|_| rule("core.members_lend_their_room"));
+        self.borrower.take(limit, cost, voters, roster.nodes.len() as u64, now).map_err(|shortfall| {
+            match shortfall {
+                Shortfall::Awaited => Decline::Busy { retry_ms: LOAN_RETRY_MS },
+                Shortfall::Full => Decline::NotYet(NotYet::OverQuota),
+            }
+        })
+    }
+
+    /// What to ask of the voters for the writes that were just judged.
+    pub fn take_loan_requests(&mut self, now: Duration) -> Vec<(Member, LoanRequest)> {
+        self.borrower.take_requests(now)
+    }
+
+    pub fn lend(&mut self, request: &LoanRequest, now: Duration) -> LoanAnswer {
+        let used = self.find(request.app).map(|app| app.standing.used).unwrap_or_default();
+        self.lender.lend(request, used, now)
+    }
+
+    pub fn hear_of_loan(
+        &mut self,
+        from: PublicKey,
+        request: &LoanRequest,
+        answer: LoanAnswer,
+        now: Duration,
+    ) {
+        self.borrower.hear(from, request, answer, now);
+    }
+
+    /// Judges a write by this node alone. If a ticket limits it, gives the app with its limit, and the write's cost.
+    fn meter(
         &mut self,
         log: &Log,
         write: &Write,
         roster: &Roster,
         time: Time,
         now: Duration,
-    ) -> Result<(), NotYet> {
+    ) -> Result<Option<(Limit, Use)>, NotYet> {
         if write.body.ns == self.network && revokes_another(log, write, roster) {
             return Err(NotYet::NotEntitled);
         }
@@ -285,11 +330,11 @@ impl Apps {
             || (self.has_tickets && write.body.ns == self.network)
             || log.is_free(&write.body.action)
         {
-            return Ok(());
+            return Ok(None);
         }
         let app = log.policy().map(Policy::creator);
         let creates = app.is_none();
-        let unticketed = if creates && self.has_tickets { Err(NotYet::NoTicket) } else { Ok(()) };
+        let unticketed = if creates && self.has_tickets { Err(NotYet::NoTicket) } else { Ok(None) };
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
             return unticketed;
         };
@@ -300,25 +345,23 @@ impl Apps {
         if tickets.is_empty() {
             return unticketed;
         }
-        let promised = if now < app.promised.1 { app.promised.0 } else { *used };
-        let namespaces = promised.namespaces.max(used.namespaces) + u64::from(creates);
-        let size = write.payload().map_or_else(|| write.encoded_len(), |payload| payload.len());
-        let bytes = promised.bytes.max(used.bytes) + size as u64;
-        let allowed = match creates {
-            true => app.standing.may_create(Use { namespaces, bytes }, roster, time),
-            false => app.standing.may_hold(bytes, roster),
+        let kept = log.policy_entry(write, time).map_or(0, |entry| entry.write.encoded_len());
+        let cost = Use { namespaces: creates.into(), bytes: (write.encoded_len() + kept) as u64 };
+        let limit = match creates {
+            true => app.standing.may_create(used.plus(cost), roster, time),
+            false => app.standing.may_hold(used.plus(cost).bytes, roster),
         };
-        allowed.inspect_err(|_| mark("core.over_quota"))?;
-        app.promised = (Use { namespaces, bytes }, now + SETTLES_IN);
-        Ok(())
+        limit.map(|limit| Some(((app.key, limit), cost))).inspect_err(|_| mark("core.over_quota"))
     }
 
     /// Counts committed entries. A policy entry counts twice, since its second copy outlasts a trim.
     pub fn charge(&mut self, app: PublicKey, growth: &Growth) {
         let kept: usize = growth.policy.iter().map(|entry| entry.write.encoded_len()).sum();
+        let namespaces = u64::from(growth.extent.first == 1);
+        let grown = Use { namespaces, bytes: u64::from(growth.extent.len) + kept as u64 };
         let used = &mut self.change(app).used;
-        used.namespaces += u64::from(growth.extent.first == 1);
-        used.bytes += u64::from(growth.extent.len) + kept as u64;
+        *used = used.plus(grown);
+        self.lender.count(app, grown);
     }
 
     /// Counts what catch-up brings in place of the trimmed entries after `applied`, once the last part has come.
@@ -357,12 +400,9 @@ impl Apps {
     /// Counts space that trims and moves have freed.
     pub fn refund(&mut self, refunds: Vec<(PublicKey, Refund)>, storage: &mut Storage) {
         for (app, refund) in refunds {
-            self.change(app);
-            let App { standing, promised, .. } = &mut self.apps[self.last];
-            for Use { namespaces, bytes } in [&mut standing.used, &mut promised.0] {
-                *namespaces = namespaces.saturating_sub_signed(refund.namespaces);
-                *bytes = bytes.saturating_sub_signed(refund.bytes);
-            }
+            let Use { namespaces, bytes } = &mut self.change(app).used;
+            *namespaces = namespaces.saturating_sub_signed(refund.namespaces);
+            *bytes = bytes.saturating_sub_signed(refund.bytes);
             (self.refunded_at, self.has_refunds) = (storage.remove(Removal::Refund { app, refund }), true);
         }
     }

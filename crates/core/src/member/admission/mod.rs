@@ -3,6 +3,7 @@
 
 mod allowances;
 mod apps;
+mod loans;
 mod recall;
 mod tickets;
 mod urgency;

@@ -2,16 +2,11 @@
 //!
 //! No operator's ticket replaces another's, so none can stop an app that it did not let in.
 
+use crate::messages::loans::Use;
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{NotYet, Ticket, Time, decode_all};
 use keelway_roster::Roster;
-
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Use {
-    pub namespaces: u64,
-    pub bytes: u64,
-}
 
 /// What a node keeps on disk about an app.
 #[derive(Clone, Debug, Default)]
@@ -59,19 +54,21 @@ impl Standing {
         self.tickets.first().into_iter().chain(others)
     }
 
-    /// Whether some ticket lets the app come to `bytes`.
-    pub(super) fn may_hold(&self, bytes: u64, roster: &Roster) -> Result<(), NotYet> {
-        let fits = self.limits(roster).any(|ticket| bytes <= ticket.max_bytes);
-        if fits { Ok(()) } else { Err(NotYet::OverQuota) }
+    /// The limit of the largest ticket that lets the app come to `bytes`.
+    pub(super) fn may_hold(&self, bytes: u64, roster: &Roster) -> Result<Use, NotYet> {
+        let most = self.limits(roster).map(|ticket| ticket.max_bytes).max().filter(|most| bytes <= *most);
+        most.map(|bytes| Use { namespaces: u64::MAX, bytes }).ok_or(NotYet::OverQuota)
     }
 
-    /// Whether some ticket lets the app come to `wanted` by a creation at `time`.
-    pub(super) fn may_create(&self, wanted: Use, roster: &Roster, time: Time) -> Result<(), NotYet> {
+    /// The limits of the largest ticket that lets the app come to `wanted` by a creation at `time`.
+    pub(super) fn may_create(&self, wanted: Use, roster: &Roster, time: Time) -> Result<Use, NotYet> {
         let is_valid = |one: &&Ticket| time <= one.expires && roster.operators.contains_key(&one.operator);
         let mut valid = self.tickets.iter().filter(is_valid).peekable();
         valid.peek().ok_or(NotYet::NoTicket)?;
-        let fits = valid.any(|one| wanted.namespaces <= one.max_namespaces && wanted.bytes <= one.max_bytes);
-        if fits { Ok(()) } else { Err(NotYet::OverQuota) }
+        let limits = valid.map(|one| Use { namespaces: one.max_namespaces, bytes: one.max_bytes });
+        let largest =
+            limits.filter(|limit| wanted.fits_in(*limit)).max_by_key(|limit| (limit.namespaces, limit.bytes));
+        largest.ok_or(NotYet::OverQuota)
     }
 }
 

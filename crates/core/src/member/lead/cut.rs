@@ -11,13 +11,14 @@ use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::frontend::{Answer, ShortKey};
 use crate::host::{BUSY_RETRY_MS, Host};
+use crate::message::MemberMessage;
 use crate::reads::arrears;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::wire::Query;
 use keelway_format::{
-    Decline, Era, Hash, Hashed, Item, ItemTree, NotYet, NsId, Placement, Prefix, Receipt, Retention, Seq,
-    Time, Token, Verdict, challenge,
+    Decline, Era, Hash, Hashed, Item, ItemTree, Member, NotYet, NsId, Placement, Prefix, Receipt, Retention,
+    Seq, Time, Token, Verdict, challenge,
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -68,6 +69,7 @@ struct Turn<'a> {
     aged: Time,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
+    voters: &'a [Member],
     roster: &'a keelway_roster::Roster,
     tuning: &'a Tuning,
     now: Duration,
@@ -94,6 +96,7 @@ impl Lead {
     /// Gives each ready namespace a turn, and proposes what comes of it, if anything does.
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee, era) = (host.now.elapsed, replica.committee, replica.seat.era());
+        let voters = Vec::from_iter(replica.raft.config().all_voters());
         let bar_to_data = replica.bar_to_data(host);
         let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
@@ -144,7 +147,20 @@ impl Lead {
                 self.section(
                     &mut draft,
                     &mut queue,
-                    Turn { ns, committee, era, share, floor, aged, tip, apps, roster, tuning, now },
+                    Turn {
+                        ns,
+                        committee,
+                        era,
+                        share,
+                        floor,
+                        aged,
+                        tip,
+                        apps,
+                        voters: &voters,
+                        roster,
+                        tuning,
+                        now,
+                    },
                 );
                 draft.answers.bulk_bytes += if is_bulk { draft.writes.len() - before } else { 0 };
                 let placement = tip.log.policy().map(|policy| policy.placement());
@@ -157,6 +173,10 @@ impl Lead {
             }
             let is_blocked = !ready || self.recheck.holds(ns, &queue, stamp, host);
             self.queues.put_back(ns, queue, is_blocked);
+        }
+
+        for (voter, request) in host.apps.take_loan_requests(now) {
+            host.out.post(replica.envelope(voter), MemberMessage::Borrow(Box::new(request)));
         }
 
         // It comes before any carve-out, whose child takes the batch's entries along.
@@ -226,7 +246,7 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, era, share, floor, aged, tip, apps, roster, tuning, now } = turn;
+        let Turn { ns, committee, era, share, floor, aged, tip, apps, voters, roster, tuning, now } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -274,8 +294,10 @@ impl Lead {
                     draft.decline(&ask, Decline::Busy { retry_ms: BUSY_RETRY_MS });
                 }
                 Decision::Accept => {
-                    if let Err(why) = apps.admit(&growing.tip.log, write, roster, time, now) {
-                        draft.decline(&ask, Decline::NotYet(why));
+                    if let Err(why) =
+                        apps.admit((&growing.tip.log, write), voters.iter().copied(), roster, time, now)
+                    {
+                        draft.decline(&ask, why);
                         continue;
                     }
                     draft.writes.push(write, &mut section.accepted);

@@ -263,6 +263,11 @@ impl Replica {
             MemberMessage::Warm(ns) if is_leader && self.owns(ns) => {
                 host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
             }
+            MemberMessage::Borrow(request) => {
+                let answer = host.apps.lend(&request, now);
+                host.out.post(self.envelope(from), MemberMessage::Loan(request, answer));
+            }
+            MemberMessage::Loan(request, answer) => host.apps.hear_of_loan(from.node, &request, answer, now),
             MemberMessage::Overdue(ns) if self.owns(ns) => self.on_overdue(ns, host),
             MemberMessage::Missing if self.raft.config().is_member(from) => {
                 let (generation, chain) = (self.raft.config().generation, host.chain(&self.committee));
