@@ -15,10 +15,20 @@ def stream(url, **headers):
         return [f"status {error.code}"]
 
 
+def read(net, start):
+    """The exit code and stderr of a read into a file, since `--cursor` prints no entry into a pipe."""
+    with open(net.home / "output", "a") as output:
+        child = net.spawn(
+            "read", "lot", "--from", start, "--cursor", "place", stdout=output, stderr=subprocess.PIPE, text=True
+        )
+    why = child.communicate(timeout=120)[1]
+    return child.returncode, why.strip()
+
+
 with Network() as net:
     ns = net.create("lot", "--public")
     start = net.ok("write", "lot", "x")[0]["seq"] + (1 if "--control" in sys.argv else 5)
-    reads = [net.text("read", "lot", "--from", start, "--cursor", "place") for _ in range(2)]
+    reads = [read(net, start) for _ in range(2)]
     path = f"/v1/ns/{ns}/entries?from={start}"
     first = stream(net.nodes[0].url + path)
     time.sleep(1)
@@ -30,7 +40,7 @@ with Network() as net:
     delivered = wait(lambda: any(f'"seq":{start},' in line for line in resumed), 5)
     problem = next((line for line in resumed if '"code"' in line), None)
 finish(
-    reads[1][0] != reads[0][0] or bool(problem) or not delivered,
-    f"`read --from {start} --cursor F` exits {reads[0][0]}, then {reads[1][0]} ({reads[1][2][:70]}); "
+    any(code for code, _ in reads) or bool(problem) or not delivered,
+    f"`read --from {start} --cursor F` exits {reads[0][0]}, then {reads[1][0]} ({reads[1][1][:70]}); "
     f"the resumed stream got entry {start}: {delivered}, and problem: {problem and problem[:110]}",
 )

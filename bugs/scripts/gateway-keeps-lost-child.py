@@ -1,7 +1,8 @@
 """A gateway knows of a birth that its members' copies lack. After a recovery every node must serve that namespace, also once the gateway leads.
 
 Three members are copied. `orders` gets a committee of its own on the same three, and is read through a gateway, which has no seat and never stops.
-The three are put back and recovered. `orders` gets its own committee again, and they are killed at once. The gateway then takes a seat, and leads.
+The three are put back and recovered. `orders` gets its own committee again, and they are killed just as it is born, while their flushes take 50 ms.
+The gateway then takes a seat, and leads.
 With --control the namespace asks for no committee before the recovery."""
 
 from restorekit import *
@@ -19,9 +20,22 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     saved |= save(net, "saved", 3)
     demand(net, saved, "after the recovery")
 
-    net.ok("ns", "set", "orders", "--own-committee")
+    slow = "strace -f -qq -o /dev/null -e trace=fdatasync,fsync -e inject=fdatasync,fsync:delay_enter=50ms -p".split()
+    tracers = [subprocess.Popen([*slow, str(node.child.pid)]) for node in members]
+    net.children += tracers
+    time.sleep(1)
+    all(tracer.poll() is None for tracer in tracers) or setup_failed("strace did not attach")
+    leader = next(node for node in members if node.status()["replicas"][0]["leads"])
+    last = lambda: leader.status()["replicas"][0]["last_index"]
+    before, end = last(), time.monotonic() + 10
+    net.spawn("ns", "set", "orders", "--own-committee")
+    while last() < before + 3:  # The setting, the carve-out, and the record of the birth.
+        time.monotonic() < end or setup_failed("the child was not born again")
+    time.sleep(0.02)
     for node in members:
-        node.stop(signal.SIGKILL)
+        node.child.kill()
+    for node in members:
+        node.child.wait()
     for node in members:
         reboot_notes(node), node.start()
     settle(net, "after a power cut")

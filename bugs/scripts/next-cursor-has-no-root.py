@@ -3,6 +3,8 @@
 All three nodes are restored from a backup, without their notes, and the log grows again with other bids. --control begins at "last" and takes that entry.
 """
 
+import re
+
 from restorekit import *
 
 control = "--control" in sys.argv
@@ -18,6 +20,7 @@ with Network() as net:
         if control:
             next(reader)
         cursor = reader.cursor
+    re.fullmatch(rf"{ns}:\d+:[0-9a-f]{{64}}", cursor) or finish(True, f"the cursor {cursor} holds no root")
     restore(net, "backup", "lot")
     with keelway.connect(urls, net.id, key=key) as client:
         if [client.write(ns, f"second history {number}").seq for number in range(5)][0] != 3:

@@ -1,10 +1,11 @@
 """Two of three nodes move to new hosts as docs/operators.md says, and the move is rolled back from archives that were made just before it.
 
 The old folders were deleted, and no archive holds a restart note. The nodes keep their addresses, as with names in DNS, so a host is its `notes` folder.
-The third node keeps all its data, and is restarting during the rollback. With --control the old hosts have rebooted meanwhile.
+The third node keeps all its data, and is restarting during the rollback. After a recovery the saved write must be readable.
+With --control the old hosts have rebooted meanwhile.
 """
 
-from operatorkit import *
+from restorekit import *
 
 
 def unpack(node, archive, notes):
@@ -41,12 +42,12 @@ with Network() as net:
     print("write:", code, lines, "\nstatus:", net.text("status")[:2])
     third.start()
     time.sleep(5)
-    time.sleep(3)
+    recover(net, "orders")
     print("status with all three:", net.text("status")[:2], "the third runs:", third.alive(), complaints(third)[-2:])
     log = {one["seq"]: one.get("data") for one in net.run("read", "orders", "--node", movers[0].url)[1]}
     print("log:", log, "receipts verify:", [net.text("verify", f"{name}.receipt")[0] for name in ("real", "second")])
     second = lines[0]["seq"] if code == 0 else None
 finish(
-    second == real or log.get(real, "on the new hosts") != "on the new hosts" or (bool(log) and real not in log),
+    second == real or log.get(real) != "on the new hosts",
     f"a write was saved at {real}, and one after the rollback at {second}; entry {real} is now {log.get(real)!r}",
 )

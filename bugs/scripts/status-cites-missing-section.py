@@ -1,4 +1,5 @@
-"""Of three members one runs on a restored backup, one is healthy and one is lost. `status` sends the operator to a section of the manual, which must exist.
+"""Of three members one runs on a restored backup, one is healthy and one is lost. `status` sends the operator to `keelway recover --help`, which must work.
+Any section of the manual that it cites must exist.
 The manual is docs/ beside the kits, or KEELWAY_DOCS. With --control two members are restored and none is lost, which has other advice."""
 
 import re
@@ -23,4 +24,9 @@ with Network(3, before_start=repair(balance=False)) as net:
     code == 4 or setup_failed(f"status exits {code}")
     cited = set(re.findall(r'see "([^"]+)" in the manual', said))
     missing = [title for title in cited if title.lower() not in manual.lower()]
-finish(bool(missing), f"status cites {sorted(cited)}, and the manual lacks {missing}")
+    "`keelway recover --help`" in said or finish(True, f"status does not cite `keelway recover --help`: {said!r}")
+    code = net.text("recover", "--help")[0]
+finish(
+    code != 0 or bool(missing),
+    f"status cites `keelway recover --help`, which exits {code}, and the sections {sorted(cited)}, of which the manual lacks {missing}",
+)

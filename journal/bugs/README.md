@@ -247,8 +247,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A power cut soon after a restore emptied the files of a member that had acknowledged writes](restored-files-never-flushed.md) | `restored-files-never-flushed` |
 | [A restored committee gave numbers in a namespace whose own committee lived elsewhere](restored-parent-forks-living-child.md) | `restored-parent-forks-living-child`, `leaderless-child-is-forked` |
 | [A restored parent trimmed the namespace of a child that lived elsewhere](restored-parent-trims-living-child.md) |  |
-| [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-roster-stops-intact-committee` |
-| [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-roster-undoes-new-addresses` |
 | [Random restores that still fail](restores-that-still-fail.md) |  |
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-parent-forks-living-child` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-parent-forks-living-child` |
