@@ -40,6 +40,9 @@ Two wrong guesses:
 
 That leaves out a follower's check of each batch's certificate. One busy namespace costs one head and one check for each update, four times a second.
 
+Three real nodes with 300,000 idle namespaces, after 40 s of rest, once each: 0.4.0 (a release build) had 40 MiB of its own a node and 0.0005 cores, and this (a `dev` build) 32 MiB and 0.0008 cores, with no writes to the disk.
+So heads cost an idle replica no memory that this could show. On disk they take about 330 bytes each in batches of 32, by the size of their rows.
+
 ## Catch-up
 
 Each answer says where each namespace's part ends, with the hashes from there to the source's stored head. The member checks the certificate, and that the entries lead from its own tree to that end, before it stores any.
@@ -47,6 +50,7 @@ I first meant to put the heads in the list. That makes each listed namespace twe
 
 **Uncovered entries cannot be refused.** The member that is catching up may be the one whose signature a new head needs. Holding the leader's log back to its last certified batch would avoid them, but then `applied` waits for certificates, and 0.4.0's data is uncovered anyway.
 So a second voter's root serves, and a voter that hears none takes its leader's word.
+One storm in about 5,000 then stalled. A new leader had forgotten that its last batch was committed, the witness had applied it, and so nobody could confirm the witness's entry. A member that may be needed now leaves such namespaces to the log, and to a late witness.
 
 **Heads do not replace the witness.** A head proves what it covers, and not that it is the latest, or that there is no other namespace. A digest would not close that either: a leader can show an old digest with the old state.
 Only a second member that has reached the offer's position can, so a newcomer still waits for one. For the same reason these stay:

@@ -506,6 +506,33 @@ fn a_full_member_that_has_missed_no_data_catches_up() {
 }
 
 #[test]
+fn so_does_one_that_has_missed_a_deletion_or_a_trim_past_a_change() {
+    for last in [Change::Delete, Change::Trim { floor: u64::MAX }] {
+        needs("core.full_members_pass_changes", STUCK, || {
+            let mut plan = plan();
+            (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 0);
+            let mut stage = Stage::with(plan)?;
+            let (user, app, other) = (stage.via(A), stage.app.clone(), stage.app_under(root()));
+            stage.create(A, &other)?;
+            bids(&mut stage, 3)?;
+            [A, B, C].into_iter().for_each(|node| leave_free(&mut stage, node, 3 * RESERVE));
+            stage.floor(user, &app)?;
+            stage.run_for(ms(6_000))?;
+            stage.tell("every disk is full. C misses a revocation, and an entry that drops it");
+            stage.kill(C);
+            stage.change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand })?;
+            stage.change(last.clone())?;
+            stage.run_for(ms(6_000))?;
+            stage.start(C);
+            stage.run_for(ms(2_000))?;
+            stage.kill(B);
+            expect(stage.floor(user, &other)? == 1, "A and C take a read")?;
+            stage.judge(&[app, other]).map(drop)
+        });
+    }
+}
+
+#[test]
 fn a_long_log_that_comes_through_a_small_window_is_no_loop() {
     holds(|| {
         let mut plan = plan();

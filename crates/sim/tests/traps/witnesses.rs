@@ -61,6 +61,32 @@ fn a_member_that_catches_up_past_a_deposed_leader_finds_no_fault_with_its_batche
 }
 
 #[test]
+fn a_voter_is_not_held_up_by_a_witness_that_has_applied_more_than_its_leader() {
+    const SAVED: &str = "the next bid is saved under A";
+    needs("core.witnesses_may_be_ahead", SAVED, || {
+        let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        stage.bid(A, "which C lacks")?;
+        stage.run_for(ms(1_000))?;
+        stage.checkpoint(A);
+        stage.tell("B applies a bid and gets no certificate. A forgets that it was committed");
+        stage.hosts[A].withholds = vec!["Heads"];
+        stage.bid(A, "the last")?;
+        stage.run_for(ms(20))?;
+        [D, E].into_iter().for_each(|node| stage.kill(node));
+        stage.cut(&[B], &[C]);
+        stage.restart(A);
+        stage.start(C);
+        stage.demand("A leads", |world| world.leader(root()) == Some(A))?;
+        stage.isolate_instead(&[]);
+        expect(matches!(stage.try_bid(A, "on A, B and C")?, Outcome::Saved(_)), SAVED)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_voter_that_had_no_witness_gets_what_its_leader_had_lost_once_one_returns() {
     needs("core.late_witnesses_are_heard", "B holds the auction", || {
         let mut plan = plan();

@@ -5,7 +5,7 @@
 //!
 //! No stored head covers the last writes of a leader that has died, or those of an earlier release, and a new one may
 //! need this very member's signature. So a second voter's root serves in its place. A voter that hears from no second one
-//! takes its leader's word, as it would for the same entries in the log.
+//! takes its leader's word, as it would for the same entries in the log. It never takes a witness's.
 
 use super::Replica;
 use super::witness::{ASK_EVERY, DOUBT_LASTS, Peers, VOTER_WAITS, Verdict};
@@ -112,6 +112,10 @@ impl Ends {
         if !*is_answered && *since + VOTER_WAITS <= now && peers.go_on_alone() {
             mark("core.uncertified_copy_has_no_witness");
             return Verdict::MayPass;
+        }
+        if *since + VOTER_WAITS <= now && peers.may_pass_over() {
+            mark("core.witness_is_ahead");
+            return Verdict::PassOver(self.unconfirmed.iter().map(|(ns, ..)| *ns).collect());
         }
         if *since + DOUBT_LASTS <= now {
             mark("core.copy_unconfirmed");

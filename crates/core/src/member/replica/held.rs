@@ -10,7 +10,7 @@ use crate::record::Record;
 use bytes::Bytes;
 use keelway_format::{NsId, Run, Seq};
 use keelway_marks::{mark, rule};
-use keelway_store::{Growth, Pos};
+use keelway_store::{Growth, Pos, Remains};
 use std::collections::BTreeMap;
 
 /// The runs of entries that are not applied, by the number of their first, each with its place in the journal.
@@ -25,6 +25,13 @@ impl Tail {
         let offset: usize = before.iter().map(|write| write.encoded_len()).sum();
         run.writes.get(offset..)?.starts_with(writes).then_some(Pos(at.0 + offset as u64))
     }
+}
+
+/// Whether these trimmed entries were all changes of policy, which a full member would have taken from the log too.
+pub(super) fn needs_no_room(remains: &Remains) -> bool {
+    remains.next.is_none()
+        && remains.ids.len() <= remains.policy.len()
+        && rule("core.full_members_pass_changes")
 }
 
 impl Replica {

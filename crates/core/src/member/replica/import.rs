@@ -73,6 +73,7 @@ pub(super) struct Import {
 enum Stop {
     Invalid(&'static str),
     Unconfirmed,
+    PassOver(Vec<NsId>),
     NoRoom,
 }
 
@@ -96,7 +97,7 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
-        let peers = Peers::new(self.seat.member, from, self.known_voters(&offer, host), offer.base.index);
+        let peers = Peers::new(self.seat.member, from, self.known_voters(&offer, host), &offer);
         let may_try = peers.is_voter() && !self.is_left_behind(host);
         if host.is_full() && !(may_try && rule("core.full_members_copy_changes")) {
             return self.fall_behind(from, host);
@@ -167,7 +168,7 @@ impl Replica {
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
         let offer = Offer { term, stamp, base, ledger, carved, chain: Vec::new() };
         let leader = self.raft.leader().unwrap_or(witness);
-        let mut peers = Peers::new(self.seat.member, leader, self.known_voters(&offer, host), self.applied);
+        let mut peers = Peers::new(self.seat.member, leader, self.known_voters(&offer, host), &offer);
         peers.source = witness;
         let mut import = self.new_import(peers, Survey::new(self.committee, offer, false), host);
         import.late_since = Some(since);
@@ -308,6 +309,7 @@ impl Replica {
                 Ok(false) => {}
                 Err(Stop::NoRoom) => return self.fall_behind(import.peers.leader, host),
                 Err(Stop::Unconfirmed) => return,
+                Err(Stop::PassOver(namespaces)) => import.pass_over(namespaces),
                 Err(Stop::Invalid(why)) => {
                     return host.out.event(Event::Rejected { committee: self.committee, why });
                 }
@@ -349,6 +351,9 @@ impl Replica {
         }
         let is_synced = import.sync.is_some_and(|epoch| epoch <= host.storage.synced);
         if is_synced && import.late_since.is_some() {
+            if import.witnesses.is_missed {
+                return;
+            }
             return self.owe_no_witness(host);
         }
         let base = is_synced.then(|| import.survey.offer.base.clone());
@@ -429,7 +434,7 @@ impl Replica {
     }
 
     fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), Stop> {
-        if host.is_full() && !import.remains.is_empty() {
+        if host.is_full() && !import.remains.iter().all(super::held::needs_no_room) {
             return Err(Stop::NoRoom);
         }
         for (candidate, _) in &mut import.batches {
@@ -514,6 +519,7 @@ impl Replica {
                 Ok(false)
             }
             Verdict::Unconfirmed => Err(Stop::Unconfirmed),
+            Verdict::PassOver(namespaces) => Err(Stop::PassOver(namespaces)),
             Verdict::False(why) => Err(Stop::Invalid(why)),
         }
     }
@@ -547,6 +553,15 @@ impl Import {
     fn is_idle(&self) -> bool {
         let holds_nothing = self.batches.is_empty() && self.remains.is_empty();
         holds_nothing && self.asked.is_none() && self.fetches.is_done() && self.sync.is_none()
+    }
+
+    /// Goes through the witness's list again without these, and leaves them to the log or to a late witness.
+    fn pass_over(&mut self, namespaces: Vec<NsId>) {
+        (self.batches, self.remains, self.after_remains, self.ends_of_remains) = Default::default();
+        (self.fetches, self.tally, self.retention, self.asked) = Default::default();
+        self.survey.passed_over.extend(namespaces);
+        self.survey.list_again(self.survey.offer.stamp);
+        self.witnesses.is_missed = true;
     }
 
     fn all_ends(&mut self) -> impl Iterator<Item = &mut Ends> {

@@ -7,7 +7,7 @@ use crate::reads::root_at;
 use keelway_format::{Directory, Hash, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_marks::rule;
 use keelway_store::{Disk, StoreError};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Holds a part of a source's list against this disk.
 pub(crate) fn compare(disk: &Disk, listed: Vec<(NsId, Seq, Hash)>) -> Result<Finding, StoreError> {
@@ -35,6 +35,8 @@ pub(super) struct Survey {
     pub next_tickets: Option<crate::admission::TicketCursor>,
     next_floor: Option<NsId>,
     next_listed: Option<NsId>,
+    /// Those that it lists no more, since nobody else has the entries that the witness lists.
+    pub passed_over: BTreeSet<NsId>,
     /// A floor rises with no new entry, so the list does not show it. Each is the lowest that any source has named.
     pub floors: BTreeMap<NsId, Seq>,
 }
@@ -52,6 +54,7 @@ impl Survey {
             next_tickets: None,
             next_floor: rule("core.catch_up_carries_floors").then(|| *committee.ids().start()),
             floors: BTreeMap::new(),
+            passed_over: BTreeSet::new(),
             next_listed: Some(*committee.ids().start()),
         };
         survey.add_children(carved);
@@ -96,7 +99,7 @@ impl Survey {
         mut sizes: Vec<(NsId, Seq, Hash)>,
         next: Option<NsId>,
     ) -> Vec<(NsId, Seq, Hash)> {
-        sizes.retain(|(ns, ..)| self.must_copy(*ns));
+        sizes.retain(|(ns, ..)| self.must_copy(*ns) && !self.passed_over.contains(ns));
         self.next_listed = next.and_then(|next| self.skip_settled(next));
         sizes
     }

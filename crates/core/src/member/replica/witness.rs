@@ -10,9 +10,9 @@
 
 use super::Replica;
 use crate::host::Host;
-use crate::message::{MemberMessage, Want};
+use crate::message::{MemberMessage, Offer, Want};
 use crate::record::Row;
-use keelway_format::Member;
+use keelway_format::{Member, NsId};
 use keelway_marks::{mark, rule};
 use keelway_raft::Index;
 use std::time::Duration;
@@ -33,6 +33,8 @@ pub(super) struct Peers {
     voters: Vec<Member>,
     /// The offer's position, which a voter must have reached for its word to count.
     pub index: Index,
+    /// Whether the leader has committed in its own term. Until then it may need even a newcomer, and lag a witness.
+    is_current: bool,
     /// Whether it has waited in vain for a second voter's word on its leader's entries, which it does only once.
     pub is_alone: bool,
 }
@@ -43,12 +45,22 @@ pub(super) enum Verdict {
     /// For an answer, or until this time at most.
     Waits(Option<Duration>),
     Unconfirmed,
+    /// Only the witness has these namespaces' entries, and the member goes on without them.
+    PassOver(Vec<NsId>),
     False(&'static str),
 }
 
 impl Peers {
-    pub fn new(me: Member, leader: Member, voters: Vec<Member>, index: Index) -> Self {
-        Self { me, leader, source: leader, voters, index, is_alone: false }
+    pub fn new(me: Member, leader: Member, voters: Vec<Member>, offer: &Offer) -> Self {
+        let (index, is_current) = (offer.base.index, offer.is_current());
+        Self { me, leader, source: leader, voters, index, is_current, is_alone: false }
+    }
+
+    /// Whether the source is a witness, and the leader may need this member before it can get as far as that one.
+    pub fn may_pass_over(&self) -> bool {
+        self.source != self.leader
+            && (self.is_voter() || !self.is_current)
+            && rule("core.witnesses_may_be_ahead")
     }
 
     pub fn is_voter(&self) -> bool {
