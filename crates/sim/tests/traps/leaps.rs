@@ -46,7 +46,7 @@ fn a_move_from_before_the_leap_unseats_nobody() {
 #[test]
 fn a_member_that_missed_the_leap_adds_nothing_to_its_lost_entries() {
     const APART: &str = "C takes nothing from its leader";
-    needs("core.missed_leaps_need_a_new_disk", APART, || {
+    needs_beside("core.lists_have_roots", "core.missed_leaps_need_a_new_disk", APART, || {
         let mut stage = Stage::new()?;
         let backups = back_up(&mut stage)?;
         stage.change(keelway_format::Change::SetPublic(true))?;
