@@ -68,7 +68,8 @@ I wanted to prove those entries by the head's policy hash. But the trim may be t
 ## Offers
 
 The voters come from the latest certified charter. The offer's configuration must be a certified charter that its position has not outlived, or the one that leaves a joint charter.
-A joint configuration that is committed and not yet certified may need this member, so it passes if the member would approve the move itself, or a witness has it too.
+A joint configuration that is committed and not yet certified may need this member, and I first let it pass only if the member would approve the move itself, or a witness had it too.
+One storm in about 5,000 had neither, so members now keep the joint entry's approvals in a row, and offers carry them. The other two ways remain for a move that 0.4.0 began.
 A child's namespaces are left out only if its birth is certified, an unborn child must start on the parent's members, and a witness bounds the log time.
 
 ## Floors

@@ -34,7 +34,7 @@ impl Replica {
         self.judge_move_from(self.raft.config(), nodes, host)
     }
 
-    pub(super) fn judge_move_from(
+    fn judge_move_from(
         &self,
         config: &Config<Member>,
         nodes: &[PublicKey],
@@ -141,7 +141,7 @@ impl Replica {
         })
     }
 
-    fn may_follow(
+    pub(super) fn may_follow(
         &self,
         before: &Config<Member>,
         after: &Config<Member>,

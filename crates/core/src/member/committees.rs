@@ -479,9 +479,12 @@ impl Committees {
             }
             match self.replicas.get_mut(&committee) {
                 Some(replica) => replica.checkpoint(host),
-                None => [Row::Replica(committee), Row::Carved(committee)]
-                    .into_iter()
-                    .for_each(|row| host.storage.delete(row)),
+                None => {
+                    host.catch_up.approvals.remove(&committee);
+                    [Row::Replica, Row::Carved, Row::Approvals]
+                        .into_iter()
+                        .for_each(|row| host.storage.delete(row(committee)));
+                }
             }
         }
     }

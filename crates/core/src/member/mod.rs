@@ -26,4 +26,6 @@ pub(crate) mod upkeep;
 pub(crate) struct CatchUp {
     pub lookahead: replica::Lookahead,
     pub arrivals: replica::Arrivals,
+    /// See [`crate::record::Row::Approvals`].
+    pub approvals: std::collections::BTreeMap<keelway_format::Prefix, bytes::Bytes>,
 }

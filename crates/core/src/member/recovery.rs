@@ -22,6 +22,7 @@ pub(crate) struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retention: Retentions,
+    pub catch_up: super::CatchUp,
     pub wishes: crate::repair::Wishes,
     pub decrees: crate::restore::decrees::Decrees,
     pub scrubber: keelway_store::Scrubber,
@@ -84,6 +85,9 @@ pub(crate) fn recover(
                 recovered.decrees.restore((era, committee), decode(value).map_err(damaged)?)
             }
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
+            Row::Approvals(committee) => {
+                _ = recovered.catch_up.approvals.insert(committee, decode(value).map_err(damaged)?)
+            }
             Row::Wish(ns) => _ = recovered.wishes.open.insert(ns),
             Row::Handover(..) => directory.restore(decode(value).map_err(damaged)?),
         }

@@ -285,6 +285,8 @@ pub(crate) struct Offer {
     pub stamp: u64,
     pub base: Base<Member>,
     pub ledger: Ledger,
+    /// The body of the joint entry, if the configuration at `base` is joint.
+    pub approvals: Bytes,
     pub carved: Vec<Prefix>,
     pub chain: Vec<Handover>,
 }

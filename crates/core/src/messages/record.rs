@@ -130,6 +130,8 @@ pub(crate) enum Row {
     RosterHead,
     /// The nodes that one entry of the roster has listed or retired. Its number is big-endian, as for an admission.
     Turnover([u8; 8]),
+    /// The approvals of a committee's latest move, which its offers carry once the joint entry has left the log.
+    Approvals(Prefix),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.

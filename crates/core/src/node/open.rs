@@ -79,7 +79,7 @@ impl Node {
             storage: Storage::new(opened.journal, opened.epoch, recovered.bodies),
             spaces: Default::default(),
             reads: Default::default(),
-            catch_up: Default::default(),
+            catch_up: recovered.catch_up,
             link: Default::default(),
             upkeep,
             apps,

@@ -5,7 +5,7 @@ use crate::stage::*;
 use crate::stored_heads::{drop_heads, rows, stored_head};
 use borsh::BorshDeserialize;
 use keelway_core::Command;
-use keelway_format::{Handover, Member, Prefix, Seq, Time, decode, encode};
+use keelway_format::{Handover, Member, Move, Prefix, Seq, Time, decode, encode};
 use keelway_raft::Base;
 use keelway_sim::{Failure, Plan, ms};
 use keelway_store::Changes;
@@ -249,6 +249,23 @@ fn an_offer_begins_no_move_that_the_members_would_not_approve() {
             expect(has_first_members(&stage), MEMBERS)
         });
     }
+}
+
+#[test]
+fn it_begins_one_that_a_majority_has_approved_though_no_witness_is_heard() {
+    holds(|| {
+        let mut stage = with_c_behind()?;
+        stage.cut(&[B], &[C]);
+        is_offered(&mut stage, C, |stage, (_, _, Base { config, .. }, Ledger(_, rest), ..)| {
+            let approved = vec![stage.member(A), accomplice(stage, D), accomplice(stage, E)];
+            let proposal = Move::new(stage.network(), root(), 0, approved.iter().map(|member| member.node));
+            (config.generation, config.outgoing) = (1, std::mem::replace(&mut config.voters, approved));
+            // The approvals follow the ledger, and the true offer has none.
+            rest.truncate(rest.len() - 4);
+            rest.extend(encode(&encode(&[A, B].map(|node| proposal.sign(&stage.hosts[node].key)).to_vec())));
+        })?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.generation == 1), "C takes the joint charter")
+    });
 }
 
 #[test]

@@ -31,6 +31,7 @@ impl Replica {
             stamp: self.stamp,
             base: self.raft.base_at(self.applied),
             ledger,
+            approvals: self.approvals(host),
             carved: self.carved.committed(),
             chain: host.chain(&self.committee),
         });

@@ -166,7 +166,8 @@ impl Replica {
             (self.raft.term(), self.raft.base_at(self.applied), self.carved.committed());
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let offer = Offer { term, stamp, base, ledger, carved, chain: Vec::new() };
+        let offer =
+            Offer { term, stamp, base, ledger, approvals: self.approvals(host), carved, chain: Vec::new() };
         let leader = self.raft.leader().unwrap_or(witness);
         let mut peers = Peers::new(self.seat.member, leader, self.known_voters(&offer, host), &offer);
         peers.source = witness;
@@ -530,8 +531,10 @@ impl Replica {
         self.rounds.end(host.now.elapsed);
         host.out.event(Event::CaughtUp(self.committee));
         host.upkeep.caught_up(host.now.elapsed + host.tuning.retain_every);
-        let Offer { ledger, carved, .. } = self.import.take().expect("only an import restores").survey.offer;
+        let Offer { ledger, carved, approvals, .. } =
+            self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
+        self.keep_approvals(&approvals, host);
         self.certifier.heads.missed(ledger.time, host.now.elapsed);
         self.clock.set(ledger.time, host.now.elapsed);
         self.clock.settle(ledger.time, host.now.elapsed);

@@ -2,13 +2,16 @@
 //!
 //! It never takes the voters from there. They are those of the latest certified charter, and the offer's configuration
 //! must be a certified one, or the next step from it. Only a move that has begun and is not certified yet needs more:
-//! the member's own approval, or a witness that has made the same step.
+//! a majority's approvals, as in the log. One that 0.4.0 began has none, and needs the member's own or a witness.
 
 use super::{Replica, charter};
 use crate::host::Host;
 use crate::message::Offer;
+use crate::record::Row;
+use bytes::Bytes;
 use keelway_format::{Charter, Member, Prefix, era_of};
 use keelway_marks::rule;
+use keelway_raft::Config;
 
 pub(super) enum Credit {
     Sound,
@@ -59,25 +62,31 @@ impl Replica {
         if offered == known || host.directory.charter(&self.committee, config.generation) == Some(&offered) {
             return Credit::Sound;
         }
-        if known.generation.checked_add(1) != Some(offered.generation) {
-            return Credit::False;
-        }
-        if !known.outgoing.is_empty() {
-            let leaves_it = offered.members == known.members && offered.outgoing.is_empty();
-            return if leaves_it { Credit::Sound } else { Credit::False };
-        }
-        let before = keelway_raft::Config {
-            generation: known.generation,
-            voters: known.members,
-            ..Default::default()
-        };
-        let nodes = Vec::from_iter(offered.members.iter().map(|member| member.node));
-        if offered.outgoing != before.voters {
-            Credit::False
-        } else if self.judge_move_from(&before, &nodes, host).is_ok() {
+        let (generation, voters, outgoing) = (known.generation, known.members, known.outgoing);
+        let before = Config { generation, voters, outgoing, ..Config::default() };
+        let begins_a_move = generation.checked_add(1) == Some(config.generation)
+            && !before.is_joint()
+            && config.outgoing == before.voters;
+        if self.may_follow(&before, config, &offer.approvals, host) {
             Credit::Sound
-        } else {
+        } else if begins_a_move {
             Credit::NeedsWitness(offered)
+        } else {
+            Credit::False
         }
+    }
+
+    /// Keeps the body of an entry that has changed the configuration, if it has one.
+    pub(super) fn keep_approvals(&self, body: &[u8], host: &mut Host) {
+        if !body.is_empty() {
+            let approvals = Bytes::copy_from_slice(body);
+            host.storage.put(Row::Approvals(self.committee), &approvals);
+            host.catch_up.approvals.insert(self.committee, approvals);
+        }
+    }
+
+    pub(super) fn approvals(&self, host: &Host) -> Bytes {
+        let is_joint = self.raft.config_at(self.applied).is_joint() && rule("core.offers_carry_approvals");
+        host.catch_up.approvals.get(&self.committee).filter(|_| is_joint).cloned().unwrap_or_default()
     }
 }

@@ -289,6 +289,9 @@ impl Replica {
             let slot = self.slots.pop_front().expect("a checked slot");
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
             self.ledger.time = slot.time().unwrap_or(self.ledger.time);
+            if let Some(entry) = self.raft.entry(self.applied).filter(|entry| entry.config.is_some()) {
+                self.keep_approvals(&entry.data, host);
+            }
             self.clock.settle(self.ledger.time, host.now.elapsed);
             if self.raft.config_at(self.applied).is_joint()
                 && !self.raft.config_at(self.applied - 1).is_joint()
