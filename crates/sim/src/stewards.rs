@@ -84,7 +84,7 @@ pub trait Scene {
         let world = self.world();
         Ok(planned.map(|(mut plan, findings)| {
             assert!(plan.sign(&world.roster.owner), "the founder is the only steward");
-            world.truth.has_decree = true;
+            world.truth.decrees.push(plan.decree().clone());
             world.describe(&plan);
             SignedPlan { plan, findings, seed: seed.into() }
         }))

@@ -6,7 +6,9 @@ use crate::world::{Failure, World};
 use keelway_core::Session;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{Action, Change, Decline, NsId, Refusal, Retention, Seq, Time, Verdict, Write};
+use keelway_format::{
+    Action, Change, Decline, Decree, Era, NsId, Prefix, Refusal, Retention, Seq, Time, Verdict, Write,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A node may believe a step of its clock that is no longer than this.
@@ -24,25 +26,47 @@ struct Namespace {
     changes: Vec<Change>,
     /// When each entry's write was first handed to a node.
     sent_at: BTreeMap<Seq, Time>,
-    /// The highest floor that any reader has been told.
-    floor: Seq,
+    /// The highest floor that any reader has been told in each era. A decree may take a trim back.
+    floors: BTreeMap<Era, Seq>,
+    /// The latest era in which its owner has opened it.
+    opened: Era,
+}
+
+/// A query, and what was known when it was first asked.
+struct Asked {
+    ns: NsId,
+    floors: BTreeMap<Era, Seq>,
+    /// The latest era in which its session had been served the namespace.
+    era: Era,
+    opened: Era,
 }
 
 #[derive(Default)]
 pub(crate) struct Truth {
     namespaces: BTreeMap<NsId, Namespace>,
     sent_at: BTreeMap<keelway_format::Hash, Time>,
-    /// Each query's namespace, and the floor that was known when it was first asked.
-    queries: BTreeMap<(Session, Tag), (NsId, Seq)>,
+    queries: BTreeMap<(Session, Tag), Asked>,
+    /// The latest era of the pages that each session has been sent.
+    served: BTreeMap<(Session, NsId), Era>,
     /// The most that each node has had cause to believe its clock to be ahead by.
     ahead_ms: BTreeMap<usize, i64>,
     /// The nodes whose clocks have been slow.
     slow: BTreeSet<usize>,
-    /// Once a decree is signed, a floor may fall and a reader may diverge.
-    pub has_decree: bool,
+    /// Every decree that the stewards have signed.
+    pub decrees: Vec<Decree>,
 }
 
 impl Truth {
+    /// The latest era that the stewards have signed for this prefix.
+    pub fn signed_era(&self, prefix: &Prefix) -> Era {
+        self.decrees
+            .iter()
+            .filter(|decree| decree.replaces(prefix))
+            .map(|decree| decree.era)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// A node that starts has nothing to compare its clock with.
     pub fn see_clock(&mut self, node: usize, clock_ms: i64, is_start: bool) {
         let believed = self.ahead_ms.entry(node).or_default();
@@ -64,8 +88,14 @@ impl Truth {
                 }
             }
             Request::Query { tag, ns, .. } if tag & ROGUE_TAG == 0 => {
-                let floor = self.namespaces.entry(*ns).or_default().floor;
-                self.queries.entry((session, *tag)).or_insert((*ns, floor));
+                let Namespace { floors, opened, .. } = self.namespaces.entry(*ns).or_default();
+                let era = self.served.get(&(session, *ns)).copied().unwrap_or(0);
+                self.queries.entry((session, *tag)).or_insert(Asked {
+                    ns: *ns,
+                    floors: floors.clone(),
+                    era,
+                    opened: *opened,
+                });
             }
             _ => {}
         }
@@ -85,7 +115,12 @@ impl World {
         let latest = self.latest_time();
         let namespace = self.truth.namespaces.entry(write.body.ns).or_default();
         let is_early = match (verdict, &write.body.action) {
-            (Verdict::Saved(seq), _) => {
+            (Verdict::Saved(seq), action) => {
+                if let Action::Change(change) = action
+                    && let Change::Resume { era, open: true } = **change
+                {
+                    namespace.opened = namespace.opened.max(era);
+                }
                 namespace.sent_at.entry(seq).or_insert(self.truth.sent_at[&write.hash()]);
                 false
             }
@@ -105,7 +140,13 @@ impl World {
 
     pub(crate) fn judge_answer(&mut self, session: Session, reply: &Reply) {
         let latest = self.latest_time();
-        let (tag, lowest) = match reply {
+        if let Reply::Page { tag, page } = reply
+            && let Some(asked) = self.truth.queries.get(&(session, *tag))
+        {
+            let served = self.truth.served.entry((session, asked.ns)).or_default();
+            *served = page.head.certificate.statement.era().max(*served);
+        }
+        let (tag, lowest, era) = match reply {
             Reply::Declined { why: Decline::TokenTime { now }, .. }
                 if latest < *now && !is_challenge(*now) =>
             {
@@ -114,17 +155,29 @@ impl World {
             Reply::Page { page, .. } if latest < page.head.item.time => {
                 return self.fail(Failure::Untimely("a head is stamped".into()));
             }
-            Reply::Page { tag, page } if !page.runs.is_empty() => (tag, page.first()),
-            Reply::Declined { tag, why: Decline::Trimmed { floor } } => (tag, *floor),
+            Reply::Page { tag, page } if !page.runs.is_empty() => {
+                (tag, page.first(), Some(page.head.certificate.statement.era()))
+            }
+            Reply::Declined { tag, why: Decline::Trimmed { floor } } => (tag, *floor, None),
             _ => return,
         };
-        let Some(&(ns, known)) = self.truth.queries.get(&(session, *tag)) else { return };
-        if lowest < known && !self.truth.has_decree {
+        let Some(asked) = self.truth.queries.get(&(session, *tag)) else { return };
+        let ns = asked.ns;
+        // A decline names no era. That is certain only if its session had reached the last one that is signed.
+        let era = era.or((asked.era == self.truth.signed_era(&Prefix::whole(ns))).then_some(asked.era));
+        let known = era.and_then(|era| asked.floors.get(&era)).copied().unwrap_or(0);
+        if lowest < known {
             return self.fail(Failure::FloorFell { ns, from: known, to: lowest });
         }
         if matches!(reply, Reply::Declined { .. }) {
             let namespace = self.truth.namespaces.entry(ns).or_default();
-            namespace.floor = namespace.floor.max(lowest);
+            // Until a recovered namespace is open, a retention only withholds entries, and its end gives them back.
+            let has_retention =
+                namespace.changes.iter().any(|change| Retention::default().after(change).is_some());
+            if let Some(era) = era.filter(|era| *era <= asked.opened || !has_retention) {
+                let floor = namespace.floors.entry(era).or_default();
+                *floor = lowest.max(*floor);
+            }
             let sent_at = namespace
                 .sent_at
                 .get(&(lowest - 1))

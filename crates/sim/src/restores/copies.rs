@@ -1,7 +1,8 @@
 //! What a node's index holds of a namespace, read without the code that backs it up.
 
-use crate::world::World;
+use crate::world::{Failure, World};
 use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Seq};
+use keelway_store::StoreError;
 use std::collections::BTreeMap;
 
 #[derive(Clone, Default)]
@@ -9,6 +10,8 @@ pub struct Copy {
     /// The era of its latest `Resume`.
     pub resumed: Era,
     pub size: Seq,
+    /// The first entry that is not trimmed.
+    pub floor: Seq,
     /// Its policy entries, and the entries that are not trimmed.
     pub writes: BTreeMap<Seq, Hash>,
 }
@@ -25,18 +28,30 @@ pub fn last_resume(entries: &[Entry]) -> (Era, bool) {
 }
 
 impl Copy {
-    pub fn on(world: &World, node: usize, ns: NsId) -> Self {
+    /// Fails unless every entry from the disk's own floor on can be read.
+    pub fn on(world: &World, node: usize, ns: NsId) -> Result<Self, Failure> {
         let disk = &world.hosts[node].disk;
-        let Ok(stored) = keelway_store::load(disk, ns, Default::default()) else { return Self::default() };
-        let size = stored.tree.size();
+        let unreadable =
+            |why: String| Failure::Tool(format!("n{node}'s copy of {ns:?} is unreadable: {why}"));
+        let stored =
+            keelway_store::load(disk, ns, Default::default()).map_err(|why| unreadable(why.to_string()))?;
+        let (size, mut floor) = (stored.tree.size(), 1);
         let mut writes =
             BTreeMap::from_iter(stored.policy.iter().map(|entry| (entry.seq, entry.write.hash())));
         for seq in (1..=size).rev() {
-            let Ok(runs) = keelway_store::read_runs(disk, ns, seq, seq, 1) else { break };
-            writes.extend(
-                runs.iter().flat_map(|run| run.decode().unwrap_or_default()).map(|write| (seq, write.hash())),
-            );
+            let runs = match keelway_store::read_runs(disk, ns, seq, seq, 1) {
+                Err(StoreError::Trimmed { .. }) => {
+                    floor = seq + 1;
+                    break;
+                }
+                runs => runs.map_err(|why| unreadable(format!("entry {seq}: {why}")))?,
+            };
+            let read = Vec::from_iter(runs.iter().flat_map(|run| run.decode().unwrap_or_default()));
+            let [write] = &read[..] else {
+                return Err(unreadable(format!("entry {seq} decodes to {} writes", read.len())));
+            };
+            writes.insert(seq, write.hash());
         }
-        Self { resumed: last_resume(&stored.policy).0, size, writes }
+        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes })
     }
 }

@@ -80,11 +80,15 @@ impl Run {
     }
 
     pub(super) fn take_file(&mut self, node: usize) -> Result<File, Failure> {
-        let copies = self.namespaces().into_iter().map(|ns| (ns, Copy::on(&self.world, node, ns)));
-        let mut copies = BTreeMap::from_iter(copies);
+        let copies = self.namespaces().into_iter().map(|ns| Ok((ns, Copy::on(&self.world, node, ns)?)));
+        let mut copies = copies.collect::<Result<BTreeMap<_, _>, Failure>>()?;
         let kwb = self.world.take_backup(node)?;
         // The node may have erased a namespace before the backup came to it.
-        copies.retain(|ns, copy| Copy::on(&self.world, node, *ns).size >= copy.size);
+        for ns in self.namespaces() {
+            if Copy::on(&self.world, node, ns)?.size < copies[&ns].size {
+                copies.remove(&ns);
+            }
+        }
         Ok(File { kwb, copies })
     }
 

@@ -96,8 +96,8 @@ impl Run {
         nodes.retain(|node| self.world.is_running(*node) && !self.stewards.struck.contains(node));
         for ns in self.namespaces().into_iter().filter(|ns| decree.replaces(&Prefix::whole(*ns))) {
             let saved = files.iter().filter_map(|file| file.copies.get(&ns).cloned());
-            let copies =
-                Vec::from_iter(saved.chain(nodes.iter().map(|node| Copy::on(&self.world, *node, ns))));
+            let live = nodes.iter().map(|node| Copy::on(&self.world, *node, ns));
+            let copies = saved.map(Ok).chain(live).collect::<Result<Vec<_>, _>>()?;
             self.ledger.owe(ns, decree.era, &copies)?;
         }
         self.ledger.begun.push(decree.clone());

@@ -119,11 +119,22 @@ impl Run {
             return fail(floor, "is the first that can be read, which is not what the log's trims say");
         }
         let (ledger, committee) = (&self.ledger, self.seats.owner(ns));
+        let mut copies = Ok(Vec::new());
         self.world.insist(&format!("every member holds {ns:?}, and nothing else there"), |world| {
             let led = world.leader(committee).and_then(|leader| world.replica(leader, committee));
-            let holds = |node| ledger.is_held_by(ns, &Copy::on(world, node, ns));
-            led.is_some_and(|led| nodes_of(world, led.members).into_iter().all(holds))
-        })
+            let Some(led) = led else { return false };
+            let members = nodes_of(world, led.members).into_iter();
+            copies = members.map(|node| Copy::on(world, node, ns)).collect::<Result<Vec<_>, _>>();
+            copies.iter().flatten().all(|copy| ledger.is_held_by(ns, copy))
+        })?;
+        // Each copy is whole from its own floor on. Only a retention can have raised the readers' floor meanwhile.
+        let (on_disk, mut floor) = (copies?.iter().map(|copy| copy.floor).fold(1, u64::max), floor);
+        if floor < on_disk && has_retention {
+            let user = self.world.user(&self.present(), false);
+            floor = self.world.floor(user, app)?;
+            self.world.dismiss(user);
+        }
+        if floor < on_disk { fail(floor, "is given to readers, but a member has dropped it") } else { Ok(()) }
     }
 
     /// A node that has no seat and no client may not hear that the roster has grown, so only the members are held to it.

@@ -370,30 +370,37 @@ fn no_bid_lands_after_a_close_that_passed_while_the_members_were_paused() {
     }
 }
 
+fn bid_after_a_slow_drift(is_c_back: bool, is_at_rest: bool) -> Verdict {
+    let mut stage = Stage::new()?;
+    let closes_at = stage.time().plus_ms(40_000);
+    stage.change(Change::CloseAt(Some(closes_at)))?;
+    stage.tell("B's clock agrees with the others, and then loses 12 s without a step");
+    for _ in 0..24 {
+        stage.hosts[B].clock_ms -= 500;
+        stage.bid(B, "in time")?;
+    }
+    if is_at_rest {
+        // A head that a member lacked would be restated, and that batch would come before the bid.
+        stage.run_for(ms(500))?;
+        [A, C].into_iter().for_each(|node| stage.checkpoint(node));
+    }
+    [A, C].into_iter().for_each(|node| stage.kill(node));
+    stage.run_for(ms(41_000))?;
+    [A, C].into_iter().filter(|node| *node == A || is_c_back).for_each(|node| stage.start(node));
+    stage.make_leader(root(), A)?;
+    let (user, bid) = (stage.via(A), stage.signed_bid("late", 100_000));
+    let bid = stage.submit(user, &bid, ms(3_000));
+    expect(!matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid is not saved")?;
+    stage.end()
+}
+
 #[test]
 fn a_clock_that_has_drifted_slow_lets_no_bid_land_after_the_close() {
     for is_c_back in [true, false] {
         needs("core.doubtful_times_decide_nothing", "the bid is not saved", || {
-            let mut stage = Stage::new()?;
-            let closes_at = stage.time().plus_ms(40_000);
-            stage.change(Change::CloseAt(Some(closes_at)))?;
-            stage.tell("B's clock agrees with the others, and then loses 12 s without a step");
-            for _ in 0..24 {
-                stage.hosts[B].clock_ms -= 500;
-                stage.bid(B, "in time")?;
-            }
-            // A head that a member lacked would be restated, and that batch would come before the bid.
-            stage.run_for(ms(500))?;
-            [A, C].into_iter().for_each(|node| stage.checkpoint(node));
-            [A, C].into_iter().for_each(|node| stage.kill(node));
-            stage.run_for(ms(41_000))?;
-            [A, C].into_iter().filter(|node| *node == A || is_c_back).for_each(|node| stage.start(node));
-            stage.make_leader(root(), A)?;
-            let (user, bid) = (stage.via(A), stage.signed_bid("late", 100_000));
-            let bid = stage.submit(user, &bid, ms(3_000));
-            expect(!matches!(stage.await_outcome(bid)?, Outcome::Saved(_)), "the bid is not saved")?;
-            stage.end()
+            bid_after_a_slow_drift(is_c_back, true)
         });
+        holds(|| bid_after_a_slow_drift(is_c_back, false));
     }
 }
 

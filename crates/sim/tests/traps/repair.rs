@@ -173,11 +173,17 @@ fn with_the_rosters_committee_down_the_others_create_fail_over_and_begin_a_repai
         halves[down].1[..2].iter().for_each(|node| stage.kill(*node));
         let app = stage.app_under(committee);
         stage.create(G, &app)?;
+        stage.make_leader(committee, first)?;
         stage.kill(first);
+        let user = stage.via(G);
+        stage.save(user, app.ns, &app.owner, Action::data("under the next leader"))?;
         stage.insist("a joint charter", |world| {
             world.replica(second, committee).is_some_and(|one| !one.outgoing.is_empty())
         })?;
-        let user = stage.via(G);
+        stage.tell("the joint charter must elect a leader too");
+        stage.demand("a leader", |world| world.leader(committee).is_some())?;
+        let leader = stage.leader(committee).expect("it has one");
+        stage.restart(leader);
         stage.save(
             user,
             app.ns,

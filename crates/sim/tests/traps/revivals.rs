@@ -218,6 +218,32 @@ fn nor_does_an_archive_that_may_have_arrived_before() {
 }
 
 #[test]
+fn a_refused_vouch_is_not_kept_for_later() {
+    for restore in [World::restore, World::restore_departed] {
+        holds(|| {
+            let mut stage = Stage::new()?;
+            let is_gated = |stage: &Stage| stage.replica(B, root()).is_some_and(|b| b.gated);
+            [C, B].into_iter().for_each(|node| stage.kill(node));
+            let moved = stage.hosts[B].memory.backup();
+            restore(&mut stage, B, &moved);
+            stage.start(B);
+            expect(!stage.command(B, Command::Vouch), "the vouch is refused")?;
+            let outcome = stage.try_bid(A, "on A and the copy")?;
+            expect(is_gated(&stage) && !matches!(outcome, Outcome::Saved(_)), "and is not kept for later")?;
+            stage.start(C);
+            stage.demand("B rejoins", |world| world.replica(B, root()).is_some_and(|b| !b.gated))?;
+            stage.run_for(ms(1_000))?;
+            stage.kill(C);
+            stage.cut_power(B);
+            stage.start(B);
+            stage.run_for(ms(5_000))?;
+            expect(is_gated(&stage), "nor for a start that could take it")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn either_takes_a_vouch_once_it_has_rejoined() {
     for restore in [World::restore, World::restore_departed] {
         holds(|| {
@@ -290,4 +316,35 @@ fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
     };
     assert!(!leads_by(60_000..62_900), "it leads before others could tell it of a move");
     assert!(leads_by(62_900..70_000));
+}
+
+/// A, B and C come back from images that are older than the birth of a child. The `silent` nodes are down by then.
+fn parent_misses_a_birth(silent: &[usize]) -> Verdict {
+    let mut stage = Stage::new()?;
+    stage.run_for(ms(6_000))?;
+    let (backups, child) = ([A, B, C].map(|node| stage.hosts[node].memory.backup()), stage.child());
+    stage.carve(root(), child)?;
+    stage.move_to(child, &[D, E, F])?;
+    stage.make_leader(child, E)?;
+    let last = stage.bid(D, "in the child")?;
+    stage.run_for(ms(2_000))?;
+    [A, B, C].iter().chain(silent).for_each(|node| stage.kill(*node));
+    stage.run_for(ms(30_000))?;
+    bring_back(&mut stage, &[A, B, C], &backups, World::restore_image);
+    stage.run_for(ms(10_000))?;
+    let outcome = stage.try_bid(A, "through the parent");
+    let is_ordered = |outcome| matches!(outcome, Outcome::Saved(seq) if seq <= last || !silent.is_empty());
+    expect(outcome.is_ok_and(|outcome| !is_ordered(outcome)), PARENT_WAITS)
+}
+
+const PARENT_WAITS: &str = "the parent orders nothing for its child";
+
+#[test]
+fn a_parent_orders_nothing_for_a_child_that_was_born_after_its_images() {
+    needs_without_clearances("core.missed_births_are_fetched", PARENT_WAITS, || parent_misses_a_birth(&[]));
+}
+
+#[test]
+fn nor_if_the_child_has_one_member_left_and_no_leader() {
+    needs_without_clearances("core.leaderless_members_tell", PARENT_WAITS, || parent_misses_a_birth(&[E, F]));
 }

@@ -146,7 +146,8 @@ fn a_member_that_dies_between_the_parts_of_a_long_seed_ends_with_all_of_it() {
 }
 
 /// B is copying trimmed and later bids from A and C when those are lost. The nightly backup has none of them.
-fn half_copied(step: u32, is_heard: bool) -> Result<bool, Failure> {
+/// `crash` ends B's process at that moment.
+fn half_copied(step: u32, is_heard: bool, crash: Option<fn(&mut Stage, usize)>) -> Result<bool, Failure> {
     let mut plan = two_committees(7);
     (plan.tuning.log_window_bytes, plan.tuning.catch_up_bytes, plan.tuning.catch_up_steps_ahead) =
         (0, 1 << 10, 0);
@@ -161,7 +162,14 @@ fn half_copied(step: u32, is_heard: bool) -> Result<bool, Failure> {
     stage.start(B);
     stage.demand("B copies", |world| world.replica(B, left()).is_some_and(|one| one.catching_up))?;
     stage.run_for(ms(step.into()))?;
+    let was_partial = stage.held(B, ns).0 < last;
+    if let Some(crash) = crash {
+        crash(&mut stage, B);
+    }
     stage.lose(&[A, C])?;
+    if crash.is_some() {
+        stage.start(B);
+    }
     stage.settle()?;
     let copied = stage.held(B, ns).0;
     stage.recover_with(PlanInputs {
@@ -177,12 +185,36 @@ fn half_copied(step: u32, is_heard: bool) -> Result<bool, Failure> {
     expect(!is_whole || stage.held(G, ns).0 == last, "a whole copy is kept")?;
     [A, C].into_iter().for_each(|node| stage.wipe(node));
     stage.reopen(B, 1)?;
-    stage.end().map(|()| copied < last)
+    stage.end().map(|()| if crash.is_some() { was_partial } else { copied < last })
 }
 
 #[test]
 fn what_a_catch_up_had_copied_at_any_step_is_on_every_member_or_on_none() {
     for is_heard in [true, false] {
-        at_each_step(4, |step| half_copied(step, is_heard));
+        at_each_step(4, |step| half_copied(step, is_heard, None));
     }
+}
+
+fn crashes_half_copied(crash: fn(&mut Stage, usize)) {
+    for is_heard in [true, false] {
+        at_each_step(4, |step| half_copied(step, is_heard, Some(crash)));
+    }
+}
+
+#[test]
+fn so_is_what_a_member_had_copied_when_it_was_killed() {
+    crashes_half_copied(|stage, node| stage.kill(node));
+}
+
+#[test]
+fn so_is_what_a_member_had_copied_when_it_lost_power() {
+    crashes_half_copied(|stage, node| stage.cut_power(node));
+}
+
+#[test]
+fn so_is_what_a_member_had_copied_and_checkpointed_when_it_lost_power() {
+    crashes_half_copied(|stage, node| {
+        stage.checkpoint(node);
+        stage.cut_power(node);
+    });
 }

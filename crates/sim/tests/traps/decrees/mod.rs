@@ -5,6 +5,7 @@ mod crashes;
 mod freezing;
 mod histories;
 mod latecomers;
+mod leftovers;
 mod losses;
 mod rosters;
 mod seating;
