@@ -65,7 +65,7 @@ The host's load was over 100, so that shows little. It needs measuring again on 
 
 ## Limits
 
-- A plan cannot be made from a roster that lacks a change of stewards which some node knows of. It needs a later backup, or that node named lost.
+- A change of stewards that no backup holds is [taken from the nodes](bugs/rotation-bars-recovery.md), unless it is tied to a lost entry or no backup holds the roster at all.
 - Only nodes that the recovered roster lists can be seated, so one of them must still have its key.
 - A decree is one entry, which holds about 30,000 kept children.
 - The IDs of trimmed entries are believed, as they are in a catch-up. So is a retention's floor.

@@ -40,6 +40,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
+| [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
+| [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
 | [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |

@@ -11,12 +11,13 @@ use crate::plan::{Plan, led, unheard};
 use crate::seed_file::{Coverage, Seeds};
 use keelway_format::recovery::{Answer, Stage, Step, Survey};
 use keelway_format::{
-    Decree, Decreed, Directory, Era, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey, SecretKey,
-    Verdict, encode,
+    Decree, DecreeProof, Decreed, Directory, Era, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey,
+    SecretKey, Verdict, encode,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Seek};
+use std::sync::Arc;
 
 /// Once the checks have passed, a node that misses this many calls in a row is left to catch up by itself.
 const TRIES: u32 = 10;
@@ -254,16 +255,57 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         Ok((before.is_some() && starts(self)? == before) || !rule("recover.nodes_hold_the_decree_at_once"))
     }
 
-    /// Has every node store the earlier decrees, and then this one.
+    /// Has every node store the earlier decrees, and then this one. A node keeps its rival of an earlier one.
     fn store(&mut self) -> Result<(), Error> {
-        let earlier = Vec::from_iter(self.directory.decrees().map(|known| known.proof.clone()));
-        for proof in earlier.into_iter().chain([self.plan.proof()]) {
-            let openings = self.nodes.iter().map(|node| (*node, Step::Store(proof.clone()))).collect();
-            self.caller.converse(openings, |_, answer| {
-                Ok(if answer == Answer::Stored { Next::Done } else { Next::Unfit })
-            })?;
+        for earlier in Vec::from_iter(self.directory.decrees().cloned()) {
+            let mut nodes = self.nodes.clone();
+            while let Err(error) = self.store_on(&nodes, &earlier.proof) {
+                if !matches!(error, Error::Refused { .. }) || !rule("recover.later_eras_settle_rivals") {
+                    return Err(error);
+                }
+                let holders = self.holders_of_rivals(&nodes, &earlier.decree)?;
+                if holders.is_empty() {
+                    return Err(error);
+                }
+                nodes.retain(|node| !holders.contains(&node.key));
+            }
         }
-        Ok(())
+        self.store_on(&self.nodes.clone(), &self.plan.proof())
+    }
+
+    fn store_on(&mut self, nodes: &[&NodeInfo], proof: &Arc<DecreeProof>) -> Result<(), Error> {
+        let openings = nodes.iter().map(|node| (*node, Step::Store(proof.clone()))).collect();
+        let hear = |_, answer| Ok(if answer == Answer::Stored { Next::Done } else { Next::Unfit });
+        self.caller.converse(openings, hear).map(drop)
+    }
+
+    /// The nodes that hold another decree of `earlier`'s era. Stops unless later eras replace all that both do, since
+    /// only then do the nodes agree on every living committee.
+    fn holders_of_rivals(
+        &mut self,
+        nodes: &[&NodeInfo],
+        earlier: &Decree,
+    ) -> Result<BTreeSet<PublicKey>, Error> {
+        let (era, mut known, mut holders) = (earlier.era, self.directory.clone(), BTreeSet::new());
+        known.learn_decree(&self.plan.proof())?;
+        let openings = nodes.iter().map(|node| (*node, Step::Decree { era })).collect();
+        self.caller.converse(openings, |at, answer| {
+            let Answer::Decree(proof) = answer else { return Ok(Next::Unfit) };
+            let held = proof.and_then(|proof| proof.check(known.founding()).ok());
+            if let Some(rival) = held.filter(|held| held.decree.era == era && held.decree != *earlier) {
+                if let Some(committee) = in_force(&rival.decree, &known).or_else(|| in_force(earlier, &known))
+                {
+                    plan_again(format!(
+                        "{} holds another decree of era {era}, so that node must be named with --lost, \
+                         or committee {committee} with --give-up",
+                        nodes[at].name
+                    ))?;
+                }
+                holders.insert(nodes[at].key);
+            }
+            Ok(Next::Done)
+        })?;
+        Ok(holders)
     }
 
     /// Has the members forget the range, and load its seed.
@@ -337,4 +379,12 @@ fn check_handover(
         ));
     }
     Ok(())
+}
+
+/// A prefix that `decree` replaces and no later one in `directory` does, if there is any.
+fn in_force(decree: &Decree, directory: &Directory) -> Option<Prefix> {
+    let later = directory.decrees().filter(|known| known.decree.era > decree.era);
+    let kept = later.flat_map(|known| &known.decree.committees).flat_map(|new| new.keeps.iter().copied());
+    let mut tops = decree.committees.iter().map(|new| new.committee).chain(kept);
+    tops.find(|prefix| decree.replaces(prefix) && directory.era_at(prefix) <= decree.era)
 }

@@ -73,7 +73,12 @@ impl<R: Read + Seek> Reader<R> {
     pub fn read_preface(&mut self, directory: &mut Directory) -> Result<(), BackupError> {
         loop {
             match self.frames.next()? {
-                Record::Decree(proof) => _ = directory.learn_decree(&proof)?,
+                Record::Decree(proof) => match directory.learn_decree(&proof) {
+                    // Nodes keep rival decrees for ever. `apply` checks that a later era replaces both.
+                    Err(keelway_format::ProofError::ForkedDecree { .. })
+                        if keelway_marks::rule("recover.backups_may_hold_rivals") => {}
+                    learned => _ = learned?,
+                },
                 Record::Handover(handover) => _ = directory.learn(&handover)?,
                 Record::Ticket(ticket) => self.tickets.push(*ticket),
                 other => return Ok(self.look_ahead(other)?),

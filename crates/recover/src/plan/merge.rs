@@ -10,7 +10,9 @@ use crate::error::Error;
 use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
-use keelway_format::{Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Seq, Ticket};
+use keelway_format::{
+    Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Run, Seq, Ticket, encode,
+};
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -140,10 +142,11 @@ impl<R: Read + Seek> Backups<R> {
         Ok(Some((*at, &best.claim)))
     }
 
-    /// Writes the seeds of the decree's committees, and fills in their hashes.
+    /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
     pub fn merge(
         mut self,
         decree: &mut Decree,
+        rotations: &[Entry],
         (directory, spread): (&Directory, Spread),
         out: impl io::Write,
     ) -> Result<(Taken, Sources), Error> {
@@ -156,6 +159,10 @@ impl<R: Read + Seek> Backups<R> {
             if let Some((&committee, _)) = owner {
                 let best =
                     self.take_best(&copies, &mut checker, |data| seeds.add(committee, piece(ns, data)))?;
+                for entry in rotations.iter().filter(|_| ns == self.network) {
+                    let runs = vec![Run { time: entry.time, count: 1, writes: encode(&entry.write).into() }];
+                    seeds.add(committee, Piece::Entries { ns, first: entry.seq, runs, old_through: None })?;
+                }
                 if let Some((_, claim)) = best.filter(|(_, claim)| claim.is_retained) {
                     seeds.add(committee, Piece::Floor { ns, floor: claim.floor })?;
                 }

@@ -9,6 +9,7 @@ mod file;
 mod inquest;
 mod merge;
 pub(crate) mod roster;
+mod succession;
 
 pub use file::{Plan, is_plan};
 pub(crate) use inquest::led;
@@ -78,7 +79,8 @@ pub fn plan(
     let mut directory = Directory::new(options.founding.clone())?;
     let mut backups = Backups::open(backups, &mut directory)?;
     let live = net.read_roster()?.map(|entries| RosterCopy::new(&entries, &directory));
-    let saved = RosterCopy::new(&backups.roster(&directory, options.spread)?, &directory);
+    let saved_entries = backups.roster(&directory, options.spread)?;
+    let saved = RosterCopy::new(&saved_entries, &directory);
     let mut caller =
         Caller { net, network: directory.network(), courier: None, patience: Patience::Tries(TRIES) };
     let mut inquest =
@@ -98,8 +100,13 @@ pub fn plan(
     let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
-    let roster = if is_roster_lost { saved } else { live.ok_or(Error::RosterSilent)? };
-    check_stewards(&roster, &inquest, &directory)?;
+    let (roster, rotations) = if is_roster_lost {
+        let rotations = succession::lacking(&saved_entries, &inquest, &directory)?;
+        (RosterCopy::new(&[&saved_entries[..], &rotations].concat(), &directory), rotations)
+    } else {
+        (live.ok_or(Error::RosterSilent)?, Vec::new())
+    };
+    succession::check(&roster, &inquest, &directory)?;
 
     let mut concerned = decree::ever_seated(&decree, &directory);
     concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));
@@ -123,7 +130,7 @@ pub fn plan(
     }
 
     let origins = backups.origins();
-    let (taken, sources) = backups.merge(&mut decree, (&directory, options.spread), seed)?;
+    let (taken, sources) = backups.merge(&mut decree, &rotations, (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
@@ -200,16 +207,6 @@ fn given_up(
         harmed.insert(*committee);
     }
     if harmed.is_empty() { Err(Error::NothingLost) } else { Ok(harmed) }
-}
-
-/// Nodes and clients take no decree from stewards whom they know to have been succeeded.
-fn check_stewards(roster: &RosterCopy, inquest: &Inquest, directory: &Directory) -> Result<(), Error> {
-    let of_nodes = inquest.answering().map(|(node, survey)| (node.name.clone(), &survey.rotations));
-    let of_decrees = directory
-        .decrees()
-        .map(|known| (format!("the decree of era {}", known.decree.era), &known.proof.rotations));
-    let later = of_nodes.chain(of_decrees).find(|(_, rotations)| rotations.len() > roster.rotations.len());
-    later.map_or(Ok(()), |(who, _)| Err(Error::FormerStewards(who)))
 }
 
 /// The nodes that hold something other than any backup does.

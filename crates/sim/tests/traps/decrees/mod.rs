@@ -9,6 +9,7 @@ mod leftovers;
 mod losses;
 mod rosters;
 mod seating;
+mod stewards;
 mod storing;
 
 use crate::stage::*;

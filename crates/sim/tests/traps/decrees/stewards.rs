@@ -1,0 +1,90 @@
+//! Stewards who sign two decrees for one era, or who change after the last backup.
+
+use super::*;
+use keelway_format::recovery::Answer;
+use keelway_format::{Action, Change, Owners};
+use keelway_recover::Error;
+
+const FORKED: &str = "two different decrees";
+
+/// The roster's members lose their disks. Of two decrees of era 1, one replaces the roster's committee. The other also
+/// replaces the auction's, since B and C are down, and `holders` store that one. Returns the roster's backup too.
+fn rivals(holders: &[usize]) -> Result<(Stage, PlanInputs), Failure> {
+    let mut stage = staged(two_committees(7), right())?;
+    let inputs = PlanInputs { backups: stage.backups(&[D])?, ..Default::default() };
+    stage.renew(&[D, E, F])?;
+    let narrow = stage.plan_with(inputs.clone())?;
+    stage.lose(&[B, C])?;
+    let wide = stage.plan_with(inputs.clone())?;
+    stage.isolate(holders);
+    for node in [A, D, E, F, G] {
+        let plan = if holders.contains(&node) { &wide } else { &narrow };
+        let mut answer = Answer::Wait;
+        while answer == Answer::Wait {
+            answer = stage.call_node(node, Step::Store(plan.plan.proof()), None)?;
+            stage.run_for(ms(100))?;
+        }
+        expect(answer == Answer::Stored, "each node stores one decree")?;
+    }
+    stage.mend();
+    stage.run_for(ms(3_000))?;
+    Ok((stage, inputs))
+}
+
+fn after_rivals(holders: &[usize]) -> Verdict {
+    let (mut stage, inputs) = rivals(holders)?;
+    stage.recover_with(inputs)?;
+    stage.end_in(2, G, &["first"])
+}
+
+#[test]
+fn a_later_era_goes_ahead_of_two_rival_decrees() {
+    needs("recover.later_eras_settle_rivals", FORKED, || after_rivals(&[A, E]));
+}
+
+#[test]
+fn the_backups_of_nodes_with_rival_decrees_make_one_plan() {
+    needs("recover.backups_may_hold_rivals", FORKED, || after_rivals(&[E, G]));
+}
+
+#[test]
+fn a_later_era_that_leaves_part_of_a_rival_in_force_is_stopped() {
+    holds(|| {
+        let (mut stage, inputs) = rivals(&[G])?;
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.cut(&[B, C], &[G]);
+        stage.run_for(ms(10_000))?;
+        let plan = stage.plan_with(inputs)?;
+        let result = stage.world.apply_plan(&plan)?;
+        expect(
+            matches!(result, Err(Error::PlanAgain(why)) if why.contains("another decree")),
+            "it names the rival",
+        )
+    });
+}
+
+#[test]
+fn stewards_that_no_backup_knows_recover_the_roster() {
+    needs("recover.seeds_take_rotations", "change of stewards", || {
+        let mut stage = staged(two_committees(7), right())?;
+        let backups = stage.backups(&[D])?;
+        let (user, roster, successor) = (stage.via(D), stage.roster.clone(), stage.new_key());
+        let rotation = Action::change(Change::SetOwners(Owners::one(successor.public())));
+        stage.save(user, roster.ns, &roster.owner, rotation)?;
+        stage.roster.owner = successor;
+        stage.run_for(ms(30_000))?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.judge_afresh();
+        let user = stage.via(D);
+        let (owner, heir) = (stage.roster.owner.clone(), stage.new_key());
+        stage.save(
+            user,
+            roster.ns,
+            &owner,
+            Action::change(Change::SetRecovery(Some(Owners::one(heir.public()).commitment()))),
+        )?;
+        stage.bid(D, "second")?;
+        stage.end()
+    });
+}
