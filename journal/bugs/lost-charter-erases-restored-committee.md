@@ -1,7 +1,7 @@
 # Handovers of a lost history erased a restored committee
 
 Scripts: `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child`
-State: open after a failed attempt
+State: fixed
 
 A model that tested restores found both. Three members were restored from before a move, were confirmed, and saved new writes. A gateway that had been off still held the move's charters. When a member rebooted and asked around, all three learned them, gave up their seats and erased their data.
 With a lost birth in place of a move, the gateway and then a member routed the namespace for ever to a committee that nobody held.
@@ -39,3 +39,5 @@ To drop a charter on the word of earlier members would let any majority of forme
 
 `traps/lost_histories.rs` has a script for each rule, which fails without it, and `each_restore_leaps_past_the_one_before_it_from_any_backup` tests the leap's size. The model `Eras` loses a write without the leap, without the clock, with the fastest clock, and if earlier charters are heeded. It forks if later charters or living leaders are ignored.
 Terms are about 115 billion after a restore, and each answer between members is a byte longer.
+
+The mechanism that this describes is gone. [Decrees](../decrees.md) replaced it, and `any_mix_of_two_histories_disks_needs_one_decree` guards the same promise.
