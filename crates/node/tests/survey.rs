@@ -182,3 +182,19 @@ fn a_majority_that_answers_on_new_disks_is_sent_to_the_stewards() {
     let stalls = Survey::new(nodes.collect(), [].iter(), None).stalls(&[]);
     assert!(stalls[0].advice()[0].contains("keelway recover") && stalls[0].emptied.len() == 2);
 }
+
+#[test]
+fn members_whose_logs_end_before_a_known_move_are_named_and_offered_no_vouch() {
+    let outrun = |key| {
+        let mut node = member(key, 1);
+        let seat = &mut node.seats.as_mut().unwrap().seats[0];
+        let (committee, members) = (seat.committee, MEMBERS.to_vec());
+        seat.unreached =
+            Some(keelway_core::Charted { committee, generation: 2, members, outgoing: Vec::new() });
+        seat.gated = true;
+        node
+    };
+    let stalls = Survey::new(MEMBERS[..2].iter().copied().map(outrun).collect(), [].iter(), None).stalls(&[]);
+    assert_eq!((stalls[0].outrun.len(), stalls[0].vouch.len()), (2, 0));
+    assert!(stalls[0].advice()[0].contains("ends before a change of members"));
+}

@@ -234,6 +234,12 @@ impl Drill {
 #[test]
 fn a_lost_majority_goes_on_from_its_survivor_alone() {
     let mut drill = Drill::apart();
+    // Writes are saved without the survivor, so it may lag. This backup only shows how far it has come.
+    while drill.backed_up.get("auction").is_none_or(|last| *last <= 300) {
+        drill.await_writes(&["auction"]);
+        drill.back_up("node4", "--replace");
+    }
+    drill.shell.ok("rm node4.kwb");
     drill.lose_disks(&["node5", "node6"]);
     assert_eq!(drill.recover(&["node5"], &["node6"]), 1);
     drill.resume("auction");
