@@ -51,7 +51,10 @@ impl Committees {
         }
         let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
         let replica = |(committee, saved)| {
-            let replica = Box::new(Replica::new(committee, saved, host));
+            let mut replica = Box::new(Replica::new(committee, saved, host));
+            if rule("core.stored_births_are_heeded") {
+                replica.heed_births(host);
+            }
             host.restore.leaps.note(&replica);
             (committee, replica)
         };

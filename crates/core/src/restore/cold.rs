@@ -64,8 +64,7 @@ pub(crate) fn drive(replica: &mut Replica, host: &mut Host) {
         None => {
             mark("core.cleared");
             replica.heed_latest_charter(host);
-            let births = host.directory.births_under(committee).map(|birth| birth.certificate.statement);
-            births.for_each(|birth| replica.heed_birth(&birth, now));
+            replica.heed_births(host);
             replica.raft.clear(now, ask.starts);
             // What that has committed or asked for is for the next drive.
             replica.wake_by(now);

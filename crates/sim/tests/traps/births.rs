@@ -101,28 +101,43 @@ fn a_member_joins_a_child_though_it_missed_the_birth_and_the_parent_is_down() {
     });
 }
 
+/// C's log of the parent ends in a write that it has not seen committed. If it `restarts`, it has stored the birth first.
+fn a_stale_tail_meets_a_child(restarts: bool) -> Verdict {
+    let mut stage = Stage::new()?;
+    stage.run_for(ms(1_000))?;
+    stage.isolate(&[B]);
+    stage.cut_before(|heard| heard.from == C);
+    let (user, app) = (stage.via(A), stage.app.clone());
+    stage.send(user, Draft::data(app.ns, &app.owner, "in the tail of C"), ms(5_000));
+    stage.run_for(ms(20))?;
+    stage.kill(C);
+    stage.mend();
+    stage.bid(A, "which C lacks")?;
+    let child = stage.child();
+    stage.carve(root(), child)?;
+    stage.move_to(child, &[A, B, C, D, E])?;
+    stage.bid(D, "on the child")?;
+    [A, B].into_iter().for_each(|node| stage.kill(node));
+    if restarts {
+        [D, E].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Admit"]);
+        stage.start(C);
+        stage.try_bid(C, "which makes C look for the child")?;
+        stage.kill(C);
+        [D, E].into_iter().for_each(|node| stage.hosts[node].withholds.clear());
+    }
+    stage.start(C);
+    stage.bid(D, "on C, D and E")?;
+    stage.end()
+}
+
 #[test]
 fn so_does_one_whose_log_of_the_parent_ends_in_a_write_that_it_has_not_seen_committed() {
-    needs("core.old_tails_hold_no_namespace", STUCK, || {
-        let mut stage = Stage::new()?;
-        stage.run_for(ms(1_000))?;
-        stage.isolate(&[B]);
-        stage.cut_before(|heard| heard.from == C);
-        let (user, app) = (stage.via(A), stage.app.clone());
-        stage.send(user, Draft::data(app.ns, &app.owner, "in the tail of C"), ms(5_000));
-        stage.run_for(ms(20))?;
-        stage.kill(C);
-        stage.mend();
-        stage.bid(A, "which C lacks")?;
-        let child = stage.child();
-        stage.carve(root(), child)?;
-        stage.move_to(child, &[A, B, C, D, E])?;
-        stage.bid(D, "on the child")?;
-        [A, B].into_iter().for_each(|node| stage.kill(node));
-        stage.start(C);
-        stage.bid(D, "on C, D and E")?;
-        stage.end()
-    });
+    needs("core.old_tails_hold_no_namespace", STUCK, || a_stale_tail_meets_a_child(false));
+}
+
+#[test]
+fn it_does_so_too_after_a_restart_with_the_birth_on_its_disk() {
+    needs("core.stored_births_are_heeded", STUCK, || a_stale_tail_meets_a_child(true));
 }
 
 #[test]

@@ -114,7 +114,9 @@ impl Review<'_> {
                 Err(CommandError::NeedsConsent(_) | CommandError::WrongSize(_))
             )
         };
-        let is_under_way = aim.len() != present.len() || aim.iter().any(|member| !present.contains(member));
+        // A node that only takes its own seat again, on a new disk, has nothing to go back to.
+        let is_under_way = aim.len() != present.len()
+            || aim.iter().any(|member| !present.iter().any(|one| one.node == member.node));
         (is_under_way
             && (has_unfit_newcomer || is_hopeless(host))
             && rule("core.unapprovable_moves_are_called_off"))

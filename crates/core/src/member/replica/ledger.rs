@@ -230,6 +230,13 @@ impl Replica {
         }
     }
 
+    /// The same for every birth that this node knows of.
+    pub fn heed_births(&mut self, host: &Host) {
+        for birth in host.directory.births_under(self.committee) {
+            self.heed_birth(&birth.certificate.statement, host.now.elapsed);
+        }
+    }
+
     /// Whether it has carved `ns` out, and has yet to record that child's birth.
     pub fn is_bearing(&self, ns: NsId) -> bool {
         self.carved.is_pending(&Prefix::whole(ns)) || self.ledger.births.keys().any(|child| child.covers(ns))
