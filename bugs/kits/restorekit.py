@@ -130,3 +130,20 @@ def demand(net: Network, saved: Saved, when: str, name: str = "orders", may_wait
         if got != saved and not (may_wait and got is None):
             finish(True, f"{when}, {node.name} serves {str(got)[:120]} in place of {str(saved)[:120]}")
     print(f"{when}: all serve the {len(saved)} saved writes{' or wait' * may_wait}", flush=True)
+
+
+def cut_power(nodes: Sequence[Node]) -> None:
+    """Kills the nodes at once, and clears their restart notes as a reboot does."""
+    for node in nodes:
+        node.child.kill()
+    for node in nodes:
+        node.child.wait()
+        reboot_notes(node)
+
+
+def power_on(nodes: Sequence[Node], on_new_disks: Sequence[Node] = ()) -> None:
+    for node in on_new_disks:
+        shutil.rmtree(node.folder / "data")
+    for node in nodes:
+        flags = ["--new-disk"] * (node in on_new_disks)
+        node.start(*flags) or setup_failed(f"{node.name} did not start: {node.log()[-300:]}")

@@ -1,0 +1,33 @@
+"""A majority of copies must never serve, but copies from before an upgrade do if `--arrive` is still given.
+
+Three folders of 0.4.0 are moved during the upgrade, and a write is saved. Then copies from before the upgrade are put back,
+and started with the same flags. With --control they are started without `--arrive`.
+"""
+
+from restorekit import *
+
+NEW = fieldnet.BIN
+use_binary(os.environ.get("KEELWAY_0_4_BIN") or setup_failed("set KEELWAY_0_4_BIN"))
+with Network(3, ("--no-tickets", "--members", "3")) as net:
+    net.create("orders")
+    save(net, "early", 5)
+    settle(net, "before the upgrade")
+    for node in net.nodes:
+        node.stop()
+        (node.folder / "data").rename(node.folder / "old")
+    use_binary(NEW)
+
+    def start_copies(*flags: str) -> None:
+        for node in net.nodes:
+            shutil.copytree(node.folder / "old", node.folder / "data")
+            node.start(*flags) or setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
+
+    start_copies("--arrive")
+    first = net.ok("write", "orders", "first", "--timeout", "30s")[0]["seq"]
+    cut_power(net.nodes)
+    for node in net.nodes:
+        shutil.rmtree(node.folder / "data")
+    start_copies(*["--arrive"] * (not CONTROL))
+    code, results, _ = net.run("write", "orders", "second", "--timeout", "15s")
+    second = None if code else results[0]["seq"]
+finish(second == first, f"one write was saved at {first}, and one on the old copies at {second}")
