@@ -45,6 +45,8 @@ A shrink needs the namespace's policy, so the judgement wakes the namespace and 
 
 The first planner called a move off whenever a further plan was refused. With two drained members and one acceptable spare, it aimed at that spare, was refused the second, called off the first, and began again, 50 times a second. A storm found it. Now only a move that is itself refused, or whose newcomer must go, is called off.
 
+A member left its leader over a malformed configuration too, which Raft had always just dropped. With several lying members, two storms in 100,000 then held election after election. Such an append goes on to Raft again.
+
 ## What is left
 
 A joint entry of 0.4.0 has no approvals. A member takes it if its charter is certified, or if it would approve the move itself. One that is neither waits until a majority that holds it is running, since a lone leader's word for it looks exactly like the attack.

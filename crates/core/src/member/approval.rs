@@ -129,7 +129,10 @@ impl Replica {
             let own = self.raft.base_at(index);
             own.index > index || (own.index, own.term) == (index, term)
         };
-        if !has(prev_index, prev_term) || self.raft.last_index() == 0 {
+        // Raft drops an append with a malformed configuration whole, and that needs no election.
+        let is_malformed =
+            entries.iter().filter_map(|entry| entry.config.as_ref()).any(|one| !one.is_well_formed());
+        if is_malformed || !has(prev_index, prev_term) || self.raft.last_index() == 0 {
             return true;
         }
         let kept =

@@ -137,6 +137,18 @@ fn a_leader_that_seats_itself_alone_gains_nothing() {
 }
 
 #[test]
+fn a_malformed_configuration_is_dropped_and_deposes_nobody() {
+    holds(|| {
+        let mut stage = stage(7)?;
+        let term = stage.term(A);
+        append(&mut stage, &[Config::default()], &[])?;
+        stage.bid(F, "the committee goes on")?;
+        expect(stage.term(B) == term, "the leader stays")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn members_approve_only_a_fair_move() {
     needs("core.moves_are_judged", KEPT, || {
         let mut stage = stage(7)?;
