@@ -12,6 +12,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
 | [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [A member never comes to hold a namespace and its certified head](member-never-holds-namespace.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 
 ## Open after a failed attempt
