@@ -1,4 +1,4 @@
-"""A majority of copies must never serve, but copies from before an upgrade do if `--arrive` is still given.
+"""A majority of copies must never serve, even if they are from before an upgrade and `--arrive` is still given.
 
 Three folders of 0.4.0 are moved during the upgrade, and a write is saved. Then copies from before the upgrade are put back,
 and started with the same flags. With --control they are started without `--arrive`.
@@ -20,7 +20,8 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     def start_copies(*flags: str) -> None:
         for node in net.nodes:
             shutil.copytree(node.folder / "old", node.folder / "data")
-            node.start(*flags) or setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
+            if not node.start(*flags) and "has arrived here before" not in node.log():
+                setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
 
     start_copies("--arrive")
     first = net.ok("write", "orders", "first", "--timeout", "30s")[0]["seq"]

@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
-| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
 | [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
@@ -150,6 +149,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
+| [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |

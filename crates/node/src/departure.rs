@@ -2,9 +2,13 @@
 //!
 //! If most of a committee's folders are copied, the originals are a majority too, and nothing in them shows it. So
 //! `keelway node depart` first disables the original. Only a copy of it can start, with `--arrive`.
+//!
+//! The flag serves once, so that it does no harm in a start command: a start that has nothing to arrive is refused,
+//! and so is a copy that is no later than one which has arrived.
 
-use crate::origin::{self, Use};
-use anyhow::{Result, bail, ensure};
+use crate::arrivals::{Arrivals, Departure};
+use crate::origin::{self, Marker, Use};
+use anyhow::{Context, Result, bail, ensure};
 use keelway_core::Provenance;
 use std::path::Path;
 
@@ -17,12 +21,12 @@ pub fn depart(data: &Path) -> Result<()> {
     );
     let _held = keelway_disk::hold(data)?;
     match (origin::last_use(data)?, origin::is_copy(data)?) {
-        (Use::Departed, _) => Ok(()),
+        (Use::Departed(_), _) => Ok(()),
         (_, true) => bail!(
             "{shown} is a copy, whose original may have run since: run `keelway node depart` on the original, \
              and copy that again"
         ),
-        (_, false) => origin::mark_as(data, Use::Departed),
+        (_, false) => origin::mark_as(data, Use::Departed(Departure::next(data)?)),
     }
 }
 
@@ -31,26 +35,60 @@ pub fn depart(data: &Path) -> Result<()> {
 pub fn take_as_departed(data: &Path) -> Result<bool> {
     let is_copy = origin::is_copy(data)?;
     if is_copy {
-        origin::erase(data)?;
+        origin::mark_as_copy(data, Use::Departed(Departure::next(data)?))?;
     }
     Ok(is_copy)
 }
 
-/// What a start is to take these files for. The start's own mark then ends the departure.
+/// What a start is to take these files for. [`settle`] then ends the departure.
 /// `is_founder` says that the founding policy gives the node a seat.
-pub(crate) fn provenance(data: &Path, arrives: bool, is_founder: bool) -> Result<Provenance> {
+pub(crate) fn provenance(
+    data: &Path,
+    arrivals: &Arrivals,
+    arrives: bool,
+    is_founder: bool,
+) -> Result<Provenance> {
+    let provenance = by_own_files(data, arrives, is_founder)?;
+    if arrives {
+        let records = arrivals.against(origin::last_use(data)?.departure())?;
+        ensure!(
+            records.is_empty(),
+            "{} cannot arrive, since this node has arrived here before and may have saved writes that this copy lacks. \
+             Leave out --arrive to start it as a backup. If the node has served nothing since the copy was made, delete {}",
+            data.display(),
+            records.join(" and ")
+        );
+    }
+    Ok(provenance)
+}
+
+/// Makes these files the original, and records an arrival. A start that fails before this may be repeated as it was.
+pub(crate) fn settle(data: &Path, arrivals: &Arrivals, arrives: bool) -> Result<Marker> {
+    let (last_use, marker) = (origin::last_use(data)?, Marker::new(data)?);
+    if arrives {
+        let advice =
+            "the folder has arrived, but that could not be recorded: start it again without --arrive";
+        arrivals.record(last_use.departure()).context(advice)?;
+    }
+    Ok(marker)
+}
+
+fn by_own_files(data: &Path, arrives: bool, is_founder: bool) -> Result<Provenance> {
     let (shown, is_copy, has_run) = (data.display(), origin::is_copy(data)?, origin::has_run(data)?);
     match origin::last_use(data)? {
-        Use::Departed if !is_copy => bail!(
+        Use::Departed(_) if !is_copy => bail!(
             "{shown} has departed, and must not run again. Start a copy of it with --arrive, and delete this folder"
         ),
-        Use::Departed if !arrives => {
+        Use::Departed(_) if !arrives => {
             bail!(
                 "{shown} is a copy of a folder that has departed: start it with --arrive, and start no other copy"
             )
         }
         // Releases before 0.5.0 had no way to depart.
-        Use::Departed | Use::Unknown if arrives => Ok(Provenance::Arrival),
+        Use::Departed(_) | Use::Unknown if arrives => Ok(Provenance::Arrival),
+        _ if arrives && has_run && !is_copy => bail!(
+            "{shown} has run here already, so it has nothing to arrive: take --arrive out of the start command"
+        ),
         _ if !is_copy => Ok(Provenance::Original),
         _ if !has_run && (arrives || !is_founder) => Ok(Provenance::Arrival),
         // It would take its founding seats again, and may know of no node that could say that they have moved.
@@ -77,7 +115,7 @@ mod tests {
     impl Hosts {
         fn new() -> Self {
             let hosts = Self(tempfile::tempdir().unwrap());
-            hosts.run("mkdir -p old/journal; echo >old/journal/01.segment");
+            hosts.run("mkdir -p notes old/journal; echo >old/journal/01.segment");
             origin::mark(&hosts.at("old")).unwrap();
             hosts
         }
@@ -96,7 +134,16 @@ mod tests {
 
         /// What a start makes of a folder, without `--arrive` and with it.
         fn starts(&self, name: &str) -> [Option<Provenance>; 2] {
-            [false, true].map(|arrives| provenance(&self.at(name), arrives, true).ok())
+            [false, true].map(|arrives| provenance(&self.at(name), &self.arrivals(name), arrives, true).ok())
+        }
+
+        fn arrivals(&self, name: &str) -> Arrivals {
+            Arrivals::new(&self.at(name), &self.at("notes"), keelway_format::PublicKey([1; 32])).unwrap()
+        }
+
+        fn arrive(&self, name: &str) {
+            assert_eq!(self.starts(name)[1], Some(Provenance::Arrival));
+            settle(&self.at(name), &self.arrivals(name), true).unwrap();
         }
     }
 
@@ -108,8 +155,40 @@ mod tests {
         depart(&hosts.at("new")).unwrap();
         assert_eq!(hosts.starts("old"), [None, None]);
         assert_eq!(hosts.starts("new"), [None, Some(Provenance::Arrival)]);
-        origin::mark(&hosts.at("new")).unwrap();
-        assert_eq!(hosts.starts("new"), [Some(Provenance::Original); 2]);
+        hosts.arrive("new");
+        assert_eq!(hosts.starts("new"), [Some(Provenance::Original), None]);
+    }
+
+    #[test]
+    fn a_copy_that_is_put_back_does_not_arrive_again() {
+        let after_a_reboot = "rm -r notes/* new/data; cp -a old new/data";
+        let with_the_folder_above = "rm -r new; mkdir new; cp -a old new/data";
+        for put_back in [after_a_reboot, with_the_folder_above] {
+            for has_departed in [false, true] {
+                let hosts = Hosts::new();
+                match has_departed {
+                    true => depart(&hosts.at("old")).unwrap(),
+                    false => hosts.run(r#"sed -i 's/,"last_use":"Running"//' old/origin"#),
+                }
+                hosts.run("mkdir new; cp -a old new/data");
+                hosts.arrive("new/data");
+                hosts.run(put_back);
+                assert_eq!(hosts.starts("new/data"), [(!has_departed).then_some(Provenance::Copy), None]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_later_departure_arrives_in_the_same_place() {
+        let (hosts, copy_in_place) = (Hosts::new(), "cp -a old copy; rm -r old; mv copy old");
+        for _ in 0..2 {
+            depart(&hosts.at("old")).unwrap();
+            hosts.run(copy_in_place);
+            hosts.arrive("old");
+            hosts.run(copy_in_place);
+            assert!(take_as_departed(&hosts.at("old")).unwrap());
+            hosts.arrive("old");
+        }
     }
 
     #[test]

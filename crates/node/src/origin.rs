@@ -5,6 +5,7 @@
 //! each start, with each change of members and soon after any other write, so that a restore which skips unchanged
 //! files, or overwrites them in place, is noticed too.
 
+use crate::arrivals::Departure;
 use crate::durable::{self, Readers};
 use anyhow::{Context, Result};
 use keelway_store::Segment;
@@ -48,7 +49,13 @@ pub enum Use {
     #[default]
     Unknown,
     Running,
-    Departed,
+    Departed(Departure),
+}
+
+impl Use {
+    pub fn departure(self) -> Departure {
+        if let Self::Departed(departure) = self { departure } else { Departure::default() }
+    }
 }
 
 /// What the file `origin` holds.
@@ -160,15 +167,17 @@ pub fn prepare_unmarked(data: &Path) -> Result<()> {
     if path.exists() {
         Ok(())
     } else if is_copy(data)? {
-        erase(data)
+        mark_as_copy(data, Use::Unknown)
     } else {
         fs::read(&label).map_or(Ok(()), |text| durable::replace(&label, Readers::Owner, text))
     }
 }
 
-/// Leaves a mark that matches nothing, and tells of no use.
-pub fn erase(data: &Path) -> Result<()> {
-    durable::replace(&data.join(FILE), Readers::Owner, "")
+/// Leaves a mark that tells of this use, and matches no file.
+pub fn mark_as_copy(data: &Path, last_use: Use) -> Result<()> {
+    let none = || Identity { inode: 0, born: None };
+    let mark = Mark { own: none(), journal: none(), segment: None, last_use };
+    durable::replace(&data.join(FILE), Readers::Owner, serde_json::to_vec(&mark)?)
 }
 
 pub fn last_use(data: &Path) -> Result<Use> {
