@@ -6,6 +6,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
+| [`--arrive` takes a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |
+| [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
+| [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
+| [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
+| [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
