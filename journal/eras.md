@@ -53,9 +53,23 @@ A frozen namespace gives no `Expired` or `SeqPassed`, since the write may be amo
 - The conformance rig first took backups from nodes that had just been stopped, and they held no entry. All three clients rightly said that the namespace was lost whole. The rig now waits for a whole backup.
 - An answer of a replaced committee was first called a lie, though an honest node sends one that was already on its way. The client now only leaves that node.
 
+## An answer whose charter nobody shows
+
+If such an answer also named a charter that the client lacked, the client asked where the namespace was. The new committee had no handover yet, so the reply named no era, the client met no decree, and it called the node a liar.
+The cause was that a client could ask for a decree only by a number that it had already seen.
+
+| Option | Trouble |
+|---|---|
+| Call every unproved charter a stall | It excuses forged generations too |
+| Nodes show replaced committees' chains | The move may be among what was lost, so no node has it |
+| Ask for a fresh head, whose certificate names the era | It waits for the new committee to start, and costs a batch |
+| Put the era in `Located` | Clients of 0.4.0 could not decode it |
+| Ask for the decree of era 0, which no decree has, to mean the present one | Chosen. It costs one round trip, and only just before a node would be blamed |
+
+A generation that never was is still a lie, in any era.
+
 ## Limits
 
-- If that answer also names a charter that the client lacks, and the new committee has no handover yet, the client meets no decree and still calls it a lie. It costs one change of node. Calling every unproved charter a stall instead would excuse forged generations too.
 - Only owners can resume. If their keys are lost too, the recovery keys cannot take over a frozen namespace, since that entry would reuse a number unasked.
 - Anybody who holds a lost write's bytes can submit them after the `Resume`, until their deadline. A named write's deadline has no bound.
 - An ordered writer that sits idle through a recovery and its `Resume` goes on, though its earlier writes may be lost.

@@ -88,6 +88,9 @@ impl Query {
     /// [`Decline::TokenTime`] instead, and names the latest that it may be.
     pub const DOUBT: Self = Self::Read { from: (1 << 53) - 1, limit: 0 };
 
+    /// Asks for the decree that the namespace is under now. A node that knows of none declines.
+    pub const PRESENT_DECREE: Self = Self::Decree { era: 0 };
+
     /// Whether a [`Reply::Located`] answers it.
     pub fn locates(&self) -> bool {
         matches!(self, Self::Locate | Self::LocateAfter(_))

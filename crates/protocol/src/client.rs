@@ -249,6 +249,14 @@ impl Client {
                 Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
                     return self.park(committee, ns, Query::Locate, reply, parkings + 1);
                 }
+                // No node shows a replaced committee's charters, so only a decree can still excuse this one.
+                Err(error @ ProofError::UnknownCharter { committee, .. }) => {
+                    self.link.trust.check_era(certificate, ns).map_err(Fault::unproven)?;
+                    if parkings > PARKINGS {
+                        return Err(Fault::lie(error));
+                    }
+                    return self.park(committee, ns, Query::PRESENT_DECREE, reply, parkings + 1);
+                }
                 Err(ProofError::UnknownEra { era }) if parkings < PARKINGS => {
                     let committee = certificate.statement.committee;
                     return self.park(committee, ns, Query::Decree { era }, reply, parkings + 1);
@@ -408,7 +416,8 @@ impl Client {
     /// A decree is only ever asked for on the way to a committee's charters.
     fn decreed(&mut self, tag: Tag, proof: &Arc<DecreeProof>) -> Result<(), Fault> {
         let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
-        if Decree::of(&proof.write).is_none_or(|decree| open.query != Query::Decree { era: decree.era }) {
+        let is_asked = |era| [Query::Decree { era }, Query::PRESENT_DECREE].contains(&open.query);
+        if !Decree::of(&proof.write).is_some_and(|decree| is_asked(decree.era)) {
             return Err(Fault::lie("it answered another question"));
         }
         mark("protocol.decree-fetched");

@@ -200,6 +200,11 @@ impl Queries {
             return Ok(None);
         }
         let (doubt, hint_ms) = match (why, &open.access) {
+            _ if open.query == Query::PRESENT_DECREE => {
+                return Err(Fault::lie(
+                    "it shows neither a certificate's charter nor a decree that replaced it",
+                ));
+            }
             (challenge::WANTED, Access::Key(_)) if rule("protocol.doubts_get_a_challenge") => {
                 mark("protocol.challenge-asked");
                 link.clock.ask_for_challenge(link.now, link.trust.committee(open.ns));

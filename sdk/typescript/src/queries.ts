@@ -42,6 +42,9 @@ const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 /** Asks for the head of a namespace that does not exist, or if the committee is unsure of the time, the latest that it may be. */
 const DOUBT = { kind: "read", from: Number.MAX_SAFE_INTEGER, limit: 0 } as const;
 
+/** Asks for the decree that a namespace is under now. A node that knows of none declines. */
+export const PRESENT_ERA = 0;
+
 /** The right to read. With neither, only a public namespace can be. */
 export interface Access {
   key?: Signer | undefined;
@@ -299,7 +302,7 @@ export class Queries {
     const open = this.expecting(tag);
     if (!open) return;
     const [{ query }, { directory, epoch }] = [open.question, this.link];
-    if (query.kind !== "decree" || (await directory.learnDecree(proof)) !== query.era)
+    if (query.kind !== "decree" || ![await directory.learnDecree(proof), PRESENT_ERA].includes(query.era))
       throw new ProofError("wrong_answer", "it answered another question");
     if (epoch === this.link.epoch) this.replace(open, { kind: "locate" });
   }
@@ -391,6 +394,7 @@ export class Queries {
     const open = this.expecting(tag);
     if (!open) return;
     const { ns, query, access } = open.question;
+    if (query.kind === "decree" && query.era === PRESENT_ERA) throw new ProofError("unknown_charter");
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");

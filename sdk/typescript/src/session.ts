@@ -14,7 +14,7 @@ import type { Certificate, Query, Reply } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { Link, type Party, type Status } from "./link.js";
 import { Parts } from "./parts.js";
-import { Queries } from "./queries.js";
+import { PRESENT_ERA, Queries } from "./queries.js";
 import type { Outbox } from "./store.js";
 import { View } from "./view.js";
 import type { Owed } from "./watch.js";
@@ -136,7 +136,17 @@ export class Session implements Party {
     const ns = this.subject(reply);
     if (ns === undefined) return;
     if (reply.kind === "page" || reply.kind === "policy") this.queries.steppedAside(reply.tag, bytes);
-    await this.fetchCharter(certificate, ns);
+    const era = eraOf(certificate.statement);
+    await this.fetchCharter(
+      certificate,
+      ns,
+      directory.knowsEra(era) ? { kind: "locate" } : { kind: "decree", era },
+    );
+    if (!directory.knows(certificate) && epoch === this.link.epoch) {
+      // No node shows a replaced committee's charters, so only a decree can still excuse this one.
+      await this.fetchCharter(certificate, ns, { kind: "decree", era: PRESENT_ERA });
+      directory.checkEra(certificate, ns);
+    }
     await this.verify(reply, certificate, epoch);
   }
 
@@ -157,12 +167,10 @@ export class Session implements Party {
       : undefined;
   }
 
-  private fetchCharter({ statement }: Certificate, ns: string): Promise<unknown> {
+  private fetchCharter({ statement }: Certificate, ns: string, query: Query): Promise<unknown> {
     const name = `${statement.committee}/${statement.generation}`;
     let fetch = this.fetching.get(name);
     if (!fetch) {
-      const era = eraOf(statement);
-      const query: Query = this.link.directory.knowsEra(era) ? { kind: "locate" } : { kind: "decree", era };
       const question = { ns, query, access: {}, timeoutMs: CHARTER_WITHIN_MS };
       let withdraw = () => {};
       const fetched = new Promise((answer, fail) => {

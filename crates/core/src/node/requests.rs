@@ -40,6 +40,9 @@ impl Node {
             Request::Recover { tag, call } => {
                 self.desk.call((session, tag), *call, &mut self.committees, host)
             }
+            Request::Query { tag, ns, query: Query::PRESENT_DECREE, .. } => {
+                Desk::show_decree((session, tag), host.era_of(ns), host)
+            }
             Request::Query { tag, query: Query::Decree { era }, .. } => {
                 Desk::show_decree((session, tag), era, host)
             }

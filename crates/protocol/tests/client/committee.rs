@@ -143,7 +143,8 @@ impl Committee {
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
-            Query::Decree { era } => match self.decrees.get(&era) {
+            Query::Decree { era } => match self.decrees.get(&if era == 0 { self.charter.era() } else { era })
+            {
                 Some(proof) => Reply::Decree { tag, proof: proof.clone() },
                 None => Reply::Declined { tag, why: Decline::Unavailable },
             },

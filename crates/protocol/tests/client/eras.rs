@@ -210,6 +210,44 @@ fn a_replaced_majority_that_runs_on_is_refused() {
 }
 
 #[test]
+fn a_late_answer_under_a_charter_that_the_client_lacks_is_no_lie() {
+    for (era, is_write) in [(1, true), (1, false), (2, true), (2, false)] {
+        let (mut world, backup) = backed_up(&["bad", "good"]);
+        let mut replaced = if era == 1 { backup.clone() } else { backup.clone().recovered(1) };
+        replaced.judge(vec![(0, world.signed(Action::change(Change::Resume { era: 1, open: true })))]);
+        replaced.replace_members();
+        world.committee = replaced.clone().recovered(era);
+        world.intercept = Box::new(move |request| match *request {
+            Request::Write { tag, ref write } => Some(replaced.judge(vec![(tag, write.clone())]).0),
+            Request::Query { tag, ns, token, query: query @ Query::Read { .. } } => {
+                Some(vec![replaced.answer(tag, ns, token, query)])
+            }
+            _ => None,
+        });
+        if is_write {
+            assert_eq!(bid(&mut world), Outcome::NotYet(NotYet::Frozen { era }));
+        } else {
+            assert!(world.ask(Question::Head).is_ok());
+        }
+        assert_eq!(world.faults(), [Fault::Replaced(era)]);
+    }
+}
+
+#[test]
+fn a_generation_that_never_was_is_a_lie_in_any_era() {
+    for era in [0, 1] {
+        let (mut world, backup) = backed_up(&["bad", "good"]);
+        world.committee = if era == 0 { backup } else { backup.recovered(era) };
+        world.tamper = editing(|reply| {
+            if let Reply::Page { page, .. } = reply {
+                Arc::make_mut(&mut Arc::make_mut(page).head.certificate).statement.generation += 9;
+            }
+        });
+        assert!(world.ask(Question::Head).is_ok() && world.caught_one_lie());
+    }
+}
+
+#[test]
 fn a_certificate_that_was_verified_before_the_decree_is_refused_after_it() {
     let (mut world, backup) = backed_up(&["bad"]);
     let Ok(Answer::Head(old)) = world.ask(Question::Head) else { panic!("no head") };
