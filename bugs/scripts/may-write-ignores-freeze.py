@@ -14,4 +14,9 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     answer, said, _ = net.text("may-write", "orders", "bob")
     write, *why = net.text("write", "orders", "bid", "--key", "bob", "--timeout", "5s")
     print(*why)
-finish((answer == 0) != (write == 0), f"`may-write` says {said.strip()!r}, and the write exits {write}")
+    net.ok("ns", "resume", "orders", "--shut")
+    _, shut, _ = net.text("may-write", "orders", "bob")
+finish(
+    (answer == 0) != (write == 0) or "only its owners" not in shut,
+    f"`may-write` says {said.strip()!r}, and the write exits {write}. Once it is shut: {shut.strip()!r}",
+)

@@ -6,7 +6,8 @@
 use crate::policy::Policy;
 use crate::replay::{BadEntry, Replay, prepare};
 use keelway_format::{
-    Author, Directory, Entry, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, Time, wire::Query,
+    Author, Change, Directory, Entry, Era, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, Time,
+    wire::Query,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +27,14 @@ pub enum MayWrite {
     /// If the entry is stamped before this closing time, which policy entries cannot tell.
     Before(Time),
     NotWriter,
+    /// The namespace was recovered in `era`, and takes nothing but its owners' `Resume`.
+    Frozen {
+        era: Era,
+    },
+    /// Its owners have resumed it in `era` for themselves alone. Grants stand, and count again once it is opened.
+    Shut {
+        era: Era,
+    },
     Revoked {
         at: Seq,
     },
@@ -42,11 +51,13 @@ pub struct PolicyTrail {
     entries: Vec<Entry>,
     /// The latest head whose policy entries are all here, and how many they are.
     proved: Option<(Head, usize)>,
+    /// The era of the committee that certified that head.
+    era: Era,
 }
 
 impl PolicyTrail {
     pub fn new(network: NsId, ns: NsId) -> Self {
-        Self { network, replay: Replay::new(network, ns), entries: Vec::new(), proved: None }
+        Self { network, replay: Replay::new(network, ns), entries: Vec::new(), proved: None, era: 0 }
     }
 
     /// What to ask a node for next, to finish the trail or to bring it up to date.
@@ -68,6 +79,7 @@ impl PolicyTrail {
         }
         if !page.more && self.head().is_none_or(|head| head.size <= page.head.item.size) {
             self.proved = Some((page.head.item, self.entries.len()));
+            self.era = self.era.max(page.head.certificate.statement.era());
         }
         Ok(!page.more)
     }
@@ -133,14 +145,22 @@ impl PolicyTrail {
         } else {
             (this.or(before.last())?.time, after.first().map_or(head.time, |entry| entry.time))
         };
+        // A freeze is no entry. It shows in the head's certificate, or in the `Resume` that ended it.
+        let era = match this.map(|entry| entry.write.body.action.changes()) {
+            Some([Change::Resume { era, .. }]) => *era,
+            _ if seq > head.size => self.era,
+            _ => policy.era(),
+        };
         Some(if let Some(at) = policy.deleted_at() {
             MayWrite::Deleted { at }
         } else if let Some(at) = policy.revoked_at(key) {
             MayWrite::Revoked { at }
         } else if policy.is_closed(earliest) {
             MayWrite::Closed
+        } else if policy.is_frozen(era) {
+            MayWrite::Frozen { era }
         } else if !invited && !policy.may_write(key, earliest) {
-            MayWrite::NotWriter
+            if policy.is_shut() { MayWrite::Shut { era } } else { MayWrite::NotWriter }
         } else {
             policy.closing_time().filter(|closing| *closing <= latest).map_or(MayWrite::Yes, MayWrite::Before)
         })

@@ -265,6 +265,13 @@ impl MayWrite {
             NotWriter => {
                 (Exit::NotYet, Some("not_writer"), format!("no: {} is not a writer at {at}", self.key))
             }
+            Frozen { era } => {
+                (Exit::NotYet, Some("frozen"), format!("no: {}", keelway_format::NotYet::Frozen { era }))
+            }
+            Shut { .. } => {
+                let text = "no: the namespace admits only its owners, until they run `keelway ns resume` without `--shut`";
+                (Exit::NotYet, Some("shut"), text.into())
+            }
             Revoked { at } => {
                 (Exit::Refused, Some("revoked"), format!("no: {} was revoked at {at}", self.key))
             }

@@ -55,6 +55,24 @@ fn it_catches_up_and_owns_up_to_what_it_cannot_tell() {
 }
 
 #[test]
+fn it_says_when_the_namespace_is_frozen_or_shut() {
+    use MayWrite::*;
+    let mut trail = trail_of(&auction()).unwrap();
+    let mut room = crate::eras::recovered(auction(), 1);
+    let answers =
+        |trail: &PolicyTrail, seq| [OWNER, 7].map(|key| trail.may_write_at(&public(key), seq).unwrap());
+    let expected = [(9, [Frozen { era: 1 }; 2]), (10, [Yes, Shut { era: 1 }]), (11, [Yes; 2])];
+    for (seq, expected) in expected {
+        follow(&mut trail, &room).unwrap();
+        assert_eq!(answers(&trail, seq), expected, "as the next number");
+        room.must(&[OWNER], Action::change(Change::Resume { era: 1, open: seq > 9 }));
+    }
+    for (seq, expected) in expected.into_iter().chain([(8, [Yes; 2])]) {
+        assert_eq!(answers(&trail, seq), expected, "as a past number");
+    }
+}
+
+#[test]
 fn a_namespace_that_does_not_exist_has_no_policy() {
     let trail = trail_of(&Room::unborn(Owners::one(public(OWNER)), Vec::new())).unwrap();
     assert_eq!((trail.head().map(|head| head.size), trail.policy().is_none()), (Some(0), true));

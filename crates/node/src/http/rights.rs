@@ -55,6 +55,8 @@ async fn answer(
         MayWrite::Yes => (true, None, None),
         MayWrite::Before(time) => (true, Some("before_closing"), Some(("closes", time.0))),
         MayWrite::NotWriter => (false, Some("not_writer"), None),
+        MayWrite::Frozen { era } => (false, Some("frozen"), Some(("era", era.into()))),
+        MayWrite::Shut { era } => (false, Some("shut"), Some(("era", era.into()))),
         MayWrite::Revoked { at } => (false, Some("revoked"), Some(("since", at))),
         MayWrite::Closed => (false, Some("closed"), None),
         MayWrite::Deleted { at } => (false, Some("deleted"), Some(("since", at))),
