@@ -49,6 +49,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
+| [One reader's wait let others read what had aged out](respite-serves-aged-entries.md) | `respite-serves-aged-entries` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
 | [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |

@@ -17,8 +17,7 @@ A read was judged only by the agreed floor, and a leader raised about 5,000 floo
 With each range the leader says which stamps have aged out, by the same time that a look for floors goes by: the majority's, less any [doubt](../agreed-time.md). So nothing ends early.
 If the page's first entry is older, the member answers "busy" and tells the leader, which looks at that namespace ahead of its round. The client's next try is told the new floor.
 
-That alone starves a reader of a log that is written steadily, since the entry at the new floor has aged out by the time that it is asked for. So after such a wait the namespace's entries age no further for 2 s.
-A fixed second of grace for all would have been simpler, but would serve a lone secret late as well.
+That alone starves a reader of a log that is written steadily, since the entry at the new floor has aged out by the time that it is asked for. [The first cure for that was itself a bug](respite-serves-aged-entries.md).
 
 Rounds now run beside the other chores, and pause for a quarter as long, so that disks and tickets are freed sooner too. A limit on bytes still goes by the rounds alone.
 A revoked reader's arrears were judged by the owners' trims only, and now heed a retention's floor too.

@@ -77,6 +77,10 @@ pub enum Query {
     LocateAfter(Reach),
     /// A [`Reply::Decree`], from any node that holds it. It needs no token, and no head comes with it.
     Decree { era: Era },
+    /// As `Read`, for one of several ranges that a connection asks for under one number, `read`. For a short while
+    /// they are all held against a retention's age at the time of the first. Otherwise a log whose entries age out
+    /// steadily could not be read from its floor, which would have aged out whenever it was asked for.
+    ReadOn { from: Seq, limit: u32, read: u64 },
 }
 
 impl Query {
@@ -90,6 +94,11 @@ impl Query {
 
     /// Asks for the decree that the namespace is under now. A node that knows of none declines.
     pub const PRESENT_DECREE: Self = Self::Decree { era: 0 };
+
+    /// The same query, but a `Read` in place of a `ReadOn`.
+    pub fn plain(self) -> Self {
+        if let Self::ReadOn { from, limit, .. } = self { Self::Read { from, limit } } else { self }
+    }
 
     /// Whether a [`Reply::Located`] answers it.
     pub fn locates(&self) -> bool {

@@ -89,7 +89,7 @@ impl Open {
     }
 
     pub fn brings_entries(&self) -> bool {
-        matches!(&self.ask.what, What::Query(asked) if matches!(asked.query, Query::Read { limit: 1.., .. } | Query::Policy { .. }))
+        matches!(&self.ask.what, What::Query(asked) if matches!(asked.query.plain(), Query::Read { limit: 1.., .. } | Query::Policy { .. }))
     }
 
     /// A read counts for the page that it will bring, and a look-up for its chain of handovers.

@@ -128,12 +128,12 @@ impl Open {
     /// Checks that a page is the one asked for.
     pub fn check_page(&self, page: &Page) -> Result<(), Fault> {
         let (size, count) = (page.head.item.size, page.last() - page.left.size());
-        let fits = match self.query {
+        let fits = match self.query.plain() {
             Query::Read { from, limit } if limit > 0 && from <= size => {
                 page.first() == from && (1..=limit.into()).contains(&count)
             }
             Query::Read { .. } | Query::Follow => page.left.size() == size && page.runs.is_empty(),
-            Query::Policy { .. } | Query::Locate | Query::LocateAfter(_) | Query::Decree { .. } => false,
+            _ => false,
         };
         if fits { Ok(()) } else { Err(Fault::lie("it sent other entries than those asked for")) }
     }

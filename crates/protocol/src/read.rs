@@ -147,7 +147,7 @@ pub enum ReadError {
     NotReader,
     #[error("the token has expired or lasts over an hour: get a new one")]
     TokenExpired,
-    #[error("entries below {floor} were trimmed: read from {floor}")]
+    #[error("entries below {floor} were trimmed: read from {floor}, or from the earliest")]
     Trimmed { floor: Seq },
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },

@@ -40,6 +40,8 @@ pub(crate) struct Reader {
     pub lively: bool,
     /// Whether its committee was last said to be down, so that the pages asked for will not come soon.
     pub is_stalled: bool,
+    /// Whether its start has moved up to a floor.
+    pub has_moved: bool,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
     /// The first head, until the consumer has been told where the read starts.
@@ -70,6 +72,7 @@ impl Reader {
             share: Share::default(),
             lively: true,
             is_stalled: false,
+            has_moved: false,
             position: None,
             unannounced: None,
             is_announced: false,
@@ -133,7 +136,7 @@ impl Reader {
     pub fn skip_to(&mut self, floor: Seq) -> bool {
         let moves = self.is_seeking() && floor > self.delivered() + 1;
         if moves {
-            self.position = Some(self.size.min(floor - 1));
+            (self.position, self.has_moved) = (Some(self.size.min(floor - 1)), true);
         }
         moves
     }

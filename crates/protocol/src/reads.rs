@@ -575,7 +575,12 @@ impl Reads {
                 }
             }
             let Read { ns, ref access, follow, timeout, .. } = reader.read;
-            let query = Query::Read { from: *range.start(), limit: (range.end() - range.start() + 1) as u32 };
+            let (from, limit) = (*range.start(), (range.end() - range.start() + 1) as u32);
+            let query = if reader.has_moved {
+                Query::ReadOn { from, limit, read: id.0 }
+            } else {
+                Query::Read { from, limit }
+            };
             let give_up =
                 timeout.filter(|_| !follow || is_seeking).map_or(NEVER, |timeout| link.after(timeout));
             let tag =

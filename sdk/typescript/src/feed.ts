@@ -11,7 +11,7 @@
 import type { Share } from "./budget.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
-import { LIMITS } from "./format/types.js";
+import { LIMITS, type Query } from "./format/types.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, sharedEntries } from "./policy.js";
 import type { Access, Queries } from "./queries.js";
@@ -88,6 +88,9 @@ export class Feed {
   private hasHandedOn = false;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
+  /** Once the start has moved up to a floor, the number under which its ranges count as one read. */
+  private number: number | undefined;
+  private static numbered = 0;
   /** The end of a range that was fixed in an earlier era, or 0. */
   private promised = 0;
   /** Present while the policy is fetched, to show where a recovered log parts from the one that was read. */
@@ -161,7 +164,7 @@ export class Feed {
   private async seek(head: OpenPage): Promise<void> {
     while (this.place.seq < Math.min(head.head.size, this.to) && !this.failure) {
       const { seq } = this.place;
-      const query = { kind: "read", from: seq + 1, limit: 1 } as const;
+      const query = this.range(seq + 1, 1);
       try {
         const page = await this.queries.ask(this.ns, query, this.access, this.span.timeoutMs);
         this.place = { seq, root: rootIn(page, seq), era: page.era };
@@ -347,12 +350,17 @@ export class Feed {
     }
   }
 
+  private range(from: number, limit: number): Extract<Query, { limit: number }> {
+    const read = this.number;
+    return read === undefined ? { kind: "read", from, limit } : { kind: "read_on", from, limit, read };
+  }
+
   private ask(first: number, last: number): void {
     const range: Ask = { first, last, release: this.reserve(last - first + 1) };
     this.asked.add(range);
     range.cancel = this.queries.start({
       ns: this.ns,
-      query: { kind: "read", from: first, limit: last - first + 1 },
+      query: this.range(first, last - first + 1),
       access: this.access,
       timeoutMs: this.span.follow ? Infinity : this.span.timeoutMs,
       // A namespace that cannot answer must not keep the reader's others from asking.
@@ -373,6 +381,7 @@ export class Feed {
   private moveTo(error: Error): boolean {
     const floor = this.mayMove && error instanceof ReadError ? (error.floor ?? 0) : 0;
     if (floor <= this.place.seq + 1) return false;
+    this.number ??= Feed.numbered++;
     this.place = { seq: floor - 1, root: undefined, era: this.era };
     this.cancelAsks();
     this.owner.wake(this);

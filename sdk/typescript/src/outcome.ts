@@ -83,7 +83,7 @@ const READ_ERRORS = {
   no_namespace: "there is no such namespace: create it, or read with `wait`",
   not_reader: "the namespace is private: read with a key or token that may read it",
   token_expired: "the token has expired, or expires over an hour ahead: get a new one",
-  trimmed: "the entries were trimmed: read from `floor`",
+  trimmed: "the entries were trimmed: read from `earliest`",
   deleted: "the namespace was deleted",
   broken_promise: "the committee certified two different histories",
   diverged: "the namespace is shorter than, or differs from, what the cursor or this client has seen",

@@ -53,6 +53,7 @@ export interface Access {
 
 export interface Answers {
   read: OpenPage;
+  read_on: OpenPage;
   follow: OpenPage;
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
@@ -340,7 +341,7 @@ export class Queries {
     const open = this.expecting(reply.tag);
     if (!open) return;
     const { ns, query } = open.question;
-    const expected = query.kind === "read" || query.kind === "follow" ? "page" : query.kind;
+    const expected = isRange(query) || query.kind === "follow" ? "page" : query.kind;
     if (reply.kind !== expected) throw new ProofError("wrong_answer", "it answered another question");
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
@@ -556,13 +557,14 @@ export class Queries {
   }
 }
 
-const isPage = (query: Query): boolean =>
-  query.kind === "policy" || (query.kind === "read" && query.limit > 0);
+const isPage = (query: Query): boolean => query.kind === "policy" || (isRange(query) && query.limit > 0);
+
+const isRange = (query: Query) => query.kind === "read" || query.kind === "read_on";
 
 /** Whether a page is the one asked for. */
 function fits(query: Query, page: Page): boolean {
   const { size } = page.head.item;
-  if (query.kind !== "read" || query.limit === 0 || query.from > size) {
+  if (!isRange(query) || query.limit === 0 || query.from > size) {
     return page.left.size === size && page.runs.length === 0;
   }
   const count = lastOf(page) - page.left.size;

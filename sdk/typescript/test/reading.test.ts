@@ -88,6 +88,25 @@ test("every start works on an empty and a trimmed namespace", async (t) => {
   assert.deepEqual(await texts(bus.read(ns, { from: "earliest", follow: true }), 2), ["2", "3"]);
 });
 
+test("a log whose entries age out steadily can be read from its earliest", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  saved(await bus.change(ns, { kind: "set_retention", maxAgeMs: 1000, maxBytes: null }));
+  let first = 1;
+  const write = async () => {
+    while (first < 50) saved(await bus.write(ns, "brief"));
+  };
+  const read = async () => {
+    while (first < 50) {
+      for await (const { seq } of await bus.read(ns, { from: "earliest", follow: true })) {
+        first = seq;
+        break;
+      }
+    }
+  };
+  await Promise.all([write(), read()]);
+});
+
 test("a client's readers share one budget, and stalled ones do not stop another", async (t) => {
   let fetchedBytes = 0;
   const { bus, ns } = await behind(t, {

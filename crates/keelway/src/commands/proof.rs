@@ -3,7 +3,7 @@
 use super::operate::backup;
 use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
 use anyhow::{Context as _, Result, ensure};
-use keelway_client::{Access, Client, Read, ReadError, Reader, Written};
+use keelway_client::{Access, Client, Read, ReadError, Reader, Start, Written};
 use keelway_format::{
     Era, Hash, NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson, next_policy_hash,
 };
@@ -127,14 +127,22 @@ async fn begin(client: &Client, ns: NsId, access: Access) -> Result<(PolicyPage,
     Ok((fetched, first, reader))
 }
 
-/// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from
-/// before it had found the floor.
+async fn has_max_age(client: &Client, ns: NsId, access: &Access) -> Result<bool> {
+    let entries = client.policy(ns, access.clone()).await?.entries;
+    let log = keelway_log::Log::restore(client.network(), ns, Default::default(), entries);
+    Ok(log.policy().is_some_and(|policy| policy.retention().max_age_ms.is_some()))
+}
+
+/// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` keeps the head from
+/// before it has found the floor, so it is used only where a limit on age explains any floor.
 async fn open_at_floor(client: &Client, ns: NsId, access: &Access) -> Result<Option<Reader>> {
     /// Each is lost only to a trim that lands within its one round trip.
     const TRIES: usize = 64;
     let mut first = 1;
-    for _ in 0..TRIES {
-        match client.read(Read { access: access.clone(), ..Read::new(ns).from(first) }).await {
+    for tries in 0..TRIES {
+        let ages_out = tries == 2 && has_max_age(client, ns, access).await?;
+        let from = if ages_out { Start::Earliest } else { Start::At(first) };
+        match client.read(Read { access: access.clone(), from, ..Read::new(ns) }).await {
             Err(ReadError::Trimmed { floor }) if floor > first => first = floor,
             Err(ReadError::Deleted { .. }) => return Ok(None),
             opened => return Ok(Some(opened?)),

@@ -62,7 +62,7 @@ impl From<ReadError> for Problem {
                 "sign a new token, by the time in GET /v1/network",
             ),
             ReadError::Trimmed { floor } => {
-                new(StatusCode::GONE, "trimmed", "ask again with from set to `floor`").with("floor", floor)
+                new(StatusCode::GONE, "trimmed", "ask again with from set to `earliest`").with("floor", floor)
             }
             ReadError::Deleted { at } => {
                 new(StatusCode::GONE, "deleted", "its data is gone for good").with("at", at)

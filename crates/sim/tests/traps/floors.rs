@@ -186,6 +186,29 @@ fn what_has_aged_out_is_not_served_however_late_the_round_is() {
 }
 
 #[test]
+fn a_read_that_has_waited_for_the_floor_lets_no_later_read_have_what_has_aged_out() {
+    for start in [|_| Start::Earliest, Start::At] {
+        holds(|| {
+            let mut stage = without_rounds()?;
+            stage.change(keep_for(10_000))?;
+            stage.bid(A, "the first")?;
+            stage.run_for(ms(1_000))?;
+            let second = stage.bid(A, "the second")?;
+            stage.run_for(ms(9_100))?;
+            let user = stage.via(D);
+            let mut first_read_from = |from| {
+                let read = Read { from, ..Read::new(stage.app.ns).key(&stage.app.owner) };
+                let id = stage.call(user, Command::Read(read));
+                stage.run_for(ms(1_100)).map(|()| stage.reading(id).entries.first().map(|entry| entry.seq))
+            };
+            expect(first_read_from(Start::Earliest)? == Some(second), "only the first bid has aged out")?;
+            expect(first_read_from(start(second))?.is_none(), "the second is not served past its age")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn a_log_whose_entries_age_out_steadily_can_be_read_from_its_earliest() {
     needs("core.readers_get_a_respite", "the read starts at once", || {
         let mut stage = without_rounds()?;

@@ -280,6 +280,7 @@ export const Query = variants({
   locate: {},
   locate_after: { committee: Prefix, generation: u64 },
   decree: { era: u32 },
+  read_on: { from: u64, limit: u32, read: u64 },
 });
 export type Query = Value<typeof Query>;
 export const Request = variants({

@@ -248,7 +248,7 @@ fn answer_query(
             return host.out.answer(to, Reply::Page { tag: to.tag, page });
         }
         Query::Locate | Query::LocateAfter(_) => return locator.push(to, query, &head, host),
-        Query::Decree { .. } => {
+        Query::Decree { .. } | Query::ReadOn { .. } => {
             return host
                 .out
                 .answer(to, Reply::Declined { tag: to.tag, why: keelway_format::Decline::Unavailable });

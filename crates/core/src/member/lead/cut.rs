@@ -341,11 +341,12 @@ impl Lead {
                 {
                     (rest, Ok(()))
                 }
-                permit => (question.query, permit),
+                permit => (question.query.plain(), permit),
             };
             let is_public = tip.log.policy().is_none_or(|policy| policy.may_read(None));
             let until = |token: Token| if is_public { Time(u64::MAX) } else { token.expires };
             let reader = Box::new(question.token.map(|token| (token.key, until(token))));
+            let aged = self.polls.starts.aged(ask.asker, question, aged, now);
             let allowed = Answer::Query { section: draft.header.sections.len() as u32, query, reader, aged };
             if let (Ok(()), Query::Follow, Some(follower)) = (permit, query, ask.asker.via) {
                 self.followed.insert((ns, follower), draft.index);
@@ -433,7 +434,7 @@ fn permit(
         return Err(challenge::WANTED);
     }
     let floor = floor.map(|floor| floor.max(policy.floor()));
-    match (question.query, policy.deleted_at()) {
+    match (question.query.plain(), policy.deleted_at()) {
         (Query::Read { limit: 1.., .. } | Query::Follow, Some(at)) => Err(Decline::Deleted { at }),
         (Query::Read { from, limit: 1.. }, _) => match floor {
             Some(floor) if from.max(1) < floor => Err(Decline::Trimmed { floor }),

@@ -16,22 +16,14 @@ use crate::upkeep::grounds::STAMP_LAG_MS;
 use keelway_format::{Member, NsId, Retention, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_raft::Config;
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
-
-/// Once a reader has had to wait for a floor, the namespace's entries age no further for this long. Otherwise, in a log
-/// that is written steadily, the entry at the new floor would have aged out by the time that the reader asks for it.
-const RESPITE: Duration = Duration::from_secs(2);
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(super) struct Polls {
     pub paused: super::paused::Paused,
     open: BTreeMap<NsId, Poll>,
     unasked: Vec<(NsId, Retention)>,
-    /// The agreed time at which each [`RESPITE`] began, and when it ends.
-    respites: BTreeMap<NsId, (Time, Duration)>,
-    /// The same, soonest first.
-    respite_ends: VecDeque<(Duration, NsId)>,
+    pub starts: super::read_starts::ReadStarts,
 }
 
 #[derive(Default)]
@@ -54,15 +46,9 @@ impl Replica {
         }
     }
 
-    pub fn on_overdue(&mut self, ns: NsId, host: &mut Host) {
-        let (now, time) = (host.now.elapsed, host.clocks.agreed(self.raft.config(), host.now));
-        let Some((Lead { polls, .. }, time)) = self.lead.as_deref_mut().zip(time) else { return };
-        while let Some((_, ended)) = polls.respite_ends.pop_front_if(|(end, _)| *end <= now) {
-            polls.respites.remove(&ended);
-        }
-        if host.upkeep.retention.hurry(ns) && !polls.respites.contains_key(&ns) {
-            polls.respites.insert(ns, (time, now + RESPITE));
-            polls.respite_ends.push_back((now + RESPITE, ns));
+    pub fn on_overdue(&self, ns: NsId, host: &mut Host) {
+        if self.lead.is_some() {
+            host.upkeep.retention.hurry(ns);
         }
     }
 }
@@ -74,12 +60,6 @@ impl Lead {
         let retention = retention_at_tip(ns, host);
         let age_ms = retention.max_age_ms.filter(|_| rule("core.aged_entries_are_withheld"))?;
         let time = host.clocks.agreed(replica.raft.config(), host.now)?;
-        let respite = self
-            .polls
-            .respites
-            .get(&ns)
-            .filter(|(_, end)| host.now.elapsed < *end && rule("core.readers_get_a_respite"));
-        let time = respite.map_or(time, |(began, _)| time.min(*began));
         Some(Time(replica.ledger.time_for(retention, time).0.saturating_sub(age_ms)))
     }
 

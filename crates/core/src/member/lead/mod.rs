@@ -14,6 +14,7 @@ mod heads;
 mod pacing;
 mod paused;
 mod queue;
+mod read_starts;
 mod recheck;
 mod steer;
 mod time;

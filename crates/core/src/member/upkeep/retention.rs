@@ -184,13 +184,12 @@ impl Retentions {
         one.into_iter().filter(|one| one.whole_at <= epoch).for_each(|one| one.rests_until = time);
     }
 
-    /// Has the namespace looked at ahead of the round. False if it has no retention.
-    pub fn hurry(&mut self, ns: NsId) -> bool {
+    /// Has the namespace looked at ahead of the round.
+    pub fn hurry(&mut self, ns: NsId) {
         let has_one = self.enforced.contains_key(&ns);
         if has_one && self.overdue.len() < PASSED_PER_CHORE && !self.overdue.contains(&ns) {
             self.overdue.push_back(ns);
         }
-        has_one
     }
 
     /// The next few namespaces of a round that may have something to drop, if a round is due, after any for which readers wait.
