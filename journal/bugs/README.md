@@ -16,7 +16,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [A member never comes to hold a namespace and its certified head](member-never-holds-namespace.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 
 ## Open after a failed attempt
@@ -109,6 +108,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Members that could elect nobody made a patient leader step down](false-rivals-end-patience.md) |  |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
+| [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
 | [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
 | [A very distant member trailed a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
 | [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |

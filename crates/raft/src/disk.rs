@@ -63,6 +63,7 @@ impl<M: Member> Raft<M> {
         self.checked = self.checked.max(index);
         if self.leader().is_some() {
             self.matched = self.matched.max(index);
+            self.set_adrift(true);
         } else {
             self.await_leader(now);
         }

@@ -34,6 +34,8 @@ pub(crate) struct Follower<M> {
     leaderless: u32,
     owed: Owed,
     acked_sent: Index,
+    /// See [`Raft::is_adrift`].
+    is_adrift: bool,
 }
 
 impl<M> Follower<M> {
@@ -85,6 +87,7 @@ impl<M: Member> Raft<M> {
             leaderless: 0,
             owed: Owed::Nothing,
             acked_sent: 0,
+            is_adrift: false,
         });
         true
     }
@@ -139,6 +142,18 @@ impl<M: Member> Raft<M> {
         }
     }
 
+    /// Whether it has jumped to a catch-up's position, and no append has matched since. The leader may have dropped the
+    /// entries that follow, and then another catch-up comes.
+    pub fn is_adrift(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.is_adrift)
+    }
+
+    pub(crate) fn set_adrift(&mut self, is_adrift: bool) {
+        if let Role::Follower(follower) = &mut self.role {
+            follower.is_adrift = is_adrift;
+        }
+    }
+
     fn owe(&mut self, owed: Owed) {
         if let Role::Follower(follower) = &mut self.role {
             follower.owed = owed;
@@ -168,6 +183,7 @@ impl<M: Member> Raft<M> {
         {
             return self.owe(Owed::Miss { prev_index, prev_term });
         }
+        self.set_adrift(false);
         let (mut held, sent) = (prev_index, prev_index + entries.len() as Index);
         for entry in entries {
             let index = held + 1;

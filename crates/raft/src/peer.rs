@@ -56,6 +56,8 @@ pub(crate) struct Peer<M> {
     resend_at: Option<Duration>,
     notice_at: Option<Duration>,
     next_catch_up_at: Duration,
+    /// It was offered a catch-up, and is owed an append that shows it to be back in the log.
+    is_catching_up: bool,
 }
 
 impl<M: Member> Peer<M> {
@@ -78,6 +80,7 @@ impl<M: Member> Peer<M> {
             resend_at: None,
             notice_at: None,
             next_catch_up_at: now,
+            is_catching_up: false,
         }
     }
 
@@ -148,6 +151,9 @@ impl<M: Member> Peer<M> {
         self.commit_known = commit;
         if held >= self.sent {
             (self.sent, self.probing) = (held, false);
+            if std::mem::take(&mut self.is_catching_up) {
+                self.ask();
+            }
         }
     }
 
@@ -176,7 +182,7 @@ impl<M: Member> Peer<M> {
         }
         let wanted = now >= self.next_catch_up_at;
         if wanted {
-            self.next_catch_up_at = now + timing.resend;
+            (self.next_catch_up_at, self.is_catching_up) = (now + timing.resend, true);
         }
         wanted
     }

@@ -3,6 +3,7 @@
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::Action;
+use keelway_protocol::Read;
 use keelway_sim::ms;
 
 #[test]
@@ -22,6 +23,33 @@ fn a_move_ends_under_a_log_that_is_faster_than_catch_up() {
             stage.run_for(ms(20))?;
         }
         expect(stage.replica(C, root()).is_none(), "the move ends")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_members_own_readers_do_not_keep_it_catching_up() {
+    const RESTS: &str = "B is back in the log, and the committee rests";
+    needs("core.members_serve_once_back_in_the_log", RESTS, || {
+        let mut plan = plan().near(B, [D]);
+        // The next offer comes before B finds that it lags, which would keep the gateway away for a while.
+        (plan.tuning.log_window_bytes, plan.tuning.member_lag) = (0, ms(500));
+        let mut stage = Stage::with(plan)?;
+        let (reader, read) = (stage.via(D), Read::new(stage.app.ns).key(&stage.app.owner).follow());
+        stage.call(reader, keelway_protocol::Command::Read(read));
+        stage.run_for(ms(500))?;
+        stage.kill(B);
+        stage.bid(A, "B misses this")?;
+        stage.tell("each of B's catch-ups takes long enough for D to turn to another member");
+        stage.slow_down(B, A, ms(15));
+        stage.start(B);
+        stage.demand("B catches up", |world| world.replica(B, root()).is_some_and(|one| one.catching_up))?;
+        stage.bid(A, "and this comes after its offer")?;
+        stage.run_for(ms(10_000))?;
+        let applied = |stage: &Stage, node| stage.replica(node, root()).map(|replica| replica.applied);
+        let level = applied(&stage, B);
+        stage.run_for(ms(2_000))?;
+        expect(applied(&stage, A) == level, RESTS)?;
         stage.end()
     });
 }

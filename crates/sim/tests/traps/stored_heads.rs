@@ -83,6 +83,26 @@ fn the_last_write_of_a_leader_that_dies_is_certified_again() {
 }
 
 #[test]
+fn a_carve_out_that_is_cut_hides_no_namespace_from_the_search() {
+    needs("core.searches_outlast_a_cut_carve_out", COVERED, || {
+        let mut stage = Stage::new()?;
+        stage.run_for(ms(6_000))?;
+        drop_heads(&mut stage, A);
+        stage.start(A);
+        stage.make_leader(root(), A)?;
+        stage.tell("A searches while its log ends with a carve-out that nobody else has");
+        stage.isolate(&[A]);
+        let (ns, prefix) = (stage.app.ns, stage.child());
+        stage.command(A, keelway_core::Command::Carve { prefix });
+        stage.run_for(ms(5_000))?;
+        stage.lose_waiting();
+        stage.mend();
+        are_covered(&mut stage, &[A, B, C], &[ns], 10_000)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn namespaces_that_an_earlier_release_stored_get_heads_once_the_committee_runs() {
     needs("core.missed_heads_are_restated", COVERED, || {
         let mut stage = Stage::new()?;

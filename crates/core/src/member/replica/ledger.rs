@@ -49,6 +49,11 @@ impl Carved {
         self.all.longest(ns).is_some()
     }
 
+    /// Whether an applied carve-out covers `ns`.
+    pub fn has_given_away(&self, ns: NsId) -> bool {
+        self.all.covering(ns).any(|(prefix, _)| !self.pending.contains(prefix))
+    }
+
     /// Whether `prefix` is carved out, or lies under one that is.
     pub fn has(&self, prefix: &Prefix) -> bool {
         self.all.covering(*prefix.ids().start()).any(|(carved, _)| carved.bit_len() <= prefix.bit_len())

@@ -15,9 +15,12 @@ impl Replica {
     }
 
     /// Tells the frontend whom Raft follows. A member that is catching up sees only some of the batches.
+    /// If it took gateways on between two rounds, their requests would make the batches that call for the next round.
     pub(super) fn update_frontend(&mut self, host: &mut Host) {
         let me = self.seat.member;
-        let can_serve = self.raft.is_leader() || (self.raft.config().is_voter(me) && self.import.is_none());
+        let is_adrift = self.raft.is_adrift() && rule("core.members_serve_once_back_in_the_log");
+        let follows = self.raft.config().is_voter(me) && self.import.is_none() && !is_adrift;
+        let can_serve = self.raft.is_leader() || follows;
         let leadership = self.raft.leader().filter(|_| can_serve).map(|leader| (self.raft.term(), leader));
         self.frontend.serve_under(leadership, host);
     }
@@ -118,7 +121,9 @@ impl Replica {
 
     /// Takes a step of the search for entries that no certified head covers.
     pub fn ask_for_heads(&mut self, token: u64, mut found: Vec<NsId>, next: Option<NsId>, host: &mut Host) {
-        found.retain(|ns| self.owns(*ns));
+        // A child searches for itself, but a carve-out that is not committed may yet be cut.
+        let may_keep = |ns| !self.carved.has_given_away(ns) && rule("core.searches_outlast_a_cut_carve_out");
+        found.retain(|ns| self.owns(*ns) || may_keep(*ns));
         if self.certifier.heads.searched(token, &found, next, host.now.elapsed)
             && let Some(leader) = self.raft.leader()
         {
