@@ -1,4 +1,4 @@
-"""After a power cut the network must serve, or `status` must not ask for a node that is already running.
+"""After a power cut the network must serve, or `status` must name the cause and a cure that works.
 
 Four nodes lose power, and the one outside the roster's committee returns on a new disk. With --control it keeps its disk.
 """
@@ -16,9 +16,12 @@ with Network(4, ("--no-tickets", "--members", "3")) as net:
     serves = wait(lambda: net.text("status")[0] == 0, 20)
     said = net.text("status")[1]
     print(said)
+    is_told = f"new disks, such as {outsider.name}" in said and "Run `keelway node vouch`" in said
     if not serves:
-        for node in net.nodes:
+        for node in [node for node in net.nodes if node is not outsider][:2]:
             net.text("node", "vouch", "--config", node.config)
-        print("after vouching, a write exits", net.text("write", "orders", "later", "--timeout", "20s")[0])
-is_misled = f"start those, such as {outsider.name}" in said
-finish(not serves and is_misled, f"the network serves: {serves}; `status` asks for a running node: {is_misled}")
+    saves = net.text("write", "orders", "later", "--timeout", "20s")[0] == 0
+finish(
+    not (saves and (serves or is_told)),
+    f"the network serves by itself: {serves}; `status` names the new disk: {is_told}; a write is then saved: {saves}",
+)

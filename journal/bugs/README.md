@@ -14,6 +14,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
+| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
@@ -30,6 +31,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |

@@ -269,6 +269,10 @@ pub enum Awaited {
         more: usize,
         among: Vec<PublicKey>,
     },
+    /// Too many outsiders have answered from new disks for the rest to be enough. The first few are named.
+    Vouching {
+        on_new_disks: Vec<PublicKey>,
+    },
     Listening,
     Decree,
     Opening,
@@ -281,7 +285,10 @@ pub enum Awaited {
 impl Awaited {
     /// Whether the committee saves nothing meanwhile. Otherwise only a move waits.
     pub fn is_cold(&self) -> bool {
-        matches!(self, Self::Roster | Self::Outsiders { .. } | Self::Listening | Self::Decree)
+        matches!(
+            self,
+            Self::Roster | Self::Outsiders { .. } | Self::Vouching { .. } | Self::Listening | Self::Decree
+        )
     }
 
     /// The rest of a sentence that begins with the committee's name.
@@ -295,8 +302,14 @@ impl Awaited {
             }
             Self::Outsiders { more, among } => format!(
                 "holds the roster and has restarted cold, and waits for {more} more of the nodes outside it to say \
-                 that it has not moved: start those, such as {}",
+                 that it has not moved: start or reconnect those that have not answered, such as {}",
                 names(among)
+            ),
+            Self::Vouching { on_new_disks } => format!(
+                "holds the roster and has restarted cold, and too few nodes outside it can say that it has not moved, \
+                 since some run on new disks, such as {}: it needs `keelway node vouch` on a majority of its members, \
+                 or the stewards' recovery if their disks were restored from copies",
+                names(on_new_disks)
             ),
             Self::Listening => {
                 "has restarted cold, and listens for a few seconds in case it has moved".into()

@@ -47,9 +47,9 @@ impl Stall {
             ));
         }
         if !vouch.is_empty() {
+            let run = if self.must_vouch { "Run" } else { "If the others cannot come back, run" };
             advice.push(format!(
-                "{} restarted. If the others cannot come back, run `keelway node vouch` on each of these \
-                 whose disk was never restored from a copy",
+                "{} restarted. {run} `keelway node vouch` on each of these whose disk was never restored from a copy",
                 vouch.join(", ")
             ));
         }

@@ -141,6 +141,9 @@ pub struct Stall {
     pub waits_for: Vec<String>,
     /// The members that have restarted. It is not empty only if vouching for them would restore the quorum.
     pub vouch: Vec<String>,
+    /// Whether it would still wait for that if every node were running.
+    #[serde(skip)]
+    pub must_vouch: bool,
     /// Members that would be enough, but cannot reach each other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub apart: Vec<String>,
@@ -386,6 +389,7 @@ impl Survey {
                 committee: *prefix,
                 waits_for: names(None),
                 vouch: vouch(),
+                must_vouch: matches!(cold, Some(keelway_core::Awaited::Vouching { .. })),
                 apart: Vec::new(),
                 copied: copied(),
                 restored: restored(),
@@ -436,6 +440,7 @@ impl Survey {
                     committee: *prefix,
                     waits_for: Vec::new(),
                     vouch: Vec::new(),
+                    must_vouch: false,
                     apart,
                     copied: Vec::new(),
                     restored: Vec::new(),

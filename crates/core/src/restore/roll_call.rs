@@ -38,6 +38,8 @@ pub(crate) struct Call {
     lists: Vec<BTreeSet<PublicKey>>,
     /// The outsiders that have yet to answer from their listed disks.
     silent: BTreeMap<PublicKey, NodeInfo>,
+    /// Those among them that have answered from other disks. Only their listed disks could make them count.
+    on_new_disks: BTreeSet<PublicKey>,
     rounds: Rounds,
     /// With no outsider to ask, it leaves this long for a leader to call its former members.
     listens_until: Duration,
@@ -75,6 +77,7 @@ impl Call {
             question,
             silent: lists.iter().flatten().map(|node| (*node, roster.nodes[node].info.clone())).collect(),
             lists,
+            on_new_disks: BTreeSet::new(),
             rounds: Rounds::default(),
             listens_until: if listens { now + host.tuning.listen } else { now },
         }
@@ -95,7 +98,14 @@ impl Call {
                     host.out.send(*node, Message::RollCall(self.question));
                 }
             }
-            return Some(Awaited::Outsiders { more, among: named(self.silent.keys()) });
+            let may_come =
+                |node: &&PublicKey| self.silent.contains_key(node) && !self.on_new_disks.contains(node);
+            let may_pass =
+                self.lists.iter().all(|list| list.iter().filter(may_come).count() >= lacking(list));
+            return Some(match may_pass {
+                true => Awaited::Outsiders { more, among: named(self.silent.keys().filter(may_come)) },
+                false => Awaited::Vouching { on_new_disks: named(self.on_new_disks.iter()) },
+            });
         }
         (host.now.elapsed < self.listens_until).then(|| {
             replica.wake_by(self.listens_until);
@@ -140,8 +150,15 @@ pub(crate) fn hear_present(
     let call = host.restore.asks.get_mut(&committee).and_then(|ask| ask.call.as_mut());
     let Some(call) = call.filter(|call| call.question.token == token) else { return };
     let is_listed = |info: &NodeInfo| info.disk == disk || !rule("core.outsiders_answer_from_listed_disks");
-    if call.silent.get(&from).is_some_and(is_listed) {
-        call.silent.remove(&from);
+    let is_news = match call.silent.get(&from).map(is_listed) {
+        Some(true) => {
+            call.on_new_disks.remove(&from);
+            call.silent.remove(&from).is_some()
+        }
+        Some(false) => call.on_new_disks.insert(from),
+        None => false,
+    };
+    if is_news {
         committees.touch(&committee);
     }
 }

@@ -307,6 +307,26 @@ fn an_outsider_that_has_lost_its_disk_does_not_count() {
 }
 
 #[test]
+fn the_status_asks_only_for_outsiders_that_can_still_count() -> Verdict {
+    let mut stage = Stage::with(Plan::calm(6, &[&FORMER]))?;
+    stage.bid(A, "before the power cut")?;
+    [D, E, F].into_iter().for_each(|node| stage.cut_power(node));
+    [D, E].into_iter().for_each(|node| stage.wipe(node));
+    cut_power(&mut stage, &FORMER);
+    [D, F].into_iter().for_each(|node| stage.start(node));
+    let silent = Some(Awaited::Outsiders { more: 1, among: vec![stage.key_of(E)] });
+    stage.insist("the status asks for the silent one", |world| awaited(world, root()) == silent)?;
+    stage.start(E);
+    let mut on_new_disks = vec![stage.key_of(D), stage.key_of(E)];
+    on_new_disks.sort();
+    let vouching = Some(Awaited::Vouching { on_new_disks });
+    stage.insist("the status names the new disks", |world| awaited(world, root()) == vouching)?;
+    [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
+    stage.bid(A, "after a majority is vouched for")?;
+    stage.end()
+}
+
+#[test]
 fn one_outsider_that_has_read_a_later_entry_of_the_roster_stops_its_present_members() {
     needs("core.later_roster_entries_veto", REVIVED, || {
         let mut stage = Stage::new()?;
