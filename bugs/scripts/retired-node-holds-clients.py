@@ -26,6 +26,6 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     status, said, _ = net.text("status")
     print(said)
 finish(
-    write != 0 or "has no quorum" in said,
+    write != 0 or seconds > 2 or "has no quorum" in said,
     f"the committee serves; a write exits {write} after {seconds:.0f} s, and `status` exits {status}",
 )

@@ -236,7 +236,9 @@ impl OpenSession {
                 self.count_as_slow();
                 (CloseCode::POLICY_VIOLATION, "too many replies are unread")
             }
-            End::Dismissed => (CloseCode::SERVICE_OVERLOAD, "this node's jobs hang: try another"),
+            End::Dismissed => {
+                (CloseCode::SERVICE_OVERLOAD, "this node is retired, or its jobs hang: try another")
+            }
         }
     }
 }

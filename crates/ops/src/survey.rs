@@ -3,11 +3,12 @@
 use crate::{Http, roster};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use keelway_client::{Client, ReadError};
+use keelway_client::{Client, Options, ReadError};
 use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
 use keelway_node::{children, seats::Seats, survey::Trial};
+use keelway_roster::Standing;
 use serde::Deserialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::time::{Duration, Instant};
 
 pub use keelway_node::survey::{Committee, Node, Stall, Survey, find, find_all};
@@ -27,8 +28,13 @@ pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
     struct Book {
         nodes: Vec<Node>,
     }
-    client.ready().await?;
-    let url = client.url().context("the node has hung up: try again")?;
+    // A retired node hangs up at the first request.
+    let url = loop {
+        client.ready().await?;
+        if let Some(url) = client.url() {
+            break url;
+        }
+    };
     let http = http.clone().trusting(client.trust().clone());
     Ok(http.get::<Book>(&url, &format!("/v1/nodes?limit={}", u32::MAX)).await?.nodes)
 }
@@ -41,6 +47,9 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     // A gateway forgets a retired node that holds only seats which it has never heard of.
     let seats = nodes.iter().filter_map(|node| node.seats.as_ref()).flat_map(|seats| &seats.seats);
     let mut unbooked = BTreeSet::from_iter(seats.flat_map(|seat| seat.members.iter().chain(&seat.outgoing)));
+    // And one that is retired or cut off has not heard of the latest nodes.
+    let listings = roster.iter().flat_map(|roster| &roster.nodes);
+    unbooked.extend(listings.filter(|(_, one)| one.standing != Standing::Retired).map(|(key, _)| key));
     nodes.iter().for_each(|node| _ = unbooked.remove(&node.key));
     let listed = |key: &PublicKey| {
         let NodeInfo { name, key, operator, site, url, .. } = roster.as_ref()?.nodes.get(key)?.info.clone();
@@ -51,8 +60,7 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     // The gateway's copy of the roster may be older.
     for node in &mut nodes {
         let listing = roster.as_ref().and_then(|roster| roster.nodes.get(&node.key));
-        node.retired =
-            listing.map_or(node.retired, |listing| listing.standing == keelway_roster::Standing::Retired);
+        node.retired = listing.map_or(node.retired, |listing| listing.standing == Standing::Retired);
     }
     let directory = client.trust().directory().context("no node has been reached")?;
     let mut survey = Survey::new(nodes, directory.charters(), roster);
@@ -74,6 +82,7 @@ async fn add_children(http: &Http, survey: &mut Survey) {
 
 /// Has each chosen committee that claims a quorum make a batch, and returns a survey in which a member
 /// counts only if its leader saw it store one. The batch restates a head, and adds no entry to any namespace.
+/// It is asked of the members themselves, since `client`'s node may be one that cannot reach them.
 pub async fn put_to_trial(
     client: &Client,
     http: &Http,
@@ -83,18 +92,29 @@ pub async fn put_to_trial(
     let stalled: BTreeSet<_> = survey.stalls(&[]).into_iter().map(|stall| stall.committee).collect();
     let mut prefixes = PrefixMap::default();
     survey.committees.keys().for_each(|prefix| _ = prefixes.insert(*prefix, ()));
-    let mut trials = BTreeMap::new();
+    let (mut trials, mut askers) = (BTreeMap::new(), BTreeMap::new());
     for (prefix, committee) in &mut survey.committees {
         if let Some(ns) =
             own_id(*prefix, &prefixes).filter(|_| is_chosen(committee) && !stalled.contains(prefix))
         {
             committee.trial = Some(Trial { after_index: committee.last_index, certified: false });
-            trials.insert(*prefix, ns);
+            let urls = members_urls(committee, &survey.nodes);
+            let asker = match askers.entry(urls.first().cloned()) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(Client::start(Options {
+                    timeout: TRIAL_PATIENCE,
+                    discover: false,
+                    believe_founders: true,
+                    ..Options::with_trust(urls, client.trust().clone())
+                })?),
+            };
+            trials.insert(*prefix, (asker.clone(), ns));
         }
     }
-    let (client, began) = (client.with_timeout(TRIAL_PATIENCE), Instant::now());
+    let began = Instant::now();
     while !trials.is_empty() && began.elapsed() < TRIAL_PATIENCE {
-        let ask = async |(prefix, ns): (&Prefix, &NsId)| (*prefix, client.locate(*ns).await);
+        let ask =
+            async |(prefix, (asker, ns)): (&Prefix, &(Client, NsId))| (*prefix, asker.locate(*ns).await);
         let answers: Vec<_> =
             futures::stream::iter(&trials).map(ask).buffer_unordered(TRIALS_AT_ONCE).collect().await;
         for (prefix, answer) in answers {
@@ -116,6 +136,12 @@ pub async fn put_to_trial(
         trials.retain(|prefix, _| survey.committees.get(prefix).is_some_and(Committee::is_on_trial));
     }
     Ok(survey)
+}
+
+/// The URLs of the members that answer, with the leader's first.
+fn members_urls(committee: &Committee, nodes: &BTreeMap<PublicKey, Node>) -> Vec<String> {
+    let members = committee.leader.iter().chain(committee.everyone()).filter_map(|key| nodes.get(key));
+    members.filter(|node| node.seats.is_some()).map(|node| node.url.clone()).collect()
 }
 
 /// The stalls that stopping these nodes would bring because the other members cannot reach each other.

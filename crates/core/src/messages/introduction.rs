@@ -21,6 +21,8 @@ pub struct Rebuff {
     pub(crate) reached: (Prefix, Reach),
     /// For a retired node, handovers that it has missed.
     pub(crate) missed: Vec<Handover>,
+    /// Whether the receiver has shut the sender out as retired.
+    pub(crate) is_retired: bool,
 }
 
 impl Introduction {

@@ -18,14 +18,22 @@ pub(super) fn show_ticket(intake: &mut Intake, asker: Asker, ticket: Ticket, hos
     }
 }
 
+fn needs_committee(request: &Request) -> bool {
+    match request {
+        Request::Query { query, .. } => !matches!(query, Query::Decree { .. }),
+        request => matches!(request, Request::Write { .. }),
+    }
+}
+
 impl Node {
     pub(super) fn on_request(&mut self, session: Session, request: Request) {
         let Self { host, edge, .. } = self;
-        // A node that can check no request would still answer pings, and so keep its clients.
-        if host.link.watchdog.hangs(Lane::Cpu, host.now.elapsed)
-            && !session.is_own()
-            && rule("core.hung_gateway_dismisses")
-        {
+        // A node that can check no request, or pass none on, would still answer pings, and so keep its clients.
+        let hangs =
+            host.link.watchdog.hangs(Lane::Cpu, host.now.elapsed) && rule("core.hung_gateway_dismisses");
+        let is_shut_out =
+            needs_committee(&request) && host.is_shut_out() && rule("core.retired_gateway_dismisses");
+        if (hangs || is_shut_out) && !session.is_own() {
             mark("core.client_dismissed");
             return host.out.outputs.push(Output::Dismiss(session));
         }

@@ -131,6 +131,21 @@ fn a_node_that_was_shut_out_while_it_was_down_gives_up_its_seats() {
 }
 
 #[test]
+fn status_through_a_node_that_reaches_no_committee_blames_none() {
+    let shell = Shell::with_network(4);
+    let retired = text(&shell.nodes()[0]["url"]);
+    shell.ok("cp home/dev/keys/operator1.key home/keys; keelway node retire node1 --wait --key operator1");
+    for url in shell.nodes().iter().map(|node| text(&node["url"])) {
+        eventually(&shell, &format!("curl -s --noproxy '*' {url}/v1/nodes | jq -e '.total == 3'"));
+    }
+    kill(&shell, "node1");
+    shell.ok("keelway dev start node1");
+    let network = text(&shell.json(0, "keelway status")["network"]);
+    let alone = format!("KEELWAY_HOME=bare keelway status --network {network} --node {retired}");
+    assert_eq!(shell.json(0, &alone)["unfit"], serde_json::json!({}));
+}
+
+#[test]
 fn a_dev_network_reopens_after_a_retirement() {
     let shell = Shell::with_network(4);
     shell.ok("cp home/dev/keys/operator4.key home/keys; keelway node retire node4 --wait --key operator4");

@@ -140,6 +140,36 @@ fn a_node_that_was_retired_while_cut_off_gives_up_its_seat() {
 }
 
 #[test]
+fn retired_nodes_that_run_again_send_their_clients_on() {
+    for was_off in [false, true] {
+        needs("core.retired_gateway_dismisses", "the bid is saved", || {
+            let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C]]))?;
+            stage.create(A, &stage.roster.clone())?;
+            let (user, roster, retired) = (stage.via(A), stage.roster.ns, [D, E, F]);
+            for node in retired {
+                if was_off {
+                    stage.kill(node);
+                }
+                let record =
+                    keelway_roster::Record::Standing(stage.key_of(node), keelway_roster::Standing::Retired);
+                let key = stage.operator_keys[node].clone();
+                stage.save(user, roster, &key, record.action())?;
+            }
+            let review = stage.plan.tuning.repair.review_every;
+            stage.run_for(5 * review)?;
+            stage.tell("the retired nodes start again, and are first among a client's");
+            retired.into_iter().filter(|_| !was_off).for_each(|node| stage.kill(node));
+            retired.into_iter().for_each(|node| stage.start(node));
+            stage.run_for(ms(60_000))?;
+            let user = stage.user(&[D, E, F, G], false);
+            let draft = keelway_protocol::Draft::data(stage.app.ns, &stage.bidder, "past all three");
+            let bid = stage.send(user, draft, ms(1_500));
+            expect(stage.await_outcome(bid)? == keelway_protocol::Outcome::Saved(3), "the bid is saved")
+        });
+    }
+}
+
+#[test]
 fn forgetting_a_stray_namespace_spares_one_that_moves_back_meanwhile() {
     for lane in [Lane::Read, Lane::Index] {
         for held_after_ms in [0, 5, 20, 100, 500, 1_000, 5_000, 10_000] {

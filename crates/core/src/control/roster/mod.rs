@@ -11,6 +11,7 @@ mod errands;
 mod history;
 mod newcomers;
 pub(crate) mod readings;
+mod retirement;
 pub(crate) mod turnover;
 
 pub(crate) use errands::Errands;
@@ -45,6 +46,7 @@ pub(crate) struct Folded {
     /// The retired nodes in the book that hold no seat, and since when.
     leaving: BTreeMap<PublicKey, Duration>,
     newcomers: Newcomers,
+    refusals: retirement::Refusals,
     pub turnover: turnover::Turnover,
     pub readings: readings::Readings,
     /// Whether the roster or the directory has changed since the last review.
@@ -63,6 +65,7 @@ impl Folded {
             posted: BTreeMap::new(),
             leaving: BTreeMap::new(),
             newcomers: Newcomers::default(),
+            refusals: Default::default(),
             turnover: Default::default(),
             readings: Default::default(),
             news: true,

@@ -95,11 +95,15 @@ impl Host {
         Rebuff {
             reached: (introduction.committee, self.directory.reach(&introduction.committee)),
             missed: fitting(behind.flat_map(|known| self.chain_after(&known.committee, *known))),
+            is_retired: self.shuts_out(&from),
         }
     }
 
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &Rebuff) {
         self.learn(&rebuff.missed);
+        if rebuff.is_retired {
+            self.hear_of_retirement(from);
+        }
         if rule("core.introductions_come_in_parts") {
             self.control.folded.newcomers.reached.insert(from, rebuff.reached);
         }
