@@ -203,6 +203,7 @@ export class Link {
     const { watch } = this.current!;
     const quietSince = watch.heardAt;
     watch.hear(bytes);
+    if (reply.kind === "live") watch.stamped(reply.page.head.item.time);
     if (reply.kind === "page" || reply.kind === "policy")
       this.pace.down.measure(bytes, watch.heardAt - quietSince);
     if (reply.kind !== "hello") return this.party.reply(reply, bytes);

@@ -5,7 +5,7 @@
  * keep coming back without its answer, which no slow link and no pause of this program can cause. Silence
  * is judged by the clock, with allowances for the measured round trip and for a large message in transit.
  * So is a node that ignores a ping and goes on talking, if it answers no earlier request and sends too little to
- * fill a link.
+ * fill a link, or sends entries that are so new that the ping's answer would have been in front of them.
  */
 
 import type { Reading } from "./connection.js";
@@ -60,6 +60,8 @@ export class Watch {
   private readonly pings: { sentAt: number; isAhead: boolean; bytesHeard: number; movedAt: number }[] = [];
   /** When the node last showed that large messages may be crossing. */
   private carryingAt = -Infinity;
+  /** How far the log's time has been seen ahead of `performance.now()`, at the most. */
+  private logAheadMs = -Infinity;
   /** The limit that the first ping has missed, if it has. */
   private missedMs = 0;
   /** The last ping that was answered, or the greeting. */
@@ -87,6 +89,13 @@ export class Watch {
     this.heardAt = performance.now();
     if (bytes >= BULK_BYTES) this.carryingAt = this.heardAt;
     for (const ping of this.pings) ping.bytesHeard += bytes;
+  }
+
+  /** Takes the time stamp of a live page. The bytes in front of it excuse no ping that it should have followed. */
+  stamped(time: number): void {
+    this.logAheadMs = Math.max(this.logAheadMs, time - this.heardAt);
+    const madeAt = time - Math.max(this.logAheadMs, this.last.time - this.last.askedAt);
+    for (const ping of this.pings) if (madeAt > ping.sentAt + this.pace.limitMs) ping.bytesHeard = 0;
   }
 
   /** Takes a proved answer to a request of that time. Only one that went before a ping can have held it up. */

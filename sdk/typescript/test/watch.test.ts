@@ -38,3 +38,22 @@ test("replies excuse an unanswered ping only if they prove something or may fill
   assert.equal(suspectedAt({ replyBytes: 24_000 }), Infinity);
   assert.equal(suspectedAt({ isProved: true }), Infinity);
 });
+
+test("entries that fill the link excuse an unanswered ping only if they are older than it", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const suspectedAt = (stamp: () => number) => {
+    now = 0;
+    const watch = new Watch({ time: 1e12, askedAt: 0, heardAt: 0 }, new Pace(), () => {});
+    const owed = new Owed();
+    owed.write(now, 100);
+    watch.ping();
+    while ((now += 500) <= 60_000) {
+      watch.hear(50_000);
+      watch.stamped(1e12 + stamp());
+      if (watch.isStalling(now, owed, 1)) return now;
+    }
+    return Infinity;
+  };
+  assert.deepEqual([() => now, () => now - 60_000].map(suspectedAt), [3500, Infinity]);
+});
