@@ -25,7 +25,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 
 ## Fixed
@@ -71,6 +70,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [A gateway that passed on entries kept a TypeScript client whose write it swallowed](chatty-gateway-keeps-typescript.md) | `chatty-gateway-keeps-typescript` |
+| [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [A living child was copied onto the entries of another history](child-copied-onto-lost-entries.md) |  |
 | [The cleaner filled the disk, or did not empty it](cleaner-fills-disk.md) | `cleaner-fills-disk`, `reserve-eaten-by-garbage`, `trims-starve-cleaner` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
@@ -290,6 +290,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A former member read a recovered roster for ever](shorter-roster-is-read-for-ever.md) |  |
 | [A pinned committee that shrank dropped a chosen member that was well](shrink-drops-healthy-chosen-member.md) | `shrink-drops-healthy-chosen-member` |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
+| [A connection that answered nothing was never given up](silent-links-never-end.md) | `silent-links-never-end` |
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [A simulated power cut tore a file that had been replaced and flushed](simulated-cut-tears-new-file.md) |  |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |

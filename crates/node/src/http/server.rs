@@ -6,6 +6,7 @@ use crate::budget::Account;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
 use crate::tcp::{self, Patience};
+use crate::vanished::{Lookout, SILENCE};
 use crate::{config, contain};
 use anyhow::Result;
 use axum::{Router, http::StatusCode};
@@ -84,7 +85,8 @@ impl Server {
             };
             let clear_text = insecure.unwrap_or(&server.router).clone();
             let account = server.driver.sessions.budget.open_account();
-            tokio::spawn(contain(server.clone().open(Admitted { stream, account, _pass: pass }, clear_text)));
+            let admitted = Admitted { stream, account, lookout: Lookout::new(SILENCE), _pass: pass };
+            tokio::spawn(contain(server.clone().open(admitted, clear_text)));
         }
     }
 
@@ -123,13 +125,15 @@ fn turn_away(stream: &TcpStream) {
 struct Admitted {
     stream: TcpStream,
     account: Arc<Account>,
+    lookout: Lookout,
     _pass: Pass,
 }
 
 impl Admitted {
-    fn note(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    fn note(&mut self, cx: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = written {
             self.account.note_moved(bytes);
+            self.lookout.wrote(cx, &self.stream)?;
         }
         written
     }
@@ -137,6 +141,8 @@ impl Admitted {
 
 impl AsyncRead for Admitted {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Self { lookout, stream, .. } = &mut *self;
+        lookout.poll(cx, stream)?;
         let before = buffer.filled().len();
         let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
         read.map_ok(|()| self.account.note_moved(buffer.filled().len() - before))
@@ -146,7 +152,7 @@ impl AsyncRead for Admitted {
 impl AsyncWrite for Admitted {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
-        self.note(written)
+        self.note(cx, written)
     }
 
     fn poll_write_vectored(
@@ -155,7 +161,7 @@ impl AsyncWrite for Admitted {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
-        self.note(written)
+        self.note(cx, written)
     }
 
     fn is_write_vectored(&self) -> bool {

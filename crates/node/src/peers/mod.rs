@@ -9,6 +9,7 @@
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
 mod connection;
+mod pulse;
 mod strangers;
 mod tls;
 mod twin;
@@ -111,6 +112,7 @@ struct Way {
     accepted: AtomicBool,
     /// Set by the one connection that sends for this channel.
     claimed: AtomicBool,
+    pulse: pulse::Pulse,
 }
 
 impl Link {

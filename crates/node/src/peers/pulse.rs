@@ -1,0 +1,96 @@
+//! Ends a link on which what is sent gets no answer, though a proxy on the way acknowledges its bytes.
+//!
+//! Whoever has read something on a channel and sent nothing on it for a whole period sends a receipt. So a sender that
+//! hears nothing for several periods knows that the channel is dead. An idle channel sends nothing.
+
+use anyhow::{Error, anyhow};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// A frame's whole content, which no message has.
+pub(super) const RECEIPT: &[u8] = &[0xff];
+const PERIOD: Duration = Duration::from_secs(5);
+/// The ends of periods that a sender waits through. The first may come at once, so this is 20 to 25 s.
+const SILENT_PERIODS: u8 = 5;
+
+#[derive(Default)]
+pub(super) struct Pulse {
+    /// Whether a message has left since anything last came, and how many periods have ended since.
+    is_unanswered: AtomicBool,
+    silent_periods: AtomicU8,
+    owes_answer: AtomicBool,
+    has_sent_in_period: AtomicBool,
+    /// Tells the sending loop to send a [`RECEIPT`].
+    pub receipt_is_due: Notify,
+}
+
+impl Pulse {
+    /// Messages are about to be written.
+    pub fn sending(&self) {
+        self.is_unanswered.store(true, Relaxed);
+        self.has_sent_in_period.store(true, Relaxed);
+        self.owes_answer.store(false, Relaxed);
+    }
+
+    /// Bytes have come. `has_message` says whether they hold a message or part of one.
+    pub fn heard(&self, has_message: bool) {
+        self.is_unanswered.store(false, Relaxed);
+        self.silent_periods.store(0, Relaxed);
+        self.owes_answer.fetch_or(has_message, Relaxed);
+    }
+
+    /// Resolves once the channel is dead. Periods count from `origin`, so that all links share one wake-up.
+    pub async fn keep(&self, origin: Instant) -> Error {
+        loop {
+            let periods = origin.elapsed().as_secs() / PERIOD.as_secs();
+            tokio::time::sleep_until(origin + PERIOD * (periods as u32 + 1)).await;
+            if !self.has_sent_in_period.swap(false, Relaxed) && self.owes_answer.swap(false, Relaxed) {
+                self.receipt_is_due.notify_one();
+            }
+            if self.is_unanswered.load(Relaxed)
+                && self.silent_periods.fetch_add(1, Relaxed) + 1 >= SILENT_PERIODS
+            {
+                return anyhow!("it has answered nothing for 20 s");
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One end sends a message every `gap`, and the other has nothing to say. Returns whether either gave the channel up.
+    async fn is_given_up(gap: Duration, is_carried: bool) -> bool {
+        let (sender, receiver, origin) = (Pulse::default(), Pulse::default(), Instant::now());
+        let talk = async {
+            for _ in 0..100 {
+                sender.sending();
+                is_carried.then(|| receiver.heard(true));
+                tokio::time::sleep(gap).await;
+            }
+        };
+        let answer = async {
+            loop {
+                receiver.receipt_is_due.notified().await;
+                sender.heard(false);
+            }
+        };
+        tokio::select! {
+            _ = sender.keep(origin) => true,
+            _ = receiver.keep(origin) => true,
+            () = sender.receipt_is_due.notified() => panic!("a receipt needs no receipt"),
+            () = talk => false,
+            () = answer => false,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_channel_ends_exactly_if_its_messages_are_swallowed() {
+        for gap in [1, 7, 600].map(Duration::from_secs) {
+            assert_eq!((is_given_up(gap, true).await, is_given_up(gap, false).await), (false, true));
+        }
+    }
+}
