@@ -22,5 +22,6 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
         (node.folder / "new").rename(node.folder / "data")
         reboot_notes(node)
     started = [node.name for node in net.nodes if node.start("--arrive")]
-    seq = net.run("write", "orders", "next", "--timeout", "15s")[1][0]["seq"]
+    code, results, _ = net.run("write", "orders", "next", "--timeout", "15s")
+    seq = None if code else results[0]["seq"]
 finish(seq in saved, f"{started} arrive, and a write after entry {max(saved)} gets number {seq}")

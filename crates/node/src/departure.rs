@@ -7,6 +7,7 @@
 //! and so is a copy that is no later than one which has arrived.
 
 use crate::arrivals::{Arrivals, Departure};
+use crate::inventory::Inventory;
 use crate::origin::{self, Marker, Use};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_core::Provenance;
@@ -20,14 +21,29 @@ pub fn depart(data: &Path) -> Result<()> {
         "{shown} holds no node's data: name the node's settings with --config"
     );
     let _held = keelway_disk::hold(data)?;
-    match (origin::last_use(data)?, origin::is_copy(data)?) {
-        (Use::Departed(_), _) => Ok(()),
+    let departure = match (origin::last_use(data)?, origin::is_copy(data)?) {
+        (Use::Departed(_), true) => return Ok(()),
+        (Use::Departed(departure), false) => departure,
         (_, true) => bail!(
             "{shown} is a copy, whose original may have run since: run `keelway node depart` on the original, \
              and copy that again"
         ),
-        (_, false) => origin::mark_as(data, Use::Departed(Departure::next(data)?)),
+        (_, false) => Departure::next(data)?,
+    };
+    origin::mark_as(data, Use::Departed(departure), Some(Inventory::of(data)?))
+}
+
+/// Refuses a copy of a departed folder that is not whole. It must come before the files are opened, which changes them.
+pub(crate) fn check_copy(data: &Path) -> Result<()> {
+    let (Some(original), true) = (origin::inventory(data)?, origin::is_copy(data)?) else { return Ok(()) };
+    if let Some(difference) = original.difference(&Inventory::of(data)?) {
+        bail!(
+            "{} is not a whole copy of the folder that departed: {difference}. Run `keelway node depart` on the \
+             original again, and copy all of it, as `rsync --archive --checksum --delete` does",
+            data.display()
+        );
     }
+    origin::mark_as_copy(data, origin::last_use(data)?)
 }
 
 /// Lets a copy arrive although its original has not departed, and returns whether `data` is one. Only a caller that
@@ -35,6 +51,7 @@ pub fn depart(data: &Path) -> Result<()> {
 pub fn take_as_departed(data: &Path) -> Result<bool> {
     let is_copy = origin::is_copy(data)?;
     if is_copy {
+        check_copy(data)?;
         origin::mark_as_copy(data, Use::Departed(Departure::next(data)?))?;
     }
     Ok(is_copy)
@@ -58,6 +75,7 @@ pub(crate) fn provenance(
             data.display(),
             records.join(" and ")
         );
+        check_copy(data)?;
     }
     Ok(provenance)
 }
@@ -176,6 +194,23 @@ mod tests {
                 assert_eq!(hosts.starts("new/data"), [(!has_departed).then_some(Provenance::Copy), None]);
             }
         }
+    }
+
+    #[test]
+    fn a_copy_arrives_only_once_it_is_whole() {
+        let hosts = Hosts::new();
+        hosts.run("mkdir old/tables; echo a >old/tables/01.segment");
+        depart(&hosts.at("old")).unwrap();
+        for fault in ["rm -r journal", "rm tables/*", "echo b >tables/01.segment", "touch journal/00.segment"]
+        {
+            hosts.run(&format!("rm -rf new; cp -a old new; cd new; {fault}"));
+            assert_eq!(hosts.starts("new"), [None, None], "{fault}");
+        }
+        hosts.run("rm new/journal/00.segment");
+        assert_eq!(hosts.starts("new"), [None, Some(Provenance::Arrival)]);
+        // That start has begun a segment, and failed.
+        hosts.run("echo >new/journal/02.segment");
+        hosts.arrive("new");
     }
 
     #[test]

@@ -29,7 +29,7 @@ pub fn prepare_data(data: &Path) -> Result<()> {
 
 /// Tools that copy files do not flush them. What a node acknowledges is no more durable than the files below it.
 pub fn flush_copy(config: &Config) -> Result<()> {
-    for name in ["journal", "tables", "index", "label"] {
+    for name in crate::inventory::PARTS {
         durable::flush_all(&config.data.join(name))?;
     }
     // These may be on a file system that takes no writes, and so no flush.
@@ -55,6 +55,7 @@ pub fn disk_of(config: &Config, node: Option<PublicKey>) -> Result<Option<DiskId
     let node = node.with_context(|| {
         format!("{} already holds another node's data. Choose an empty folder", data.display())
     })?;
+    crate::departure::check_copy(data)?;
     let notes = prepare_notes(config, node)?;
     let read = || keelway_store::disk_id(&keelway_disk::open(data, &notes)?);
     read().map(Some).with_context(|| data.display().to_string())

@@ -7,6 +7,7 @@
 
 use crate::arrivals::Departure;
 use crate::durable::{self, Readers};
+use crate::inventory::Inventory;
 use anyhow::{Context, Result};
 use keelway_store::Segment;
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,9 @@ struct Mark {
     segment: Option<(PathBuf, Identity)>,
     #[serde(default)]
     last_use: Use,
+    /// What the folder held when it departed, until a copy has been found to hold the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    inventory: Option<Inventory>,
 }
 
 impl Mark {
@@ -78,7 +82,13 @@ impl Mark {
             // A power cut must not leave the mark without the segment that it names.
             durable::sync_name(&path)?;
         }
-        Ok(Self { own: Identity::of(file)?, journal: Identity::of(&folder)?, segment, last_use })
+        Ok(Self {
+            own: Identity::of(file)?,
+            journal: Identity::of(&folder)?,
+            segment,
+            last_use,
+            inventory: None,
+        })
     }
 
     /// A node never makes a segment twice, and removes one only when it has a later one.
@@ -176,28 +186,39 @@ pub fn prepare_unmarked(data: &Path) -> Result<()> {
 /// Leaves a mark that tells of this use, and matches no file.
 pub fn mark_as_copy(data: &Path, last_use: Use) -> Result<()> {
     let none = || Identity { inode: 0, born: None };
-    let mark = Mark { own: none(), journal: none(), segment: None, last_use };
+    let mark = Mark { own: none(), journal: none(), segment: None, last_use, inventory: None };
     durable::replace(&data.join(FILE), Readers::Owner, serde_json::to_vec(&mark)?)
 }
 
 pub fn last_use(data: &Path) -> Result<Use> {
+    Ok(read(data)?.map_or(Use::Unknown, |mark| mark.last_use))
+}
+
+pub fn inventory(data: &Path) -> Result<Option<Inventory>> {
+    Ok(read(data)?.and_then(|mark| mark.inventory))
+}
+
+fn read(data: &Path) -> Result<Option<Mark>> {
     let path = data.join(FILE);
     match fs::read(&path) {
-        Ok(text) => Ok(serde_json::from_slice(&text).map_or(Use::Unknown, |mark: Mark| mark.last_use)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Use::Unknown),
+        Ok(text) => Ok(serde_json::from_slice(&text).ok()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
     }
 }
 
 /// Makes these files the original. The core must have opened them first, since its start ID then remembers a copy.
 pub fn mark(data: &Path) -> Result<()> {
-    mark_as(data, Use::Running)
+    mark_as(data, Use::Running, None)
 }
 
-pub fn mark_as(data: &Path, last_use: Use) -> Result<()> {
+pub fn mark_as(data: &Path, last_use: Use, inventory: Option<Inventory>) -> Result<()> {
     let path = data.join(FILE);
     let draft = durable::draft(&path, Readers::Owner)?;
-    let write = || fs::write(draft.path(), serde_json::to_vec(&Mark::new(draft.path(), data, last_use)?)?);
+    let write = || {
+        let mark = Mark { inventory, ..Mark::new(draft.path(), data, last_use)? };
+        fs::write(draft.path(), serde_json::to_vec(&mark)?)
+    };
     write().with_context(|| format!("cannot write {}", path.display()))?;
     durable::finish(draft, &path)
 }
