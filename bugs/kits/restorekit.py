@@ -147,3 +147,25 @@ def power_on(nodes: Sequence[Node], on_new_disks: Sequence[Node] = ()) -> None:
     for node in nodes:
         flags = ["--new-disk"] * (node in on_new_disks)
         node.start(*flags) or setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
+
+
+def interrupt_recovery(net: Network) -> Saved:
+    """Saves 40 MB in `orders`, loses all disks but the first, and kills `recover apply plan` while the nodes load its seed."""
+
+    def written(node: Node) -> int:
+        return int(Path(f"/proc/{node.child.pid}/io").read_text().split("wchar:")[1].split()[0])
+
+    survivor, *lost = net.nodes
+    net.create("orders")
+    saved = save(net, "s" * 20_000, 2000)
+    time.sleep(2)
+    cut_power(lost)
+    power_on(lost, on_new_disks=lost)
+    plan(net, sources=[survivor])[0] and setup_failed("the first plan failed")
+    net.ok("sign", "plan", "--key", "steward")
+    before, apply = written(lost[0]), net.spawn("recover", "apply", "plan")
+    while written(lost[0]) < before + 12e6 and apply.poll() is None:
+        time.sleep(0.005)
+    apply.kill()
+    apply.wait() or setup_failed("`apply` ended before it was killed")
+    return saved

@@ -8,10 +8,6 @@ first `apply`. With --control they do that at once.
 from restorekit import *
 
 
-def written(node: Node) -> int:
-    return int(Path(f"/proc/{node.child.pid}/io").read_text().split("wchar:")[1].split()[0])
-
-
 def plans_again(net: Network) -> bool:
     files = [f"{node.name}.kwb" for node in net.nodes]
     steps = [("node", "backup", file, "--config", node.config, "--replace") for file, node in zip(files, net.nodes)]
@@ -22,23 +18,11 @@ def plans_again(net: Network) -> bool:
 
 
 with Network(3, ("--no-tickets", "--members", "3")) as net:
-    survivor, *lost = net.nodes
-    net.create("orders")
-    saved = save(net, "s" * 20_000, 2000)
-    time.sleep(2)
-    cut_power(lost)
-    power_on(lost, on_new_disks=lost)
-    plan(net, sources=[survivor])[0] and setup_failed("the first plan failed")
-    net.ok("sign", "plan", "--key", "steward")
-    before, apply = written(lost[0]), net.spawn("recover", "apply", "plan")
-    while written(lost[0]) < before + 12e6 and apply.poll() is None:
-        time.sleep(0.005)
-    apply.kill()
-    apply.wait() or setup_failed("`apply` ended before it was killed")
+    saved = interrupt_recovery(net)
     print(net.text("status", "--timeout", "3s")[1])
     print("a second plan is made:", not CONTROL and plans_again(net))
     net.ok("recover", "apply", "plan", "--timeout", "20s")
-    kept = read_at(net, survivor, seconds=20) or {}
+    kept = read_at(net, net.nodes[0], seconds=20) or {}
     archived = sum(file.stat().st_size for file in net.home.glob("*/data/archive/*"))
 finish(
     kept != saved and archived < sum(map(len, saved.values())),
