@@ -91,8 +91,7 @@ The first switch for "only the decree's starts are ungated" changed each member'
 The crash scripts kill a survivor at each change to its disk, and a returning member at each change to its own. They also stop the tool, kill every node, or cut the survivor's power before each round of calls. None of them failed on the first run.
 
 I had accepted that a survivor which restarts forgets what was committed since its last checkpoint, up to 5 s. A trial on real processes showed what that means: a revocation and 2,000 saved writes were in the survivor's journal, and in no seed.
-Each flush of entries now also carries the commit index, so a restart applies all but the last batches with no leader (`core.commits_are_journalled`). Noting the very last would take one more flush for every quiet write.
-After four bursts of 500 writes and a kill of every node, the survivor now gave 1,500 entries, and `plan` counted the other 500.
+Commits are now [noted in the journal, and the tail is archived](bugs/killed-survivor-loses-last-batches.md).
 
 ## Measured
 
@@ -110,5 +109,4 @@ A member has one part in hand at a time and checks every signature again, so the
 
 ## Left as it is
 
-- A stopped replica's Raft tail is dropped, not archived. `plan` counts its entries.
 - The calls that need no signature share a budget of 100 a second for each node, in which large ones count for more. A stranger can slow `plan` by using it up. A session that has shown the courier's signature is exempt.

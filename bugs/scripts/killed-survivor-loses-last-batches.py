@@ -1,4 +1,4 @@
-"""A recovery must keep or archive the saved writes that a survivor has on its disk.
+"""A recovery must keep the saved writes that a survivor has on its disk.
 
 Twenty writes and a revocation are saved, and a second later the power is cut on all three nodes. Only the leader keeps its disk.
 With --give-up two nodes keep theirs, and the plan gives their committee up. With --control the one survivor keeps running.
@@ -26,6 +26,6 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     code = net.text("write", "orders", "revoked", "--key", "bob")[0]
     archives = list(net.home.glob("*/data/archive/*"))
 finish(
-    kept < last and not archives,
+    kept < last,
     f"{kept} of {last} saved entries are kept, with {len(archives)} archives, and the revoked key's write exits {code}",
 )

@@ -1,13 +1,19 @@
-# A recovery drops a killed survivor's last batches, and archives none of them
+# A recovery dropped a killed survivor's last batches
 
 Scripts: `killed-survivor-loses-last-batches`
-State: open for lack of time
+State: fixed
 
-A model that tested recoveries found it. Twenty writes and a revocation are saved, and a second later the power is cut on all three nodes. Only the leader keeps its disk. The recovered log lacks the revocation, no node has an archive, and the revoked key writes after a plain `ns resume`.
-With `--give-up` the same happens though two of three nodes keep their disks. A killed leader that was named lost, and returns, also leaves its last saved writes out of its archive.
+A model that tested recoveries found it. Twenty writes and a revocation were saved, and a second later the power was cut on all three nodes. Only the leader kept its disk. The recovered log lacked the revocation, and no node had an archive.
 
-Backups, seeds and archives take only what a node knows to be committed. At first a restart forgot that back to the last checkpoint, so 2 of the 23 entries were kept, and nothing said so. Now [each flush of entries carries the commit index](../decrees.md), so 22 are kept, and `node backup` and `plan` count the other one.
-No later flush carries the index of the last batches, however long the committee was quiet. They stay in the Raft tail, which is dropped when the decree stops the replica.
+Seeds take only what a node knows to be committed. The commit index reached the journal only with the same committee's next entries, so the last batches stayed in doubt until a checkpoint, 5 s later. The decree then dropped them with the replica.
 
-Journalling the very last index would take one more flush for every quiet write. Archiving the tail would keep the bytes, though not say whether they were saved. Neither is built.
-Until then, an owner whose plan counts such entries should resume with `--shut`, and repeat recent revocations.
+| Option | Verdict |
+|---|---|
+| Take the tail into the seed | It may be a deposed leader's, and would then replace a saved write before its owner consents |
+| Flush the commit before answering | It adds a flush to every write's wait, and covers only the member that answers |
+| **Note commits in the node's next flush, and have each update of the index call for one** | Chosen. It costs a quiet node at most four flushes a second, which no write waits for, and a busy node none |
+
+A survivor can still lack the note of its last quarter of a second, or never have heard of a commit. No design can tell those batches from unsaved ones, so the node now archives them, as the lines that `read --json` prints.
+They become rows in the update that drops the replica, so no crash loses them, and a disk with no room for the file keeps the rows.
+
+Two scripts in `decrees/losses.rs` fail without `core.commits_are_journalled` and `core.unsettled_entries_are_kept`.

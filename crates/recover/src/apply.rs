@@ -308,10 +308,17 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         Ok(holders)
     }
 
-    /// Has the members forget the range, and load its seed.
+    /// Has the members forget the range, and load its seed. Those whose data it holds go last, since they need no
+    /// archive once another member has all of it.
     fn seed(&mut self, new: &Decreed) -> Result<(), Error> {
         let members = self.members(new);
-        self.clear(new, &members)?;
+        let is_source = |node: &&NodeInfo| self.coverage(new, node) == Some(Coverage::All);
+        let (mut sources, mut first): (Vec<_>, Vec<_>) = members.iter().copied().partition(is_source);
+        if first.is_empty() {
+            first.extend(sources.pop());
+        }
+        self.clear(new, &first, false)?;
+        self.clear(new, &sources, first.iter().any(|node| !self.unfinished.contains(&node.key)))?;
         if !new.charter(self.decree.era).is_majority(|member| !self.unfinished.contains(&member.node)) {
             return Err(Error::Silent(named(
                 members.into_iter().filter(|node| self.unfinished.contains(&node.key)),
@@ -322,28 +329,29 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
 
     fn clear_others(&mut self, new: &Decreed) -> Result<(), Error> {
         let members = self.members(new);
-        let may_hold = |node: &&NodeInfo| {
-            self.held.as_ref().is_none_or(|held| held.contains_key(&(new.committee, node.key)))
-        };
+        let may_hold = |node: &&NodeInfo| self.coverage(new, node).is_some();
         let others = self.nodes.iter().copied().filter(|node| !members.contains(node)).filter(may_hold);
-        self.clear(new, &Vec::from_iter(others))
+        self.clear(new, &Vec::from_iter(others), true)
     }
 
-    /// Takes these nodes to [`Stage::Done`], or notes them as unfinished.
-    fn clear(&mut self, new: &Decreed, nodes: &[&NodeInfo]) -> Result<(), Error> {
+    /// How much the seed is known to keep of what `node` holds there. None if it holds nothing.
+    fn coverage(&self, new: &Decreed, node: &NodeInfo) -> Option<Coverage> {
+        self.held.as_ref().map_or(Some(Coverage::Some), |held| held.get(&(new.committee, node.key)).copied())
+    }
+
+    /// Takes these nodes to [`Stage::Done`], or notes them as unfinished. `is_loaded` says that a member has the seed.
+    fn clear(&mut self, new: &Decreed, nodes: &[&NodeInfo], is_loaded: bool) -> Result<(), Error> {
         let (era, committee) = (self.decree.era, new.committee);
         let nodes = Vec::from_iter(nodes.iter().copied().filter(|node| !self.unfinished.contains(&node.key)));
-        let clear = |node: &NodeInfo| {
-            let archive = self
-                .held
-                .as_ref()
-                .is_none_or(|held| held.get(&(committee, node.key)) == Some(&Coverage::Some));
+        let clear = |node: &&NodeInfo| {
+            let archive = !is_loaded || self.coverage(new, node) == Some(Coverage::Some);
             Step::Clear { era, committee, archive }
         };
+        let openings = Vec::from_iter(nodes.iter().map(clear));
         // Members load side by side, so they mostly await the same part.
         let (seeds, mut last) = (&mut self.seeds, None::<(Hash, Step)>);
         let silent =
-            self.caller.converse(nodes.iter().map(|node| (*node, clear(node))).collect(), |at, answer| {
+            self.caller.converse(nodes.iter().copied().zip(openings.clone()).collect(), |at, answer| {
                 Ok(match answer {
                     Answer::Stage(Stage::Done) => Next::Done,
                     Answer::Stage(Stage::Loading { next }) => {
@@ -354,7 +362,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
                         }
                         last.clone().map_or(Next::Unfit, |(_, step)| Next::Ask(step))
                     }
-                    Answer::Stage(Stage::Stored | Stage::Clearing) => Next::Ask(clear(nodes[at])),
+                    Answer::Stage(Stage::Stored | Stage::Clearing) => Next::Ask(openings[at].clone()),
                     _ => Next::Unfit,
                 })
             })?;

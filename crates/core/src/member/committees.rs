@@ -204,6 +204,7 @@ impl Committees {
             let replaced = self.iter().filter(|one| is_replaced(&one.committee, one.seat, host));
             for committee in Vec::from_iter(replaced.map(|one| one.committee)) {
                 mark("core.replica_replaced");
+                crate::restore::decrees::Unsettled::keep(&self.replicas[&committee], host);
                 self.remove(committee, host);
             }
             host.viable.retain(|child| host.directory.era_at(child) != era);
@@ -233,7 +234,7 @@ impl Committees {
             self.timers.remove(&(at, committee));
         }
         replica.retire(host);
-        host.storage.touch();
+        host.storage.leave(&committee);
         host.out.event(Event::Left(committee));
         self.unsaved.insert(committee);
         for ancestor in self.ancestors(committee) {

@@ -84,6 +84,9 @@ pub(crate) fn recover(
             Row::Range(era, committee) => {
                 recovered.decrees.restore((era, committee), decode(value).map_err(damaged)?)
             }
+            Row::Unsettled(era, committee, _) => {
+                recovered.decrees.unsettled.add(era, committee, decode(value).map_err(damaged)?);
+            }
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Approvals(committee) => {
                 _ = recovered.catch_up.approvals.insert(committee, decode(value).map_err(damaged)?)

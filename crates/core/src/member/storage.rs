@@ -12,9 +12,11 @@ use crate::member::heads::Signed;
 use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use keelway_format::{Certified, Head, NsId, Seq, Time, encode};
+use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
+use keelway_marks::rule;
+use keelway_raft::{Index, Term};
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// An update this large goes out at once, so that none takes long.
@@ -59,6 +61,8 @@ pub(crate) struct Storage {
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
+    /// The commits that the journal does not show yet.
+    commits: BTreeMap<Prefix, (Index, Term)>,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -101,6 +105,7 @@ impl Storage {
             flushing_since: None,
             unflushed_bytes: 0,
             flushing_bytes: 0,
+            commits: BTreeMap::new(),
             renounced: None,
             next: empty_update(epoch + 1),
             next_heads: Vec::new(),
@@ -151,6 +156,27 @@ impl Storage {
             self.append(&Record::Piece { offset, is_last: rest.is_empty() }, piece);
         }
         Placed { record, body: self.end() }
+    }
+
+    /// Has the journal show that an entry is committed, so that a restart can apply it with no leader. The note rides
+    /// on the next flush, and the next update calls for one.
+    pub fn note_commit(&mut self, committee: Prefix, index: Index, term: Term) {
+        if rule("core.commits_are_journalled") {
+            self.commits.insert(committee, (index, term));
+        }
+        self.touch();
+    }
+
+    fn journal_commits(&mut self) {
+        while let Some((committee, (index, term))) = self.commits.pop_first() {
+            self.append(&Record::Replica(committee, Step::Commit { index, term }), Bytes::new());
+        }
+    }
+
+    /// The replica is gone, so no later record may name it.
+    pub fn leave(&mut self, committee: &Prefix) {
+        self.commits.remove(committee);
+        self.touch();
     }
 
     pub fn end(&self) -> Pos {
@@ -300,6 +326,7 @@ impl Storage {
         let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
         self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
+        self.journal_commits();
     }
 
     /// Stops the node, and has its next start gated, because a batch on its disk is invalid for this reason.
@@ -308,6 +335,9 @@ impl Storage {
     }
 
     pub fn dispatch(&mut self, now: Duration, out: &mut Outbox) {
+        if self.flushing_since.is_none() && self.unflushed_bytes > 0 {
+            self.journal_commits();
+        }
         if self.flushing_since.is_none()
             && let Some(work) =
                 self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))

@@ -132,6 +132,8 @@ pub(crate) enum Row {
     Turnover([u8; 8]),
     /// The approvals of a committee's latest move, which its offers carry once the joint entry has left the log.
     Approvals(Prefix),
+    /// A batch that a replica of this era had not applied when a decree stopped it. Its place among them is big-endian.
+    Unsettled(Era, Prefix, [u8; 8]),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.

@@ -350,3 +350,39 @@ fn bad_files_and_a_second_plan_for_one_era_are_refused() {
 fn the_page_is_short() {
     assert!(PAGE.split_whitespace().count() < 700);
 }
+
+#[test]
+fn stewards_who_can_each_sign_alone_never_share_an_era() {
+    let shell = Shell::with_network(3);
+    let network = text(&shell.json(0, "keelway dev status")["network"]);
+    shell.ok(&format!("{CREATE}; keelway key new other"));
+    shell.ok(&format!("keelway ns rotate {network} steward other --threshold 1 --key steward"));
+    let export = format!("keelway export {network} --backup node1.kwb --out roster --replace --json");
+    let last = &shell.json(0, &format!("keelway ns show {network}"))["last_seq"];
+    eventually(&shell, &format!("{}; {export} | jq -e '.last_seq >= {last}'", on("node1", "--replace")));
+    shell.ok("kill -KILL $(cat home/dev/node[23]/node.pid)");
+    eventually(&shell, "keelway status >/dev/null; test $? = 4");
+    shell.ok(&on("node1", "--replace"));
+    let plan = |key: &str| {
+        format!("keelway recover plan node1.kwb --lost-silent --timeout 2s --key {key} --out {key}")
+    };
+    shell.fails(2, &plan("dev"), "name a steward who will sign");
+    assert_ne!(shell.json(0, &plan("steward"))["era"], shell.json(0, &plan("other"))["era"]);
+    shell.fails(5, "keelway sign steward --key other; keelway recover apply steward", "who must sign it");
+    shell.ok("keelway sign steward --key steward; keelway recover apply steward");
+}
+
+#[test]
+fn a_nightly_backup_replaces_the_last_one_unless_the_node_has_lost_its_entries() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create auction");
+    let backup = on("node1", "--replace");
+    assert!(
+        shell.json(0, &format!("{backup} >&2; keelway write auction bid >&2; {backup}"))["kept"].is_null()
+    );
+    shell.ok(
+        "cp node1.kwb good; keelway dev stop; rm -r home/dev/node1/data; keelway dev start node1 --new-disk",
+    );
+    eventually(&shell, &backup);
+    shell.ok(&format!("{backup}; cmp good node1.*.kwb"));
+}

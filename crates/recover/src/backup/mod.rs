@@ -9,11 +9,13 @@
 pub(crate) mod check;
 mod export;
 pub(crate) mod read;
+mod supersede;
 mod write;
 
 pub use check::{Spread, Task, in_turn};
 pub use export::{ExportError, Exported, export};
 pub use read::{BackupError, Contents, is_backup, skim, verify};
+pub use supersede::outlasts;
 pub use write::{Backup, Source};
 
 use crate::frames::Kind;

@@ -114,6 +114,12 @@ impl Plan {
         self.writes[0].signatures().map(|(key, _)| key)
     }
 
+    /// The steward who must sign this era, whoever else does, and has not yet.
+    pub fn awaited_signer(&self) -> Option<PublicKey> {
+        let keeper = super::eras::keeper(self.decree.era, &self.head.stewards);
+        keeper.filter(|keeper| self.signers().all(|signer| signer != *keeper))
+    }
+
     /// Adds a steward's signature. Returns false, and changes nothing, for any other key.
     pub fn sign(&mut self, steward: &SecretKey) -> bool {
         let is_steward = self.head.stewards.keys.contains(&steward.public());
@@ -145,6 +151,7 @@ impl Plan {
     pub(crate) fn check_signed(&self) -> Result<(), Error> {
         let unsigned =
             Error::Unsigned { signed: self.signers().count(), needed: self.head.stewards.threshold };
-        self.proof().check(&self.head.founding).map(drop).or(Err(unsigned))
+        self.proof().check(&self.head.founding).or(Err(unsigned))?;
+        self.awaited_signer().map_or(Ok(()), |keeper| Err(Error::UnsignedBy(keeper)))
     }
 }

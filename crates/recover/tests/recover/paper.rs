@@ -140,7 +140,17 @@ pub struct Planned {
 pub fn options() -> Options<'static> {
     let (lost, urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
-    Options { founding, courier: key(77), lost, lost_silent: false, urls, replace, earlier, spread: &in_turn }
+    Options {
+        founding,
+        courier: key(77),
+        lost,
+        lost_silent: false,
+        urls,
+        replace,
+        earlier,
+        signer: None,
+        spread: &in_turn,
+    }
 }
 
 impl Nodes {

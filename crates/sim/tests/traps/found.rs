@@ -171,7 +171,7 @@ fn catch_up_carries_an_unsettled_child_that_lies_under_a_settled_one() {
 
 #[test]
 fn a_birth_is_kept_though_it_is_replayed_before_its_parents() {
-    needs("core.records_carry_their_chain", STUCK, || {
+    needs_after_forgetting("core.records_carry_their_chain", STUCK, || {
         // Each start draws another order of elections.
         for restarts in 1..=16 {
             let mut stage = Stage::new()?;

@@ -4,6 +4,7 @@ use keelway_format::{Action, Change, Prefix, Role, SecretKey, Seq, Write};
 use keelway_marks::without_rule;
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{App, Detail, Failure, Plan, World, ms};
+use std::cell::Cell;
 use std::ops::{Deref, DerefMut};
 
 pub const A: usize = 0;
@@ -23,12 +24,22 @@ pub const STUCK: &str = "no progress";
 
 pub type Verdict = Result<(), Failure>;
 
+const SEEDS_TRIED: u64 = 8;
+
+thread_local! {
+    /// The seed of the next stage.
+    static SEED: Cell<u64> = std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse().expect("a number")).into();
+}
+
 #[track_caller]
 pub fn holds(script: impl Fn() -> Verdict) {
     script().unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 /// The script passes, and without `rule` it fails with `broken` in its message.
+///
+/// Whether a race falls so that the rule matters depends on the seed. So later seeds are tried until one shows it, and
+/// with the rule the script must pass on each of them.
 ///
 /// A gateway that leaves a member which gives it nothing makes up for many rules after a second or two. Where it does,
 /// the script must pass without that remedy, and fail once `rule` goes too.
@@ -38,14 +49,24 @@ pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
         .map(|remedy| if remedy == rule { "" } else { remedy });
     let unaided = || without_rule(first, || without_rule(second, &script));
     let breaks = |verdict: &Verdict| verdict.as_ref().is_err_and(|why| why.to_string().contains(broken));
-    holds(&script);
-    println!("\nNow without {rule}:");
-    if !breaks(&without_rule(rule, &script)) {
-        println!("\nNow without the gateway's remedies, and then without {rule} too:");
-        holds(unaided);
-        let verdict = without_rule(rule, unaided);
-        assert!(breaks(&verdict), "without {rule}: {:?}", verdict.map_err(|why| why.to_string()));
+    let (start, mut verdicts) = (SEED.get(), Vec::new());
+    for seed in start..start + SEEDS_TRIED {
+        SEED.set(seed);
+        println!("\nSTAGE_SEED={seed}");
+        holds(&script);
+        println!("\nNow without {rule}:");
+        let mut verdict = without_rule(rule, &script);
+        if !breaks(&verdict) {
+            println!("\nNow without the gateway's remedies, and then without {rule} too:");
+            holds(unaided);
+            verdict = without_rule(rule, unaided);
+        }
+        if breaks(&verdict) {
+            return SEED.set(start);
+        }
+        verdicts.push(verdict.map_err(|why| why.to_string()));
     }
+    panic!("without {rule}: {verdicts:?}");
 }
 
 /// The script passes, and it [`needs`] `rule` once `backstop` is gone, which would make up for it.
@@ -141,7 +162,7 @@ impl Stage {
     }
 
     pub fn with(plan: Plan) -> Result<Self, Failure> {
-        Self::seeded(plan, std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse().expect("a number")))
+        Self::seeded(plan, SEED.get())
     }
 
     pub fn seeded(plan: Plan, seed: u64) -> Result<Self, Failure> {

@@ -490,7 +490,7 @@ impl Replica {
     }
 
     pub fn perform_effects(&mut self, host: &mut Host) {
-        let (mut last_ticket, mut saves_entries) = (None, false);
+        let mut last_ticket = None;
         let (committee, window) = (self.committee, host.tuning.raft.in_flight_bytes);
         let may_carry =
             |to: Member, bytes| host.link.windows.take(to.node, committee, bytes, window, host.now.elapsed);
@@ -520,7 +520,7 @@ impl Replica {
                     let placed =
                         host.storage.append(&Record::Replica(self.committee, step), entry.data.clone());
                     self.push(index, Slot::new(&entry, placed), host);
-                    (last_ticket, saves_entries) = (Some(ticket), true);
+                    last_ticket = Some(ticket);
                     continue;
                 }
                 Effect::SaveVote { vote, ticket } => (Step::Vote(vote), Bytes::new(), ticket),
@@ -529,14 +529,6 @@ impl Replica {
             };
             host.storage.append(&Record::Replica(self.committee, step), body);
             last_ticket = Some(ticket);
-        }
-        // It rides on the entries' flush, so the last batches of a burst stay unknown until the next checkpoint.
-        if saves_entries
-            && let Some(term) =
-                self.raft.term_at(self.raft.commit()).filter(|_| rule("core.commits_are_journalled"))
-        {
-            let step = Step::Commit { index: self.raft.commit(), term };
-            host.storage.append(&Record::Replica(self.committee, step), Bytes::new());
         }
         host.link.windows.send_marks(host.now.elapsed, &mut host.out);
         if let Some(ticket) = last_ticket {

@@ -58,7 +58,7 @@ impl Replica {
     }
 
     /// Each with its place in the journal.
-    pub(super) fn unapplied_batches(&self) -> impl Iterator<Item = (&Batch, Pos)> {
+    pub fn unapplied_batches(&self) -> impl Iterator<Item = (&Batch, Pos)> {
         self.slots.iter().map(|slot| (&slot.candidate.batch, slot.placed.body))
     }
 
@@ -323,7 +323,7 @@ impl Replica {
                     _ => {}
                 }
             }
-            host.storage.touch();
+            host.storage.note_commit(self.committee, self.applied, slot.term);
         }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);
     }

@@ -4,6 +4,7 @@
 //! before the first namespace goes. So a stop can never lead to an archive of half the range.
 
 use super::tasks::{Archive, Task};
+use super::unsettled::Tail;
 use super::{Decrees, RangeId, decreed, first_seat};
 use crate::Event;
 use crate::host::Host;
@@ -129,16 +130,33 @@ pub(super) struct Archivist {
 impl Archivist {
     pub fn poll(&mut self, host: &mut Host) {
         self.failure.take_if(|(_, retry_at)| *retry_at <= host.now.elapsed);
-        let due = host
-            .restore
-            .decrees
-            .at(Progress::Archiving)
-            .find(|(_, range)| range.epoch <= host.storage.indexed);
-        if let Some((id, _)) = due.filter(|_| !self.is_busy && self.failure.is_none()) {
-            self.is_busy = true;
-            let archive = Archive::new(id, host);
-            host.out.job(Work::Recovery(Task::Archive(Box::new(archive))));
+        if self.is_busy || self.failure.is_some() {
+            return;
         }
+        let task = Tail::next(host).map(Task::Keep).or_else(|| {
+            let mut ranges = host.restore.decrees.at(Progress::Archiving);
+            let (id, _) = ranges.find(|(_, range)| range.epoch <= host.storage.indexed)?;
+            Some(Task::Archive(Box::new(Archive::new(id, host))))
+        });
+        self.is_busy = task.is_some();
+        task.into_iter().for_each(|task| host.out.job(Work::Recovery(task)));
+    }
+
+    pub fn kept(&mut self, tail: Tail, result: Result<(), StoreError>, host: &mut Host) {
+        match result {
+            Ok(()) => {
+                host.out.event(Event::Archived(tail.name()));
+                tail.forget(host);
+            }
+            Err(why) => self.fail(tail.committee, why, host),
+        }
+        self.is_busy = false;
+    }
+
+    fn fail(&mut self, committee: Prefix, why: StoreError, host: &mut Host) {
+        let event = Event::NotArchived { committee, why: why.to_string() };
+        self.failure = Some((event.to_string(), host.now.elapsed + ARCHIVE_RETRY));
+        host.out.event(event);
     }
 
     /// Takes the result of one step, which is whether the archive is whole.
@@ -150,11 +168,7 @@ impl Archivist {
                 archive.written().into_iter().for_each(|name| host.out.event(Event::Archived(name)));
                 host.advance(archive.id, Progress::Forgetting);
             }
-            Err(why) if is_wanted => {
-                let event = Event::NotArchived { committee: archive.id.1, why: why.to_string() };
-                self.failure = Some((event.to_string(), host.now.elapsed + ARCHIVE_RETRY));
-                host.out.event(event);
-            }
+            Err(why) if is_wanted => self.fail(archive.id.1, why, host),
             _ => {}
         }
         self.is_busy = false;

@@ -209,6 +209,7 @@ impl Desk {
     pub fn done(&mut self, done: TaskDone, host: &mut Host) {
         let answer = match done {
             TaskDone::Archived(archive, result) => return self.archivist.stepped(archive, result, host),
+            TaskDone::Kept(tail, result) => return self.archivist.kept(tail, result, host),
             TaskDone::Sought(id, sought) => return self.stragglers.sought(id, sought, host),
             TaskDone::Roster(id, entries, root) => {
                 (self.is_reading_roster, self.has_roster_of) = (false, Some(id));

@@ -15,10 +15,12 @@ mod spread;
 mod stragglers;
 mod surveyor;
 mod tasks;
+mod unsettled;
 
 pub(crate) use clearing::{Forget, Forgot, Selection, next_to_forget, on_forgot};
 pub(crate) use desk::Desk;
 pub(crate) use tasks::{Task, TaskDone};
+pub(crate) use unsettled::Unsettled;
 
 use crate::host::Host;
 use crate::messages::record::{Progress, Row};
@@ -47,6 +49,7 @@ pub(crate) struct Decrees {
     stored_at: u64,
     /// The peers that have been told which decrees this node holds.
     told: BTreeSet<PublicKey>,
+    pub unsettled: Unsettled,
 }
 
 #[derive(Clone, Copy)]

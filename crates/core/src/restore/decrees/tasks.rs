@@ -1,6 +1,7 @@
 //! The slow steps of a recovery, as jobs.
 
 use super::RangeId;
+use super::unsettled::Tail;
 use crate::Lane;
 use crate::host::Host;
 use keelway_format::{
@@ -21,6 +22,7 @@ pub(crate) enum Task {
     /// Looks for a namespace in the range, from this ID on.
     Seek(RangeId, Range, NsId),
     Archive(Box<Archive>),
+    Keep(Tail),
     /// Reads the roster, which has this ID, from a seed that has been loaded.
     Roster(RangeId, NsId),
 }
@@ -34,6 +36,7 @@ pub(crate) enum TaskDone {
     Sought(RangeId, Sought),
     /// A disk with no room for an archive goes on serving, so the error is no reason to stop.
     Archived(Box<Archive>, Result<bool, StoreError>),
+    Kept(Tail, Result<(), StoreError>),
     /// Empty if the roster cannot be read from entry 1.
     Roster(RangeId, Vec<Entry>, Hash),
 }
@@ -50,11 +53,12 @@ impl Task {
                 .map(|(digest, next)| TaskDone::Holdings { digest, next })?,
             Self::Seek(id, range, from) => TaskDone::Sought(id, seek(disk, &range, from)?),
             Self::Archive(mut archive) => {
-                let result = archive.step(disk);
-                if result.is_err() {
-                    disk.files.drop_draft()?;
-                }
+                let result = or_drop_draft(archive.step(disk), disk)?;
                 TaskDone::Archived(archive, result)
+            }
+            Self::Keep(tail) => {
+                let result = or_drop_draft(tail.write(disk), disk)?;
+                TaskDone::Kept(tail, result)
             }
             Self::Roster(id, network) => {
                 let (entries, mut tree) = (read_whole(disk, network)?, Frontier::default());
@@ -144,11 +148,26 @@ impl Archive {
         let Some(bytes) = self.backup.next(disk)? else {
             return disk.files.keep_draft(&self.name()).map(|()| true);
         };
-        if disk.files.free_bytes()? < self.reserve_bytes.saturating_add(bytes.len() as u64) {
-            return Err(StoreError::Full);
-        }
-        disk.files.write_draft(self.bytes, &bytes)?;
-        self.bytes += bytes.len() as u64;
+        self.bytes = extend_draft(disk, self.bytes, &bytes, self.reserve_bytes)?;
         Ok(false)
     }
+}
+
+/// Writes `bytes` at `offset` if that leaves the disk its reserve, and returns where they end.
+pub(super) fn extend_draft(disk: &Disk, offset: u64, bytes: &[u8], reserve: u64) -> Result<u64, StoreError> {
+    if disk.files.free_bytes()? < reserve.saturating_add(bytes.len() as u64) {
+        return Err(StoreError::Full);
+    }
+    disk.files.write_draft(offset, bytes).map(|()| offset + bytes.len() as u64)
+}
+
+/// Gives back the draft's space if writing it has failed.
+fn or_drop_draft<T>(
+    written: Result<T, StoreError>,
+    disk: &Disk,
+) -> Result<Result<T, StoreError>, StoreError> {
+    if written.is_err() {
+        disk.files.drop_draft()?;
+    }
+    Ok(written)
 }

@@ -22,7 +22,8 @@ pub struct Args {
     /// Save only the namespaces of this committee and its children, as in a8/5
     #[arg(long)]
     prefix: Option<Prefix>,
-    /// Replace that file if it exists, once the new one is whole
+    /// Replace that file if it exists, once the new one is whole. One with entries that the node has lost is
+    /// renamed instead
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
@@ -38,8 +39,10 @@ impl Args {
         let contents =
             backup::skim(network, files::open(output.file.path())?).context("the new backup is not whole")?;
         let bytes = output.file.as_file().metadata()?.len();
+        let kept = set_aside(network, &output)?;
         output.finish()?;
         let mut json = describe(&contents);
+        json["kept"] = json!(kept);
         (json["network"], json["bytes"], json["online"]) = (json!(network), json!(bytes), json!(was_running));
         json["left_out"] = json!(left_out);
         if left_out > 0 {
@@ -56,6 +59,20 @@ impl Args {
         let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());
         out.result(&json, format_args!("saved {held} in {file}, {size}")).map(|()| Exit::Done)
     }
+}
+
+/// Renames the backup that `output` would replace, if it may be the last copy of some entries, and returns its new name.
+fn set_aside(network: NsId, output: &Output) -> Result<Option<String>> {
+    let new = files::open(output.file.path())?;
+    if !files::open(&output.path).is_ok_and(|old| backup::outlasts(network, old, new).unwrap_or(false)) {
+        return Ok(None);
+    }
+    let time = backup::skim(network, files::open(&output.path)?).map_or(0, |old| old.origin.time.0);
+    let kept = output.path.with_extension(format!("{time}.kwb"));
+    let (file, name) = (output.path.display(), kept.display().to_string());
+    std::fs::rename(&output.path, &kept).with_context(|| format!("cannot rename {file} to {name}"))?;
+    print::note(format_args!("{file} held entries that the node no longer has, so it is kept as {name}."));
+    Ok(Some(name))
 }
 
 pub fn in_parallel(tasks: &mut [Task]) {

@@ -106,6 +106,7 @@ impl PlanArgs {
             urls: [self.at, recovery::contacts(known, context.global.timeout).await].concat(),
             replace: self.give_up,
             earlier,
+            signer: context.signer().ok().map(|signer| signer.key.public()),
             spread: &backup::in_parallel,
         };
         let (mut sockets, to) =
@@ -184,7 +185,7 @@ fn show(
         let node = plan.name(node).map_or_else(|| node.to_string(), String::from);
         out.text(format_args!(
             "{node} holds {entries} more entries of committee {committee}, which it does not know to be committed. \
-             They may have been saved, and are lost unless another backup holds them"
+             They may have been saved. It archives them, and the new era lacks them unless another backup holds them"
         ))?;
     }
     for Tail { ns, first, last, backup } in taken.tails.iter().take(LISTED) {
@@ -253,12 +254,14 @@ fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
-        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
+        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) | Error::NoSigner => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
-        Error::NeedsBackups(_) | Error::NoMembers | Error::FormerStewards(_) | Error::Unsigned { .. } => {
-            Exit::NotYet
-        }
+        Error::NeedsBackups(_)
+        | Error::NoMembers
+        | Error::FormerStewards(_)
+        | Error::Unsigned { .. }
+        | Error::UnsignedBy(_) => Exit::NotYet,
         Error::Certifies(_)
         | Error::NothingLost
         | Error::RosterRefuses(_)

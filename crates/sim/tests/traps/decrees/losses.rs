@@ -129,17 +129,42 @@ fn a_seed_carries_trims_retentions_deletions_and_the_ids_of_trimmed_writes() {
     });
 }
 
+/// Three more bids are saved, and after `rest` the power is cut. The committee is recovered from `survivor`.
+fn recovered_after_a_power_cut(survivor: usize, rest: std::time::Duration) -> Result<Stage, Failure> {
+    let mut stage = staged(two_committees(7), right())?;
+    ["second", "third", "last"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
+    stage.run_for(rest)?;
+    [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+    stage.start(survivor);
+    stage.run_for(ms(3_000))?;
+    stage.recover()?;
+    Ok(stage)
+}
+
 #[test]
-fn a_survivor_that_has_crashed_since_its_last_checkpoint_lacks_only_the_last_batch() {
+fn a_survivor_that_has_crashed_since_its_last_checkpoint_gives_the_seed_every_entry() {
     needs("core.commits_are_journalled", WRONG_LOG, || {
-        for survivor in [A, B] {
-            let mut stage = staged(two_committees(7), right())?;
-            ["second", "third", "in doubt"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
-            stage.run_for(ms(10))?;
-            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
-            stage.start(survivor);
-            stage.run_for(ms(3_000))?;
-            stage.recover()?;
+        [A, B, C].into_iter().try_for_each(|survivor| {
+            recovered_after_a_power_cut(survivor, ms(1_000))?.end_in(
+                1,
+                G,
+                &["first", "second", "third", "last"],
+            )
+        })
+    });
+}
+
+#[test]
+fn a_survivor_archives_the_entries_that_it_does_not_know_to_be_saved() {
+    needs("core.unsettled_entries_are_kept", "is archived", || {
+        for survivor in [A, B, C] {
+            let stage = recovered_after_a_power_cut(survivor, ms(10))?;
+            let archives = stage.hosts[survivor].memory.archives();
+            let lines = String::from_iter(archives.values().map(|file| String::from_utf8_lossy(file)));
+            expect(
+                lines.lines().count() == 1 && lines.contains(r#""data":"last""#),
+                "the last bid is archived",
+            )?;
             stage.end_in(1, G, &["first", "second", "third"])?;
         }
         Ok(())

@@ -1,0 +1,94 @@
+//! Keeps the entries that a replica held, unapplied, when a decree stopped it.
+//!
+//! Some may have been saved, and others may be a deposed leader's. No seed takes them, since nothing here tells which.
+//! They become rows in the update that drops the replica, and then a file in the archive.
+
+use crate::batch::Batch;
+use crate::host::Host;
+use crate::record::Row;
+use crate::replica::Replica;
+use bytes::Bytes;
+use keelway_format::json::EntryJson;
+use keelway_format::{Entry, Era, NsId, Prefix};
+use keelway_marks::rule;
+use keelway_store::{Disk, StoreError};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// The batches that are in rows, by the stopped replica's era and committee.
+#[derive(Default)]
+pub(crate) struct Unsettled(BTreeMap<(Era, Prefix), Vec<Bytes>>);
+
+/// One replica's batches, on their way into a file.
+pub(crate) struct Tail {
+    era: Era,
+    pub committee: Prefix,
+    batches: Vec<Bytes>,
+    reserve_bytes: u64,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    ns: NsId,
+    #[serde(flatten)]
+    entry: EntryJson<'a>,
+}
+
+fn row(era: Era, committee: Prefix, place: usize) -> Row {
+    Row::Unsettled(era, committee, (place as u64).to_be_bytes())
+}
+
+impl Unsettled {
+    /// Takes the next batch of a replica, and returns its place among them.
+    pub fn add(&mut self, era: Era, committee: Prefix, batch: Bytes) -> usize {
+        let batches = self.0.entry((era, committee)).or_default();
+        batches.push(batch);
+        batches.len() - 1
+    }
+
+    pub fn keep(replica: &Replica, host: &mut Host) {
+        let (era, committee) = (replica.seat.era(), replica.committee);
+        for (batch, _) in replica.unapplied_batches() {
+            if batch.entries_under(committee) > 0 && rule("core.unsettled_entries_are_kept") {
+                let place = host.restore.decrees.unsettled.add(era, committee, batch.data.clone());
+                host.storage.put(row(era, committee, place), &batch.data);
+            }
+        }
+    }
+}
+
+impl Tail {
+    pub(super) fn next(host: &Host) -> Option<Self> {
+        let (&(era, committee), batches) = host.restore.decrees.unsettled.0.first_key_value()?;
+        Some(Self { era, committee, batches: batches.clone(), reserve_bytes: host.tuning.reserve_bytes })
+    }
+
+    pub(super) fn name(&self) -> String {
+        format!("unsettled-in-era-{}-{}.jsonl", self.era, self.committee.to_string().replace('/', "-"))
+    }
+
+    pub(super) fn write(&self, disk: &Disk) -> Result<(), StoreError> {
+        let mut offset = 0;
+        for data in &self.batches {
+            let (batch, mut lines) = (Batch::parse(data.clone())?, Vec::new());
+            for (section, at) in batch.sections() {
+                // The batch may never have been checked.
+                let writes = batch.entries((section, at)).decode().unwrap_or_default();
+                for (seq, write) in (section.first..section.end()).zip(writes) {
+                    let entry = Entry { seq, time: section.time, write };
+                    let line = Line { ns: section.ns, entry: EntryJson::new(&entry) };
+                    serde_json::to_writer(&mut lines, &line).expect("an entry is JSON");
+                    lines.push(b'\n');
+                }
+            }
+            offset = super::tasks::extend_draft(disk, offset, &lines, self.reserve_bytes)?;
+        }
+        disk.files.keep_draft(&self.name())
+    }
+
+    /// Drops the rows, once the file is on disk.
+    pub(super) fn forget(self, host: &mut Host) {
+        host.restore.decrees.unsettled.0.remove(&(self.era, self.committee));
+        (0..self.batches.len()).for_each(|place| host.storage.delete(row(self.era, self.committee, place)));
+    }
+}
