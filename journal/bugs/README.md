@@ -10,9 +10,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A repeated `recover apply` says to plan again over its own half-loaded seed](repeated-apply-says-plan-again.md) | `repeated-apply-says-plan-again` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
 | [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
-| [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
-| [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
-| [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
@@ -34,6 +31,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
+| [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
+| [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
+| [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [Two decrees could share an era](two-decrees-share-an-era.md) |  |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |

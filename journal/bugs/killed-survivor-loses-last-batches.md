@@ -11,7 +11,9 @@ Seeds take only what a node knows to be committed. The commit index reached the 
 |---|---|
 | Take the tail into the seed | It may be a deposed leader's, and would then replace a saved write before its owner consents |
 | Flush the commit before answering | It adds a flush to every write's wait, and covers only the member that answers |
-| **Note commits in the node's next flush, and have each update of the index call for one** | Chosen. It costs a quiet node at most four flushes a second, which no write waits for, and a busy node none |
+| **Note commits in the node's next flush, and have each update of the index call for one** | Chosen. It costs a quiet node at most four flushes a second, and a busy node none |
+
+I first guessed that those flushes were free. With flushes of 3.5 s, one held up a vote, and a handover missed its bound. So a disk that takes over 100 ms leaves them to its checkpoints.
 
 A survivor can still lack the note of its last quarter of a second, or never have heard of a commit. No design can tell those batches from unsaved ones, so the node now archives them, as the lines that `read --json` prints.
 They become rows in the update that drops the replica, so no crash loses them, and a disk with no room for the file keeps the rows.

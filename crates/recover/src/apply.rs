@@ -9,7 +9,7 @@ use crate::network::{Caller, Held, Network, Next, Patience, named};
 use crate::plan::roster::RosterCopy;
 use crate::plan::{Plan, led, unheard};
 use crate::seed_file::{Coverage, Seeds};
-use keelway_format::recovery::{Answer, Stage, Step, Survey};
+use keelway_format::recovery::{Answer, Seat, Stage, Step, Survey};
 use keelway_format::{
     Decree, DecreeProof, Decreed, Directory, Era, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey,
     SecretKey, Verdict, encode,
@@ -148,7 +148,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
 
     /// Finds a plan out of date while that still costs nothing.
     fn check_before_any_change(&mut self) -> Result<(), Error> {
-        let (surveys, _) = self.survey()?;
+        let (mut surveys, _) = self.survey()?;
         let is_stored = surveys.values().any(|survey| survey.eras.contains(&self.decree.era));
         for new in &self.decree.committees {
             let is_as_planned = |member: &keelway_format::Member| {
@@ -165,12 +165,31 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         if is_stored {
             return Ok(());
         }
+        if rule("recover.lost_nodes_are_asked_again") {
+            surveys.extend(self.survey_the_lost()?);
+        }
         let is_replaced =
             |(committee, era): &(Prefix, Era)| *era < self.decree.era && self.decree.replaces(committee);
         match led(&surveys, &self.directory).into_iter().find(is_replaced) {
             Some((committee, _)) => plan_again(format!("committee {committee} has a leader again")),
             None => self.check_nodes(),
         }
+    }
+
+    /// Stops if a node that was silent has come back with a replaced committee's data.
+    fn survey_the_lost(&mut self) -> Result<BTreeMap<PublicKey, Survey>, Error> {
+        let (lost, mut surveys) = (&self.plan.head.lost_members, BTreeMap::new());
+        let patience = std::mem::replace(&mut self.caller.patience, Patience::Tries(1));
+        let answers = self.caller.survey(&Vec::from_iter(lost.iter().map(|(node, _)| node)))?;
+        self.caller.patience = patience;
+        let is_replaced = |seat: &Seat| seat.last_index > 0 && self.decree.replaces(&seat.committee);
+        for ((node, had_answered), survey) in lost.iter().zip(answers) {
+            if !had_answered && survey.iter().flat_map(|survey| &survey.seats).any(is_replaced) {
+                plan_again(format!("{}, which it names lost, is back with its data", node.name))?;
+            }
+            surveys.extend(survey.map(|survey| (node.key, survey)));
+        }
+        Ok(surveys)
     }
 
     /// Stops on a decree, a charter or an entry that the nodes hold and the plan lacks.
@@ -312,7 +331,9 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
     /// archive once another member has all of it.
     fn seed(&mut self, new: &Decreed) -> Result<(), Error> {
         let members = self.members(new);
-        let is_source = |node: &&NodeInfo| self.coverage(new, node) == Some(Coverage::All);
+        let is_source = |node: &&NodeInfo| {
+            self.coverage(new, node) == Some(Coverage::All) && rule("recover.sources_forget_last")
+        };
         let (mut sources, mut first): (Vec<_>, Vec<_>) = members.iter().copied().partition(is_source);
         if first.is_empty() {
             first.extend(sources.pop());

@@ -28,6 +28,8 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
 pub(crate) const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
+/// On a slower disk than this, a flush that holds nothing but commits would hold up writes and votes.
+const QUICK_FLUSH: Duration = Duration::from_millis(100);
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -58,6 +60,7 @@ pub(crate) struct Storage {
     /// No entry that waits to be applied is to stay before this segment.
     pub left_behind: Segment,
     flushing_since: Option<Duration>,
+    last_flush: Duration,
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
@@ -103,6 +106,7 @@ impl Storage {
             has_strays_at: None,
             left_behind: Segment(0),
             flushing_since: None,
+            last_flush: Duration::ZERO,
             unflushed_bytes: 0,
             flushing_bytes: 0,
             commits: BTreeMap::new(),
@@ -326,7 +330,9 @@ impl Storage {
         let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
         self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
-        self.journal_commits();
+        if self.last_flush < QUICK_FLUSH {
+            self.journal_commits();
+        }
     }
 
     /// Stops the node, and has its next start gated, because a batch on its disk is invalid for this reason.
@@ -358,7 +364,8 @@ impl Storage {
         }
     }
 
-    pub fn on_flushed(&mut self, to: Pos) {
+    pub fn on_flushed(&mut self, to: Pos, now: Duration) {
+        self.last_flush = self.flush_age(now);
         (self.flushed, self.flushing_since) = (to, None);
         self.unflushed_bytes -= self.flushing_bytes;
     }

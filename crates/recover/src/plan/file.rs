@@ -31,6 +31,8 @@ pub(crate) struct Head {
     pub nodes: Vec<NodeInfo>,
     /// The names of those that need not.
     pub lost: Vec<(PublicKey, String)>,
+    /// The replaced committees' former members among those, each with whether it answered the planner.
+    pub lost_members: Vec<(NodeInfo, bool)>,
 }
 
 /// Whether a file that starts with these bytes is meant as a plan.

@@ -144,6 +144,9 @@ pub fn plan(
         .filter(|(_, seat)| seat.unsettled_entries > 0 && decree.replaces(&seat.committee))
         .map(|(node, seat)| Unsettled { node, committee: seat.committee, entries: seat.unsettled_entries })
         .collect();
+    let seated = decree::ever_seated(&decree, &directory);
+    let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
+    let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();
     let writes = roster.writes_for(&decree, &directory);
     let head = file::Head {
         founding: options.founding,
@@ -152,6 +155,7 @@ pub fn plan(
         courier: options.courier.seed(),
         nodes: nodes.into_iter().cloned().collect(),
         lost: inquest.name(lost).0,
+        lost_members,
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),

@@ -170,3 +170,37 @@ fn a_survivor_archives_the_entries_that_it_does_not_know_to_be_saved() {
         Ok(())
     });
 }
+
+#[test]
+fn a_plan_is_not_applied_once_its_lost_members_are_back() {
+    needs("recover.lost_nodes_are_asked_again", "plan again", || {
+        let mut stage = staged(two_committees(7), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&[A, B, C])?;
+        let plan = stage.plan_with(PlanInputs { backups, ..Default::default() })?;
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        stage.bid(G, "second")?;
+        let applied = stage.world.apply_plan(&plan)?;
+        expect(matches!(applied, Err(keelway_recover::Error::PlanAgain(_))), "it says to plan again")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_second_plan_loses_nothing_to_a_first_that_stopped_before_its_seed() {
+    needs("recover.sources_forget_last", WRONG_LOG, || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let plan = stage.plan_with(PlanInputs::default())?;
+        expect(stage.heirs(&plan, left()).contains(&A), "the survivor has a seat")?;
+        let stops = |world: &mut World, steps: &[&Step]| {
+            world.run_for(ms(100))?;
+            Ok(!steps.iter().any(|step| matches!(step, Step::Load { .. })))
+        };
+        expect(Meddler(&mut stage, stops).apply_plan(&plan)?.is_err(), "the tool is stopped")?;
+        stage.run_for(ms(3_000))?;
+        expect(stage.held(A, stage.app.ns).0 == 3, WRONG_LOG)?;
+        stage.recover()?;
+        stage.end_in(2, G, &["first"])
+    });
+}
