@@ -35,6 +35,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
+| [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [Two decrees could share an era](two-decrees-share-an-era.md) |  |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |

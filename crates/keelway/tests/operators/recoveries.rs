@@ -368,7 +368,7 @@ fn stewards_who_can_each_sign_alone_never_share_an_era() {
     };
     shell.fails(2, &plan("dev"), "name a steward who will sign");
     assert_ne!(shell.json(0, &plan("steward"))["era"], shell.json(0, &plan("other"))["era"]);
-    shell.fails(5, "keelway sign steward --key other; keelway recover apply steward", "who must sign it");
+    shell.fails(5, "keelway sign steward --key other >&2; keelway recover apply steward", "who must sign it");
     shell.ok("keelway sign steward --key steward; keelway recover apply steward");
 }
 

@@ -8,7 +8,7 @@ use keelway_sim::ms;
 #[test]
 fn trap_17_a_vote_is_for_one_start() {
     // A pre-vote would tell A that the term is taken. Only a new committee's first election has none.
-    needs("raft.vote_names_start", LED_TWICE, || {
+    needs_after_forgetting("raft.vote_names_start", LED_TWICE, || {
         let mut stage = Stage::new()?;
         let child = stage.child();
         stage.tell("the auction is carved out, and A is copied before it makes the child");

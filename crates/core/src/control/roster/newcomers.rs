@@ -177,7 +177,8 @@ impl Host {
         if !unlisted.is_empty() && has_peers && rule("core.newcomers_are_asked_after") {
             let listed = needed.into_iter().filter(|node| self.nodes.contains_key(node));
             let mut peers = listed.sample(&mut self.random, PEERS_ASKED);
-            peers.extend(self.nodes.keys().copied().sample(&mut self.random, PEERS_ASKED));
+            let others = self.nodes.keys().filter(|node| **node != self.out.me && !peers.contains(node));
+            peers.extend(others.copied().sample(&mut self.random, PEERS_ASKED));
             self.ask_about(&unlisted, peers);
         }
     }

@@ -106,18 +106,19 @@ fn a_member_sits_only_once_its_seed_would_outlast_a_crash() {
         let mut stage = staged(two_committees(7), right())?;
         stage.lose(&[B, C])?;
         let (plan, mut rounds) = (stage.plan_with(PlanInputs::default())?, None);
+        let heir = *stage.heirs(&plan, left()).iter().find(|node| **node != A).expect("it has three");
         let slow_index = |world: &mut World, steps: &[&Step]| {
             if rounds.is_none() && steps.iter().any(|step| matches!(step, Step::Load { .. })) {
-                world.hold(A, keelway_core::Lane::Index);
+                world.hold(heir, keelway_core::Lane::Index);
                 rounds = Some(0..10);
             }
             Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
         };
         _ = Meddler(&mut stage, slow_index).apply_plan(&plan)?;
-        stage.restart(A);
-        stage.release(A);
+        stage.restart(heir);
+        stage.release(heir);
         expect(
-            stage.replica(A, left()).is_none() || stage.held(A, stage.app.ns).0 > 0,
+            stage.replica(heir, left()).is_none() || stage.held(heir, stage.app.ns).0 > 0,
             "a member holds its seed",
         )?;
         stage.apply(&plan)?;
