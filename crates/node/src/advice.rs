@@ -41,8 +41,8 @@ impl Stall {
             ));
         } else if !emptied.is_empty() {
             advice.push(format!(
-                "{} answer, but do not hold its data. If that is lost, the stewards must recover the committee: see \
-                 `keelway recover --help`",
+                "{} answer, but do not hold its data. If `keelway recover apply` was interrupted, run it again. \
+                 If the data is lost, the stewards must recover the committee: see `keelway recover --help`",
                 emptied.join(", ")
             ));
         }
