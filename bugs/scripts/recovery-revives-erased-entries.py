@@ -25,5 +25,7 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     recover(net, flags=[] if CONTROL else [str(nightly)])
     net.ok("ns", "resume", "orders", "--shut")
     net.ok("ns", "set", "orders", "--max-age", "30d")
-    served, held = read_at(net, survivor), holders(net)
+    served = read_at(net, survivor)
+    wait(lambda: not holders(net), 90)
+    held = holders(net)
 finish(bool(served or held), f"{len(served)} erased entries are served again, and {held} have them on disk")

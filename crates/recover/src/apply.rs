@@ -58,17 +58,16 @@ pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Res
     let (first, rest): (Vec<_>, Vec<_>) = decree.committees.iter().partition(|new| new.replaces(&roster));
     if run.has_begun()? {
         mark("recover.apply_went_on");
-    } else {
-        run.caller.patience = Patience::Endless;
-        run.check_before_any_change()?;
-        if first.is_empty() && rule("recover.decrees_are_recorded_first") {
-            run.record()?;
-            run.check_roster()?;
+    } else if let Err(error) = run.check_all(first.is_empty()) {
+        // The members that an earlier run has begun to seed may have been silent a moment ago.
+        run.caller.patience = Patience::Tries(2);
+        if !(matches!(error, Error::PlanAgain(_) | Error::Refused { .. })
+            && rule("recover.silence_is_no_answer")
+            && run.has_begun()?)
+        {
+            return Err(error);
         }
-        while !run.stop_and_check()? {
-            mark("recover.node_rebooted_during_checks");
-            run.caller.net.pause(0)?;
-        }
+        run.held = None;
     }
     run.caller.patience = Patience::Tries(TRIES);
     first.iter().try_for_each(|new| run.seed(new))?;
@@ -144,6 +143,21 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
             self.unfinished.extend(self.nodes.iter().filter(|node| !has_stored(node)).map(|node| node.key));
         }
         Ok(has_begun)
+    }
+
+    /// Stops every node of the plan, and checks that the plan lacks nothing.
+    fn check_all(&mut self, has_roster: bool) -> Result<(), Error> {
+        self.caller.patience = Patience::Endless;
+        self.check_before_any_change()?;
+        if has_roster && rule("recover.decrees_are_recorded_first") {
+            self.record()?;
+            self.check_roster()?;
+        }
+        while !self.stop_and_check()? {
+            mark("recover.node_rebooted_during_checks");
+            self.caller.net.pause(0)?;
+        }
+        Ok(())
     }
 
     /// Finds a plan out of date while that still costs nothing.

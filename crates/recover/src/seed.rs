@@ -32,6 +32,11 @@ pub enum Piece {
         floor: Seq,
     },
     Ticket(Box<Ticket>),
+    /// A higher floor that another backup claims. Each member drops only as much as the retention explains.
+    ClaimedFloor {
+        ns: NsId,
+        floor: Seq,
+    },
 }
 
 impl SeedPart {

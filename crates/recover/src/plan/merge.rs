@@ -166,6 +166,9 @@ impl<R: Read + Seek> Backups<R> {
                 if let Some((_, claim)) = best.filter(|(_, claim)| claim.is_retained) {
                     seeds.add(committee, Piece::Floor { ns, floor: claim.floor })?;
                 }
+                if let Some(floor) = best.and_then(|(_, best)| higher_floor(&copies, best)) {
+                    seeds.add(committee, Piece::ClaimedFloor { ns, floor })?;
+                }
                 let kept = taken.note(committee, &copies, best, directory);
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
                     let (digest, coverage) =
@@ -247,6 +250,17 @@ impl Taken {
         }
         kept
     }
+}
+
+/// The highest floor that a retention has reached in a copy of `best`'s history, if `best` is short of it.
+fn higher_floor(copies: &[(usize, Copy)], best: &Claim) -> Option<Seq> {
+    let claims = copies.iter().map(|(_, copy)| &copy.claim);
+    let retained =
+        claims.filter(|claim| claim.is_usable && claim.is_retained && claim.is_meant_as_prefix_of(best));
+    retained
+        .map(|claim| claim.floor)
+        .max()
+        .filter(|floor| *floor > best.floor && rule("recover.floors_stand"))
 }
 
 fn piece(ns: NsId, data: &Data) -> Piece {

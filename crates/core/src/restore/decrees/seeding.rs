@@ -24,6 +24,7 @@ pub(super) struct Loading {
     remains: VecDeque<Remains>,
     entries: Candidate,
     floors: Vec<(NsId, Seq)>,
+    claimed: Vec<(NsId, Seq)>,
     /// The range's progress once this part is in.
     then: Progress,
 }
@@ -32,7 +33,7 @@ impl Loading {
     /// `time` is the latest stamp in the parts before this one.
     pub fn new(id: RangeId, part: SeedPart, mut time: Time, host: &mut Host) -> Result<Self, &'static str> {
         let (mut header, mut writes) = (Header::default(), Writes::default());
-        let (mut remains, mut floors) = (VecDeque::<Remains>::new(), Vec::new());
+        let (mut remains, mut floors, mut claimed) = (VecDeque::<Remains>::new(), Vec::new(), Vec::new());
         for piece in part.pieces {
             match piece {
                 Piece::Remains(part) => remains.push_back(*part),
@@ -47,13 +48,14 @@ impl Loading {
                     header.ops.extend(old_through.map(|seq| Op::OldThrough { ns, seq }));
                 }
                 Piece::Floor { ns, floor } => floors.push((ns, floor)),
+                Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
                 Piece::Ticket(ticket) => _ = host.apps.keep(*ticket, &mut host.storage),
             }
         }
         let range = decreed(&host.directory, id).expect("a range has its decree");
         let stamps = header.sections.iter().map(|section| (section.ns, section.time));
         let stamps = stamps.chain(remains.iter().map(|part| (part.ns, part.time)));
-        for (ns, stamp) in stamps.chain(floors.iter().map(|(ns, _)| (*ns, Time(0)))) {
+        for (ns, stamp) in stamps.chain(floors.iter().chain(&claimed).map(|(ns, _)| (*ns, Time(0)))) {
             if !range.replaces(&Prefix::whole(ns)) {
                 return Err("it holds a namespace of another committee");
             }
@@ -67,7 +69,14 @@ impl Loading {
         } else {
             Progress::Loading { next: part.next, time }
         };
-        Ok(Self { id, remains, entries: Candidate::copied(Batch::new(header, writes).data), floors, then })
+        Ok(Self {
+            id,
+            remains,
+            entries: Candidate::copied(Batch::new(header, writes).data),
+            floors,
+            claimed,
+            then,
+        })
     }
 
     pub fn verified(&mut self, part: Part, writes: &mut Option<Vec<Hashed>>) -> bool {
@@ -110,6 +119,10 @@ impl Loading {
             growths.into_iter().for_each(|growth| host.apply(growth, data, placed.body));
         }
         self.floors.iter().for_each(|(ns, floor)| host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage));
+        let now = host.clocks.own(host.now);
+        self.claimed
+            .iter()
+            .for_each(|(ns, floor)| host.upkeep.take_floor((*ns, *floor, now), &mut host.storage));
         mark("core.seed_part_loaded");
         host.advance(self.id, self.then);
         Ok(true)

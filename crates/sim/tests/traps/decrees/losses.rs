@@ -204,3 +204,46 @@ fn a_second_plan_loses_nothing_to_a_first_that_stopped_before_its_seed() {
         stage.end_in(2, G, &["first"])
     });
 }
+
+#[test]
+fn a_repeat_goes_on_though_the_members_are_silent_when_it_begins() {
+    needs("recover.silence_is_no_answer", "the repeat ends well", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let plan = stage.recover()?;
+        stage.reopen(G, 1)?;
+        stage.run_for(ms(1_000))?;
+        let (mut heirs, mut rounds) = (stage.heirs(&plan, left()), 0..5);
+        heirs.iter().for_each(|node| stage.kill(*node));
+        let come_up = |world: &mut World, _: &[&Step]| {
+            if rounds.next().is_none() {
+                heirs.drain(..).for_each(|node| world.start(node));
+            }
+            Ok(true)
+        };
+        expect(Meddler(&mut stage, come_up).apply_plan(&plan)?.is_ok(), "the repeat ends well")?;
+        stage.bid(G, "second")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn an_old_backup_brings_back_no_entry_that_has_aged_out() {
+    needs("recover.floors_stand", "the floor stands", || {
+        let mut stage = staged(two_committees(7), right())?;
+        let retention = |ms| Change::SetRetention(Retention { max_age_ms: Some(ms), max_bytes: None });
+        stage.change(retention(5_000))?;
+        stage.run_for(ms(1_000))?;
+        let (backups, app, user) = (stage.backups(&[A])?, stage.app.clone(), stage.via(G));
+        stage.run_for(ms(60_000))?;
+        let floor = stage.floor(user, &app)?;
+        stage.lose(&[B, C])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.judge_afresh();
+        let user = stage.via(G);
+        stage.resume(user, &app, 1, false)?;
+        stage.save(user, app.ns, &app.owner, Action::change(retention(1 << 40)))?;
+        stage.run_for(ms(10_000))?;
+        expect(floor > 3 && stage.floor(user, &app)? >= floor, "the floor stands")
+    });
+}
