@@ -44,6 +44,8 @@ struct Peer {
     owes_since: Duration,
     unanswered: u8,
     answered_at: Option<Duration>,
+    /// When it became a suspect, if it has answered no ping since.
+    suspected_at: Option<Duration>,
     /// Falls at once and at most doubles, so that it follows distance and not a stall.
     round_trip: Option<Duration>,
     slowest_answer: Peak,
@@ -106,6 +108,7 @@ impl Liveness {
             self.change(peer, tuning, |peer| {
                 if peer.watchers == 0 {
                     (peer.heard_at, peer.pinged_at, peer.unanswered) = (now, None, 0);
+                    peer.suspected_at = None;
                 }
                 peer.watchers += 1;
             });
@@ -155,7 +158,7 @@ impl Liveness {
 
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
-            (peer.unanswered, peer.answered_at) = (0, Some(now));
+            (peer.unanswered, peer.answered_at, peer.suspected_at) = (0, Some(now), None);
             // One that was replaced meanwhile had failed, which says nothing of its pace.
             if peer.pinged_at.take().is_some() && peer.watchers > 0 {
                 let took = now.saturating_sub(peer.owes_since);
@@ -166,6 +169,11 @@ impl Liveness {
                 peer.round_trip = Some(took.min(ceiling));
             }
         });
+    }
+
+    /// How long a watched peer has been a suspect, if it is one.
+    pub fn suspected_for(&self, key: &PublicKey, now: Duration) -> Option<Duration> {
+        Some(now.saturating_sub(self.peers.get(key).filter(|peer| peer.watchers > 0)?.suspected_at?))
     }
 
     /// Pings these peers, watched or not. None becomes a suspect by it.
@@ -211,7 +219,10 @@ impl Liveness {
                 continue;
             }
             let is_mute = peer.pinged_at.is_some_and(|pinged_at| peer.heard_at <= pinged_at);
-            silent.extend((is_mute || peer.unanswered >= DEAF_AFTER_PINGS).then_some(*key));
+            if is_mute || peer.unanswered >= DEAF_AFTER_PINGS {
+                peer.suspected_at.get_or_insert(now);
+                silent.push(*key);
+            }
             peer.ping(*key, now, out);
         }
         self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();

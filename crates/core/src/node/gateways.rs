@@ -2,6 +2,7 @@
 
 use super::Node;
 use super::requests::show_ticket;
+use crate::doubts::Doubt;
 use crate::edge::{Call, with_tickets};
 use crate::frontend::Forward;
 use crate::host::Notice;
@@ -62,7 +63,9 @@ impl Node {
                 // The gateway may have noticed a silence that an idle follower has not.
                 if let Some(leader) = replica.raft.leader() {
                     host.link.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
-                    if let Some(doubt) = self.doubts.take_leader(committee, leader.node) {
+                    let silence = host.link.liveness.suspected_for(&leader.node, host.now.elapsed);
+                    let spared = silence.map(|_| Doubt::Leader(keelway_raft::Vacancy::Silence));
+                    if let Some(doubt) = self.doubts.take_leader(committee, leader.node).or(spared) {
                         replica.doubt(doubt, leader.node, host.now.elapsed);
                     }
                 }

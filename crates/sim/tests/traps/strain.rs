@@ -72,14 +72,46 @@ fn a_leader_that_gets_slower_and_slower_is_kept() {
 }
 
 #[test]
+fn a_leader_that_overload_stalls_once_is_kept() {
+    needs("core.idle_committees_wait_for_their_leader", SAME, || {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "before")?;
+        let term = stage.term(A);
+        stage.freeze(A);
+        stage.run_for(ms(600))?;
+        stage.thaw(A);
+        stage.bid(D, "afterwards")?;
+        expect(stage.term(B) == term, SAME)
+    });
+}
+
+#[test]
+fn a_silent_leader_that_was_spared_is_replaced_at_the_first_request_or_soon_without() {
+    for (is_asked, wait_ms) in [(true, 400), (false, 600)] {
+        holds(|| {
+            let mut stage = Stage::new()?;
+            let user = stage.via(D);
+            stage.bid(A, "before")?;
+            stage.freeze(A);
+            stage.run_for(ms(400))?;
+            is_asked.then(|| send_bid(&mut stage, user, "waiting"));
+            expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn patience_is_bounded_and_fades() {
     for (rest_ms, wait_ms) in [(0, 5000), (15_000, 400)] {
         holds(|| {
             let mut stage = Stage::new()?;
             starve_the_host(&mut stage)?;
             stage.run_for(ms(rest_ms))?;
+            let user = stage.via(D);
             stage.bid(A, "before")?;
             stage.freeze(A);
+            send_bid(&mut stage, user, "waiting");
             expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
             stage.end()
         });

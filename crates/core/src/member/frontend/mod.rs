@@ -42,6 +42,8 @@ use std::time::Duration;
 pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 /// A leader with no more copies of a page to send than this never sends its readers away.
 const OWN_COPIES: usize = 3;
+/// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
+const IDLE_GRACE: Duration = Duration::from_millis(500);
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
 pub(crate) struct Frontend {
@@ -63,6 +65,8 @@ pub(crate) struct Frontend {
     seekers: BTreeSet<PublicKey>,
     /// Those that have asked since the last change of leader. They may be waiting for the next, so they hear of it.
     askers: BTreeSet<PublicKey>,
+    /// Whether a gateway has asked for anything since the last batch.
+    is_wanted: bool,
     forwarder: Forwarder,
     /// The answers for batches that are not checked yet, each with when it came.
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
@@ -115,6 +119,7 @@ impl Frontend {
             gateways: BTreeMap::new(),
             seekers: BTreeSet::new(),
             askers: BTreeSet::new(),
+            is_wanted: false,
             forwarder: Forwarder::default(),
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
@@ -177,12 +182,22 @@ impl Frontend {
 
     /// `gateway` wants to hear when this member can serve.
     pub fn seek(&mut self, gateway: PublicKey) {
+        self.is_wanted = true;
         self.seekers.insert(gateway);
         self.askers.extend(rule("core.askers_hear_of_the_next_leader").then_some(gateway));
     }
 
+    /// Whether a leader that has been a suspect for this long may be kept for now.
+    pub fn can_wait(&self, suspected_for: Duration) -> bool {
+        !self.is_wanted
+            && self.throttle.pace().is_none()
+            && suspected_for < IDLE_GRACE
+            && rule("core.idle_committees_wait_for_their_leader")
+    }
+
     /// Takes on a gateway's requests. False if this member cannot serve.
     pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
+        self.is_wanted = true;
         if self.serving.is_some() {
             self.gateways.entry(gateway).or_default();
             if self.lag.is_overdue(host.now.elapsed) {
@@ -268,6 +283,7 @@ impl Frontend {
         host: &mut Host,
     ) {
         host.clocks.see_stamp(batch.header.time, config, host.now, &mut host.out);
+        self.is_wanted = false;
         let leads = self.serving == Some((statement.term, self.me));
         if self.gateways.is_empty() && !leads {
             self.manifests.retain(|(_, index, _)| *index > statement.index);

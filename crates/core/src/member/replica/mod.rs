@@ -560,7 +560,9 @@ impl Replica {
 
     /// The link to `node` broke (`reset`), or the node has gone silent. Raft hears of it in its turn.
     pub fn distrust(&mut self, node: PublicKey, reset: bool, doubts: &mut Doubts, host: &mut Host) {
-        if self.raft.leader().is_some_and(|leader| leader.node == node) {
+        let suspected_for = host.link.liveness.suspected_for(&node, host.now.elapsed);
+        let is_spared = !reset && suspected_for.is_some_and(|time| self.frontend.can_wait(time));
+        if self.raft.leader().is_some_and(|leader| leader.node == node) && !is_spared {
             let why = if reset { Vacancy::BrokenLink } else { Vacancy::Silence };
             doubts.add(Doubt::Leader(why), self.committee, node);
         }
