@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
-| [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
@@ -116,6 +115,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Members that could elect nobody made a patient leader step down](false-rivals-end-patience.md) |  |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
+| [Disks that turned up after a recovery revived the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
+| [A spare that crashed while it was copying stopped all later repairs](crashed-spare-never-repairs.md) | `crashed-spare-never-repairs` |
+| [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
 | [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
 | [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
 | [A very distant member trailed a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |

@@ -251,6 +251,11 @@ impl Files for Folder {
         self.remove_note(name)
     }
 
+    fn note_names(&self) -> Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        fs::read_dir(&self.notes_path).and_then(|all| all.map(name).collect()).map_err(at(&self.notes_path))
+    }
+
     fn remove_note(&self, name: &str) -> Result<()> {
         locked(&self.notes).remove(name);
         let path = self.notes_path.join(name);

@@ -31,8 +31,8 @@ const OPEN_TABLES: usize = 256;
 
 /// Opens the data folder `data`, making or migrating it if need be, and locks it until the disk is dropped.
 ///
-/// `notes` must be a folder in a memory file system, outside `data`, that no backup covers. Many
-/// nodes may share it.
+/// `notes` must be a folder in a memory file system, outside `data`, that no backup covers. It belongs to one node,
+/// whichever disk that runs on.
 pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
     let lock = Arc::new(lock(data)?);
     let folder = |name, most_open| {

@@ -87,6 +87,10 @@ impl Files for Witness {
         self.memory.set_note(name, note)
     }
 
+    fn note_names(&self) -> Result<Vec<String>> {
+        self.memory.note_names()
+    }
+
     fn remove_note(&self, name: &str) -> Result<()> {
         self.memory.remove_note(name)
     }

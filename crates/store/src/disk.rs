@@ -66,6 +66,9 @@ pub trait Files: Send + Sync {
     /// on the path of every flush.
     fn set_note(&self, name: &str, note: &[u8]) -> Result<()>;
 
+    /// The notes of all the disks that this node has used.
+    fn note_names(&self) -> Result<Vec<String>>;
+
     fn remove_note(&self, name: &str) -> Result<()>;
 
     /// How long the host that keeps the notes has been up, if it can tell.

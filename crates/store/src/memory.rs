@@ -340,6 +340,10 @@ impl Files for Memory {
         self.change(|host| drop(host.notes.insert(name.into(), note.into())))
     }
 
+    fn note_names(&self) -> Result<Vec<String>> {
+        Ok(self.host().notes.keys().cloned().collect())
+    }
+
     fn remove_note(&self, name: &str) -> Result<()> {
         self.change(|host| drop(host.notes.remove(name)))
     }

@@ -52,6 +52,17 @@ pub fn renounce_start(disk: &Disk) -> Result<()> {
     disk.files.remove_note(&Flushed::name(crate::disk_id(disk)?))
 }
 
+/// Has the next opening of any other disk draw a new start ID. Such a disk lacks all that the node is about to
+/// promise from `kept`, such as that it has stopped for a decree.
+pub(crate) fn renounce_other_disks(disk: &Disk, kept: DiskId) -> Result<()> {
+    let is_anothers = |name: &String| name.ends_with(Flushed::KIND) && *name != Flushed::name(kept);
+    disk.files
+        .note_names()?
+        .into_iter()
+        .filter(is_anothers)
+        .try_for_each(|name| disk.files.remove_note(&name))
+}
+
 /// What a node believes the time to be, for its next start on the same boot. It has no bearing on the start ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockNote {

@@ -3,7 +3,7 @@
 //! Only the last flush can be torn. So bad bytes are cut only if nothing shows that their flush
 //! had finished: no later segment, no later flush, no row in the index, and no restart note.
 
-use crate::note::{Flushed, Note, Synced};
+use crate::note::{Flushed, Note, Synced, renounce_other_disks};
 use crate::rows::{self, Key, State, Step};
 use crate::segment::{Frame, Header};
 use crate::{Disk, Journal, Pos, Result, Segment, StoreError, cleaner};
@@ -105,6 +105,9 @@ pub fn open_with(
     // The journal's note must not come to vouch for a disk that it did not vouch for before.
     if !is_plain_restart {
         disk.files.remove_note(&Flushed::name(disk_id))?;
+    }
+    if rule("store.only_the_last_disk_is_vouched_for") {
+        renounce_other_disks(disk, disk_id)?;
     }
     tail.settle(disk)?;
     // Entries that a lost step moved to the annex would stay there, unknown to the index, after they are dropped.

@@ -186,6 +186,10 @@ impl Files for Faulty {
         self.real.set_note(name, note)
     }
 
+    fn note_names(&self) -> Stored<Vec<String>> {
+        self.real.note_names()
+    }
+
     fn remove_note(&self, name: &str) -> Stored<()> {
         self.real.remove_note(name)
     }

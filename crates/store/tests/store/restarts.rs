@@ -40,6 +40,21 @@ fn needs(rule: &'static str, story: fn() -> bool) {
 }
 
 #[test]
+fn a_disk_loses_its_start_id_once_the_node_has_run_on_another() {
+    needs("store.only_the_last_disk_is_vouched_for", || {
+        let (memory, disk, _) = started();
+        let unmounted = memory.backup();
+        memory.restore(&Backup::default());
+        init(&disk, DiskId([2; 16])).unwrap();
+        assert_eq!(open(&disk, [3; 16]).unwrap().start, [2; 16]);
+        [(unmounted, [4; 16]), (memory.backup(), [5; 16])].iter().all(|(volume, entropy)| {
+            memory.restore(volume);
+            open(&disk, *entropy).unwrap().start == *entropy
+        })
+    });
+}
+
+#[test]
 fn a_disk_is_made_once() {
     let disk = Memory::new().disk();
     assert_eq!(open(&disk, [2; 16]).err(), Some(StoreError::Empty));
