@@ -31,7 +31,9 @@ pub(crate) struct Report {
     pub seats: u32,
     /// Its seats on shared committees, and how many of those it leads.
     pub shares: u32,
-    pub leads: u32,
+    pub shared_leads: u32,
+    /// How many committees of one namespace it leads.
+    pub own_leads: u32,
     pub catching_up: u32,
     pub writes_per_s: u32,
     pub flush_us: u32,

@@ -56,6 +56,7 @@ mod shrinking;
 mod signatures;
 mod sleep;
 mod sources;
+mod spares;
 mod stage;
 mod stalled_tail;
 mod stalls;

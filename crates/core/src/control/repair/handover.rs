@@ -143,7 +143,8 @@ impl Care {
             let is_fitter =
                 troubles < own || (troubles == own && (flush_hangs || (keeps_data_out && has_room(voter))));
             let progress = raft.progress(voter).filter(|_| is_fitter && raft.is_caught_up(voter))?;
-            Some((troubles, Reverse((progress.matched, progress.heard_at)), voter))
+            let leads = report(voter)?.leads(replica.committee);
+            Some((troubles, Reverse(progress.matched), leads, Reverse(progress.heard_at), voter))
         });
         let heir = heirs.min().map(|(.., voter)| voter);
         let wait = unfit_for.clamp(FIRST_LOOK, host.tuning.repair.review_every);
@@ -158,8 +159,9 @@ impl Care {
         }
         replica.wake_by(now + wait);
         match heir {
-            Some(_) if replica.raft.can_propose() && replica.handovers.may_try(now) => {
-                self.hand_over(heir, why, replica, host)
+            Some(heir) if replica.raft.can_propose() && replica.handovers.may_try(now) => {
+                host.control.reports.expect_handover(replica.committee, host.out.me, heir.node);
+                self.hand_over(Some(heir), why, replica, host)
             }
             Some(_) => {}
             None => mark("core.no_fitter_heir"),

@@ -3,7 +3,7 @@
 //! Each reason yields to those before it, so leadership does not go back and forth.
 
 use super::seats::is_calm;
-use super::{Report, Review, is_shared};
+use super::{Report, Review};
 use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
@@ -41,9 +41,7 @@ impl Review<'_> {
         }
         self.has_evened_leads |= why == UNEVEN;
         mark("core.leadership_moved");
-        let (me, shared) = (host.out.me, u32::from(is_shared(replica.committee)));
-        host.control.reports.expect(&to.node, |report| report.leads = report.leads.saturating_add(shared));
-        host.control.reports.expect(&me, |report| report.leads = report.leads.saturating_sub(shared));
+        host.control.reports.expect_handover(replica.committee, host.out.me, to.node);
         true
     }
 }
@@ -63,7 +61,7 @@ fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
         (is_ready && !report.declines && !host.control.reports.is_silent(&member.node, host)).then_some(heir)
     };
     let mut heirs: Vec<Heir> = replica.raft.config().voters.iter().filter_map(fit).collect();
-    heirs.sort_by_key(|heir| heir.report.leads);
+    heirs.sort_by_key(|heir| heir.report.leads(replica.committee));
     let quickest =
         heirs.iter().map(|heir| heir.report.flush_us).filter(|us| *us > 0).min().unwrap_or(u32::MAX);
     let slow_us = quickest.saturating_mul(SLOW_FACTOR).max(quickest.saturating_add(SLOW_MARGIN_US));
@@ -111,20 +109,25 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     }
     let is_no_farther =
         |heir: &Heir| heir.site == own.site || (!is_busy && writers.is_none_or(|(site, _)| site != own.site));
-    let is_lighter = |heir: &Heir| heir.report.leads.saturating_add(LEADS_GAP) <= own.report.leads;
+    let is_lighter = |heir: &Heir| {
+        heir.report.leads(replica.committee).saturating_add(LEADS_GAP) <= own.report.leads(replica.committee)
+    };
     // Other leaders see the same light member. If each drew level with it, it would end up with the most.
     let peers = || heirs.iter().filter(|heir| !heir.has_slow_disk && is_no_farther(heir));
-    let total: u64 = peers().map(|heir| u64::from(heir.report.leads)).sum();
+    let total: u64 = peers().map(|heir| u64::from(heir.report.leads(replica.committee))).sum();
     // A lead that is changing hands may be in neither node's report.
     let (most, seen_at) = &mut lead.care.most_leads;
     if total >= *most || *seen_at + 2 * repair.review_every <= now {
         (*most, *seen_at) = (total, now);
     }
     let total = if rule("core.leads_are_evened_once_a_period") { *most } else { total };
-    let has_surplus = u64::from(own.report.leads) > total.div_ceil(peers().count().max(1) as u64)
+    let has_surplus = u64::from(own.report.leads(replica.committee))
+        > total.div_ceil(peers().count().max(1) as u64)
         || !rule("core.leaders_give_only_their_surplus");
     let is_strained = host.link.strain.patience(now) > host.tuning.ping_timeout;
-    let may_even_out =
-        has_surplus && is_shared(replica.committee) && !is_strained && is_calm(lead, replica, host);
+    let may_even_out = has_surplus
+        && (super::is_shared(replica.committee) || rule("core.own_leads_are_evened"))
+        && !is_strained
+        && is_calm(lead, replica, host);
     best(&|heir| may_even_out && is_lighter(heir) && is_no_farther(heir), UNEVEN)
 }

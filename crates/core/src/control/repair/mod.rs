@@ -10,6 +10,7 @@
 
 mod handover;
 mod leaders;
+mod learners;
 mod meter;
 mod reports;
 mod seats;
@@ -148,8 +149,9 @@ pub(crate) struct Reviewer {
     repeats: bool,
     due: Duration,
     evens_leads_from: Duration,
-    /// How many shared committees this node led at the last review.
-    shared_leads: usize,
+    learners_ask_at: Duration,
+    /// How many shared committees this node led at the last review, and how many of one namespace.
+    leads: (usize, usize),
 }
 
 impl Reviewer {
@@ -172,19 +174,23 @@ impl Reviewer {
         host.control.meter.roll(now, host.counters.entries_applied, &repair);
         host.control.reports.forget(now, &repair);
         Report::own(committees, host);
+        if self.learners_ask_at <= now {
+            self.learners_ask_at = now + repair.review_every;
+            learners::ask_if_wanted(committees, host);
+        }
         self.sweep_had_work |= wishes::review(committees, host);
 
         let leads = || committees.iter().filter(|replica| replica.lead.is_some());
         // Whoever is handing leads to this node is handing some to others too, and their reports do not show that yet.
-        let shared_leads = leads().filter(|replica| is_shared(replica.committee)).count();
-        if std::mem::replace(&mut self.shared_leads, shared_leads) < shared_leads
-            && rule("core.leads_are_evened_once_a_period")
+        let shared = leads().filter(|replica| is_shared(replica.committee)).count();
+        let before = std::mem::replace(&mut self.leads, (shared, leads().count() - shared));
+        if (before.0 < self.leads.0 || before.1 < self.leads.1) && rule("core.leads_are_evened_once_a_period")
         {
             self.evens_leads_from = now + 2 * repair.review_every;
         }
         let mut led: Vec<Prefix> =
             leads().map(|replica| replica.committee).filter(|one| *one >= self.cursor).collect();
-        let moving = leads().filter(|replica| replica.is_moving()).count();
+        let moving = leads().filter(|one| one.is_moving() && !learners::are_slow(one, host)).count();
         let (next, parts) =
             (led.get(COMMITTEES_PER_REVIEW).copied(), leads().count().div_ceil(COMMITTEES_PER_REVIEW));
         led.truncate(COMMITTEES_PER_REVIEW);

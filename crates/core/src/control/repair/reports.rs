@@ -9,7 +9,7 @@ use crate::committees::Committees;
 use crate::host::{Host, Outbox};
 use crate::message::Message;
 pub(crate) use crate::messages::notes::{Report, Troubles};
-use keelway_format::{PublicKey, Seq};
+use keelway_format::{Prefix, PublicKey, Seq};
 use keelway_marks::rule;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,6 +40,15 @@ pub(super) fn stays_full(host: &Host) -> bool {
 }
 
 impl Report {
+    /// How many committees of this one's kind the node leads. Shared ones and namespaces' own are evened out apart.
+    pub(super) fn leads(&self, committee: Prefix) -> u32 {
+        if is_shared(committee) { self.shared_leads } else { self.own_leads }
+    }
+
+    fn leads_mut(&mut self, committee: Prefix) -> &mut u32 {
+        if is_shared(committee) { &mut self.shared_leads } else { &mut self.own_leads }
+    }
+
     /// This node's, which is filed with the others. Counting takes time, so a very recent one is used again.
     pub fn own(committees: &Committees, host: &mut Host) -> Self {
         let (me, now) = (host.out.me, host.now.elapsed);
@@ -59,7 +68,8 @@ impl Report {
             disk: committees.disk,
             seats: 0,
             shares: 0,
-            leads: 0,
+            shared_leads: 0,
+            own_leads: 0,
             catching_up: 0,
             writes_per_s: host.control.meter.applied_per_s,
             flush_us: u32::try_from(host.control.meter.flush.as_micros()).unwrap_or(u32::MAX),
@@ -71,8 +81,8 @@ impl Report {
             let shared = is_shared(replica.committee);
             report.seats += 1;
             report.shares += u32::from(shared);
-            report.leads += u32::from(shared && replica.lead.is_some());
-            report.catching_up += u32::from(replica.applied == 0);
+            *report.leads_mut(replica.committee) += u32::from(replica.lead.is_some());
+            report.catching_up += u32::from(super::learners::is_copying(replica, host));
         }
         host.control.reports.heard(me, report, now);
         report
@@ -128,6 +138,7 @@ struct Neighbour {
     /// From its last report, however old.
     version: Option<u16>,
     room: Room,
+    copying_since: Option<Duration>,
     asked_at: Option<Duration>,
     /// When either last asked the other.
     met_at: Duration,
@@ -174,6 +185,7 @@ impl Reports {
             (Some((report, now)), None, Duration::ZERO);
         neighbour.room = if report.is_nearly_full { Room::NearlyFull } else { Room::Enough };
         neighbour.version = Some(report.version);
+        neighbour.copying_since = (report.catching_up > 0).then(|| neighbour.copying_since.unwrap_or(now));
     }
 
     pub fn has_answered(&self, node: &PublicKey) -> bool {
@@ -247,6 +259,20 @@ impl Reports {
         if let Some((report, _)) = self.nodes.get_mut(node).and_then(|neighbour| neighbour.report.as_mut()) {
             change(report);
         }
+    }
+
+    /// Counts a handover into both nodes' reports.
+    pub fn expect_handover(&mut self, committee: Prefix, from: PublicKey, to: PublicKey) {
+        for (node, change) in [(from, -1), (to, 1)] {
+            self.expect(&node, |it| {
+                *it.leads_mut(committee) = it.leads(committee).saturating_add_signed(change)
+            });
+        }
+    }
+
+    /// For how long every report of `node` has said that it is copying something.
+    pub fn copying_for(&self, node: &PublicKey, now: Duration) -> Duration {
+        self.nodes.get(node).and_then(|one| one.copying_since).map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Whether it has been asked, and its answer is overdue.

@@ -18,6 +18,8 @@ const OWN_MOVES_AT_ONCE: usize = 64;
 /// How many seats fewer a node must hold to be given one for evenness: of shared committees, and of any.
 const SHARES_GAP: u32 = 3;
 const SEATS_GAP: u32 = 64;
+/// More than any node has.
+const SWAMPED_LOAD: u32 = u32::MAX / 2;
 /// Each move of a crowding namespace doubles the wait before its next, this many times at most.
 const ROOM_DOUBLINGS: u64 = 6;
 /// A node that had no room for a committee has room once it has dropped its copy. For this long it is only a spare to it.
@@ -30,6 +32,12 @@ enum Scale {
     Seats,
     /// Writes a second. The namespace brings this many, and a node with room has far fewer.
     Room(u32),
+}
+
+impl Scale {
+    fn moves_at_once(self) -> usize {
+        if self == Self::Seats { OWN_MOVES_AT_ONCE } else { MOVES_AT_ONCE }
+    }
 }
 
 impl Review<'_> {
@@ -290,6 +298,10 @@ impl Review<'_> {
             Scale::Room(brought) => load > brought / 4,
             _ => listing.standing == Standing::Spare,
         };
+        // A node whose copies do not finish stays the emptiest, and every plan would wait for it.
+        let is_swamped = report.is_some_and(|report| report.catching_up as usize >= scale.moves_at_once())
+            && super::learners::is_slow(node, host);
+        let (load, reluctant) = if is_swamped { (SWAMPED_LOAD, true) } else { (load, reluctant) };
         (is_fit && !is_seated && listing.standing.may_sit() && !host.control.reports.is_silent(node, host))
             .then_some(Seat { node: &listing.info, load, reluctant, is_absent: false, is_outgrown: false })
     }
@@ -304,7 +316,7 @@ impl Review<'_> {
         replica: &Replica,
         host: &mut Host,
     ) {
-        let at_once = if scale == Scale::Seats { OWN_MOVES_AT_ONCE } else { MOVES_AT_ONCE };
+        let at_once = scale.moves_at_once();
         let is_free = |node: &PublicKey| {
             let report = host.control.reports.fresh(node, host);
             report.is_some_and(|report| (report.catching_up as usize) < at_once)
