@@ -22,6 +22,7 @@
 //! ID, retries, and moves to another node by itself. All those decisions are `keelway-protocol`'s;
 //! this crate gives it sockets, timers and threads.
 
+mod app_reader;
 mod bulk;
 mod changes;
 mod client;
@@ -29,6 +30,7 @@ mod client;
 pub mod dial;
 mod driver;
 mod eras;
+mod group;
 mod identity;
 mod line;
 mod metered;
@@ -44,9 +46,11 @@ mod upgrade;
 mod window;
 mod writer;
 
+pub use app_reader::{AppBatch, AppReader, Turn};
 pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};
+pub use group::{Claim, Group, GroupError, Lag, Shares, Worker};
 #[doc(hidden)]
 pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;

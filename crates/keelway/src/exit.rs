@@ -2,7 +2,7 @@
 
 use crate::print::Unprinted;
 use keelway_bench::Ending;
-use keelway_client::{ConnectError, Outcome, ReadError};
+use keelway_client::{ConnectError, GroupError, Outcome, ReadError};
 use std::{fmt, io};
 
 /// Ordered so that the greatest of several is the one that most needs attention.
@@ -60,6 +60,13 @@ impl Exit {
             (*outcome).into()
         } else if let Some(error) = error.downcast_ref::<ReadError>() {
             error.into()
+        } else if let Some(error) = error.downcast_ref::<GroupError>() {
+            match error {
+                GroupError::Read(error) => error.into(),
+                GroupError::Write(outcome) => (*outcome).into(),
+                GroupError::Trimmed => Self::NotYet,
+                GroupError::Usage(_) => Self::Usage,
+            }
         } else if let Some(error) = error.downcast_ref::<ConnectError>() {
             error.into()
         } else if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {

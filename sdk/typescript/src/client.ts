@@ -1,5 +1,6 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
+import { AppReader, ofLater, type Plan } from "./app-reader.js";
 import { settledBy } from "./clock.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
@@ -10,6 +11,8 @@ import { type Action, type Change, FirstPolicy, type Grants, type Invitation } f
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
+import { GroupLog, type Lag } from "./group/log.js";
+import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
 import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
@@ -24,6 +27,7 @@ import { Writer } from "./writer.js";
 
 const TIMEOUT_MS = 30_000;
 const LIFETIME_MS = 30_000;
+const LEASE_MS = { least: 1000, usual: 10_000, most: 3_600_000 };
 const ID = /^[0-9a-f]{64}$/i;
 
 export interface Options {
@@ -77,6 +81,24 @@ export interface ReadOptions extends AccessOptions {
   /** As `resume`, with the cursor that `Reader.save` last stored under this name. */
   savedAs?: string;
 }
+
+export interface AppOptions extends Pick<ReadOptions, "key" | "timeoutMs" | "follow" | "resume"> {
+  /** Where a namespace with no place starts. `last` and `next` hold only for those that are listed now, and only without `resume`. */
+  from?: "earliest" | "last" | "next";
+  /** Is told of each namespace that cannot be read. The default is `console.warn`. If it throws, the loop does. */
+  onError?: (error: ReadError) => void;
+}
+
+/** What a group reads: all of an `app`, or one namespace. The key must read that, and write in the group. */
+export type GroupOptions = ({ app: string } | { ns: string }) & { key?: Signer };
+
+export type WorkerOptions = GroupOptions &
+  Pick<AppOptions, "follow" | "onError"> & {
+    /** How long after its last word the worker loses its shares: from 1 s to 1 h, and 10 s by default. */
+    leaseMs?: number;
+    /** For a caller that keeps the places in its own transactions. It is called for each new claim. */
+    places?: OwnPlaces;
+  };
 
 export class Client {
   readonly network: string;
@@ -273,6 +295,44 @@ export class Client {
     return Reader.open(this.session, spans, this.access(options), keptIn);
   }
 
+  /** Reads every namespace that an app's catalog lists, in batches. A follow takes up later ones too. */
+  async readApp(app: string, options: AppOptions = {}): Promise<AppReader> {
+    const [places, { from = "earliest" }] = [parseCursor(options.resume ?? "", "the cursor"), options];
+    const reader = await this.appReader(
+      { ns: this.id(app), isApp: true },
+      options,
+      places.size > 0 ? ofLater(from) : from,
+    );
+    reader.seek(() => true, places);
+    return reader;
+  }
+
+  /** Joins a group of workers, which share what it reads. `group` is a name, or the ID of another key's group. */
+  async join(group: string, options: WorkerOptions): Promise<Worker> {
+    const { follow = false, leaseMs = LEASE_MS.usual, places } = options;
+    if (!(LEASE_MS.least <= leaseMs && leaseMs <= LEASE_MS.most))
+      throw new RangeError("a lease is from 1 second to 1 hour, in milliseconds");
+    const log = this.groupLog(group, options);
+    const reader = await this.appReader(log.source, options, "earliest");
+    try {
+      await log.create();
+    } catch (error) {
+      reader.close();
+      throw error;
+    }
+    return new Worker(log, reader, { follow, leaseMs: Math.round(leaseMs), places });
+  }
+
+  /** Compares a group's places with its namespaces' heads. */
+  lag(group: string, options: GroupOptions): Promise<Lag> {
+    return this.groupLog(group, options).lag();
+  }
+
+  /** Moves a group to a cursor's places, as it must after a trim or a recovery has passed one. Every worker claims anew. */
+  seek(group: string, cursor: string, options: GroupOptions): Promise<void> {
+    return this.groupLog(group, options).seek(cursor);
+  }
+
   /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
   async head(
     ns: string,
@@ -310,6 +370,31 @@ export class Client {
   /** Open writes become `unknown` and stay in the outbox, so flush writers first. Open reads and later calls throw. */
   close(): void {
     this.session.close();
+  }
+
+  private groupLog(group: string, options: GroupOptions): GroupLog {
+    const ns = this.id("app" in options ? options.app : options.ns);
+    return new GroupLog(this, group, { ns, isApp: "app" in options }, this.signer(options));
+  }
+
+  private async appReader(
+    { ns, isApp }: GroupLog["source"],
+    options: AppOptions,
+    from: Plan["from"],
+  ): Promise<AppReader> {
+    const { key, timeoutMs, follow = false } = options;
+    const { lastSeq: size } = await this.head(ns, options);
+    if (size === 0) throw new ReadError("no_namespace", ns);
+    const onError = (error: ReadError) => {
+      // With no others to go on with, that is the end.
+      if (!isApp) throw error;
+      (options.onError ?? console.warn)(error);
+    };
+    const plan = { from, follow, onError, access: this.access(options), timeoutMs: this.timeout(options) };
+    const source = isApp
+      ? { catalog: await this.read(ns, { key, timeoutMs, follow, from: "earliest" }), size }
+      : ns;
+    return new AppReader(this.session, plan, source);
   }
 
   private async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {

@@ -1,25 +1,22 @@
 /** The entries of one or more namespaces, each in its own order, and the cursor that resumes them. */
 
-import pLimit from "p-limit";
-import { type Budget, Share } from "./budget.js";
-import { Feed, type Owner, type Place, printPlace, type Span } from "./feed.js";
+import type { Budget } from "./budget.js";
+import { Feed, type Place, printPlace, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import type { Access, Queries } from "./queries.js";
+import { Rota } from "./rota.js";
 import { type Store, update } from "./store.js";
 
-/** How many namespaces look for their first entry at once. Each may get 1 MiB. */
-const SEEKING = 16;
+export const CURSOR_LINE = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7}))?$/;
 
 /** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`, and after a recovery `@ERA`. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {
     if (line.trim() === "") return;
-    const parts = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7}))?$/.exec(
-      line.trim().toLowerCase(),
-    );
+    const parts = CURSOR_LINE.exec(line.trim().toLowerCase());
     if (!parts) throw new TypeError(`${where}, line ${at + 1}: give a reader's cursor as it was saved`);
     places.set(parts[1]!, {
       seq: Number(parts[2]),
@@ -41,14 +38,9 @@ export class Reader implements AsyncIterable<Entry> {
   /** A feed has no progress until it has handed on entries. */
   private readonly progress = new Map<Feed, Progress | undefined>();
   private readonly running = new Set<Feed>();
-  /** The feeds that may have entries, in the order in which they get a turn. */
-  private readonly stirred = new Set<Feed>();
-  /** The feeds that wait for room in the budget, in the order in which they get it. */
-  private readonly starved = new Set<Feed>();
-  private woken: (() => void) | undefined;
 
   private constructor(
-    private readonly share: Share,
+    private readonly rota: Rota,
     private readonly keptIn: { store: Store; name: string } | undefined,
   ) {}
 
@@ -59,14 +51,8 @@ export class Reader implements AsyncIterable<Entry> {
     access: Access,
     keptIn: Reader["keptIn"],
   ): Promise<Reader> {
-    const reader = new Reader(new Share(budget), keptIn);
-    const owner: Owner = {
-      share: reader.share,
-      wake: (feed) => reader.stir(feed),
-      starve: (feed) => reader.starved.add(feed),
-      inTurn: pLimit(SEEKING),
-    };
-    for (const [ns, span] of spans) reader.running.add(new Feed(queries, ns, access, span, owner));
+    const reader = new Reader(new Rota(budget), keptIn);
+    for (const [ns, span] of spans) reader.running.add(new Feed(queries, ns, access, span, reader.rota));
     try {
       await Promise.all([...reader.running].map((feed) => feed.start()));
     } catch (error) {
@@ -128,34 +114,22 @@ export class Reader implements AsyncIterable<Entry> {
   close(): void {
     for (const feed of this.running) feed.close();
     this.running.clear();
-    this.woken?.();
-  }
-
-  private stir(feed: Feed): void {
-    this.stirred.add(feed);
-    this.woken?.();
-  }
-
-  private nextFeed(): Feed | undefined {
-    const queue = this.starved.size > 0 && this.share.mayAsk ? this.starved : this.stirred;
-    const [feed] = queue;
-    if (feed) queue.delete(feed);
-    return feed;
+    this.rota.wake();
   }
 
   private async *turns() {
     try {
       while (this.running.size > 0) {
-        const feed = this.nextFeed();
+        const feed = this.rota.next();
         if (!feed) {
-          await new Promise<void>((resolve) => (this.woken = resolve));
+          await this.rota.sleep();
           continue;
         }
         const batch = this.running.has(feed) ? feed.next() : undefined;
         if (batch) {
           const progress = { seq: batch.entries[0]!.seq - 1, page: batch.page };
           this.progress.set(feed, progress);
-          this.stirred.add(feed);
+          this.rota.wake(feed);
           yield { entries: batch.entries, progress };
         } else if (feed.isDone && this.running.delete(feed)) {
           feed.close();

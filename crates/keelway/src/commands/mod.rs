@@ -6,6 +6,7 @@ mod change;
 mod closing;
 mod create;
 mod fate;
+mod feed;
 mod key;
 mod lines;
 mod ns;
@@ -43,7 +44,7 @@ pub enum UserCommand {
     Write(write::Args),
     /// Print a namespace's entries in order
     Read(read::Args),
-    /// Run a command on each batch of entries, and move on only once it has succeeded
+    /// Feed entries to a command, a webhook or PostgreSQL, alone or in a group of workers
     Pipe(pipe::Args),
     /// Give keys a role in a namespace
     Grant(rights::Grant),
@@ -94,7 +95,7 @@ impl UserCommand {
             Self::Key(command) => command.run(context, out),
             Self::Ns(command) => command.run(context, out).await,
             Self::Write(args) => args.run(context, out).await,
-            Self::Pipe(args) => args.run(context).await,
+            Self::Pipe(args) => args.run(context, out).await,
             Self::Read(args) => args.run(context, out).await,
             Self::Grant(args) => args.run(context, out).await,
             Self::Revoke(args) => args.run(context, out).await,

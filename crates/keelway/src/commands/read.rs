@@ -1,10 +1,11 @@
 //! `keelway read`.
 
+use super::feed::{Feed, Line};
 use crate::print::{self, Escaped, Out};
-use crate::{context::Context, exit::Exit, files, values};
+use crate::{context::Context, exit::Exit, values};
 use anyhow::{Context as _, Result, ensure};
-use keelway_client::{Access, Cursor, Read, Reader, Start};
-use keelway_format::{Entry, Seq, json::EntryJson};
+use keelway_client::{Access, Read, Start};
+use keelway_format::{Entry, Seq};
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
@@ -12,16 +13,17 @@ use std::path::PathBuf;
 #[derive(clap::Args)]
 pub struct Source {
     /// A namespace's name or ID
-    ns: String,
+    #[arg(required_unless_present = "app")]
+    ns: Option<String>,
+    /// In place of NS: every namespace that this app's catalog lists, and with --follow later ones too
+    #[arg(long, conflicts_with = "ns")]
+    pub app: Option<String>,
     /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
     #[arg(long, value_name = "N", default_value = "earliest", value_parser = start)]
     from: Start,
-    /// The last entry
-    #[arg(long, value_name = "N")]
-    to: Option<Seq>,
     /// Wait for new entries
     #[arg(long, short)]
-    follow: bool,
+    pub follow: bool,
     /// Go on from the place saved in this file, and save it after each batch
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
@@ -35,6 +37,9 @@ pub struct Source {
 pub struct Args {
     #[command(flatten)]
     pub source: Source,
+    /// The last entry
+    #[arg(long, value_name = "N")]
+    to: Option<Seq>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,
@@ -53,53 +58,37 @@ pub fn start(text: &str) -> Result<Start, &'static str> {
 }
 
 impl Source {
-    pub async fn open(&self, context: &Context) -> Result<Reader> {
-        let ns = context.ns(&self.ns)?;
+    /// The namespace, or the app's catalog.
+    pub fn ns(&self, context: &Context) -> Result<keelway_format::NsId> {
+        context.ns(self.app.as_ref().or(self.ns.as_ref()).expect("one is required"))
+    }
+
+    pub async fn open(&self, context: &Context, to: Option<Seq>) -> Result<Feed> {
         let access = match &self.token {
+            Some(_) if self.app.is_some() => {
+                return Err(Exit::Usage.because("a token is for one namespace: read an app with a key"));
+            }
             Some(text) => Access::Token(
                 (values::text_or_file(text)?.parse().ok())
                     .context("--token is neither what `keelway token` printed nor a file that holds it")?,
             ),
             None => context.access()?,
         };
-        let mut read = Read { access, from: self.from, to: self.to, follow: self.follow, ..Read::new(ns) };
-        if let Some(path) = &self.cursor
-            && let Some(text) = files::read_text_if_there(path)?.filter(|text| !text.trim().is_empty())
-        {
-            let cursor: Cursor = text.parse().with_context(|| format!("in {}", path.display()))?;
-            ensure!(
-                cursor.ns == ns,
-                "{} is a place in namespace {}: use another file",
-                path.display(),
-                cursor.ns
-            );
-            read.from = Start::After(cursor);
-        }
-        let from_earliest = read.from == Start::Earliest;
-        let mut reader = context.client()?.read(read).await?;
-        if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
-            print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
-        }
-        Ok(reader)
-    }
-
-    pub fn save(&self, reader: &mut Reader) -> Result<()> {
-        self.cursor.iter().try_for_each(|path| files::replace(path, format!("{}\n", reader.cursor())))
+        let read = Read { access, from: self.from, to, follow: self.follow, ..Read::new(self.ns(context)?) };
+        Feed::open(context.client()?, read, self.app.is_some(), self.cursor.clone()).await
     }
 }
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let mut reader = self.source.open(context).await?;
-        let (to_terminal, has_cursor) = (std::io::stdout().is_terminal(), self.source.cursor.is_some());
+        let mut feed = self.source.open(context, self.to).await?;
+        let has_cursor = self.source.cursor.is_some();
         loop {
             if has_cursor {
                 // The place must not outlast the entries before it.
                 out.sync()?;
-                self.source.save(&mut reader)?;
             }
-            let Some(batch) = print::unless_closed(reader.next_batch()).await? else { return Ok(Exit::Done) };
-            let batch = batch?;
+            let Some(batch) = print::unless_closed(feed.next()).await?? else { return feed.finish().await };
             ensure!(
                 !(has_cursor && out.is_piped()?),
                 Exit::Usage.because(
@@ -107,24 +96,32 @@ impl Args {
                      `keelway pipe NS --cursor FILE --exec CMD`, or append the output to a file"
                 )
             );
-            for entry in &batch.entries {
-                match (self.raw, entry.write.payload()) {
-                    (false, _) => print_entry(out, entry)?,
-                    (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
-                    (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
-                    (true, None) => {}
-                }
-            }
-            out.flush()?;
+            self.print(out, &batch.entries)?;
         }
+    }
+
+    fn print(&self, out: &mut Out, entries: &[Entry]) -> Result<()> {
+        let to_terminal = std::io::stdout().is_terminal();
+        for entry in entries {
+            match (self.raw, entry.write.payload()) {
+                (false, _) => print_entry(out, entry, self.source.app.is_some())?,
+                (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
+                (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
+                (true, None) => {}
+            }
+        }
+        out.flush()
     }
 }
 
-fn print_entry(out: &mut Out, entry: &Entry) -> Result<()> {
+fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool) -> Result<()> {
     if out.json {
-        return out.json(&EntryJson::new(entry));
+        return out.json(&Line::new(entry, with_ns));
     }
     let Entry { seq, time, write } = entry;
+    if with_ns {
+        out.raw(format!("{}  ", write.body.ns).as_bytes())?;
+    }
     let signer = write.signatures().next().map(|(key, _)| key).unwrap_or_default();
     let signer = format!("{:.1$}", signer.printed(), keelway_format::Printed::SHORT_CHARS);
     match write.payload() {

@@ -6,6 +6,7 @@ mod basics;
 mod exports;
 mod fates;
 mod founders;
+mod groups;
 mod input;
 mod moves;
 mod output;

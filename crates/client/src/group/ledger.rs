@@ -1,0 +1,294 @@
+//! What a group's log adds up to: who holds which shares, and each namespace's place.
+//!
+//! It depends only on the entries and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
+
+use super::{Claim, Shares};
+use keelway_format::{Action, Era, NsId, Seq, Time};
+use keelway_protocol::Cursor;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// This many cursors fit one payload.
+pub(super) const PLACES_PER_RECORD: usize = 4096;
+/// A fence has its era above this many bits.
+const SEQ_BITS: u32 = 40;
+
+/// The payload of a group's entry. Any other payload is passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub(super) enum Record {
+    /// Ends the worker's last claim. It gets those of the shares that nobody else holds.
+    Claim {
+        worker: String,
+        lease_ms: u32,
+        shares: Shares,
+    },
+    /// Renews the lease and saves places, if the claim still stands. It is `done` if nobody need wait for its shares.
+    Save {
+        worker: String,
+        fence: u64,
+        places: Vec<Cursor>,
+        done: bool,
+    },
+    Leave {
+        worker: String,
+    },
+    /// Sets places, and ends every claim.
+    Seek {
+        places: Vec<Cursor>,
+    },
+    /// One of the `parts` that together are the ledger after entry `at`.
+    Snapshot {
+        at: Seq,
+        part: usize,
+        parts: usize,
+        workers: BTreeMap<String, Member>,
+        done_at: Vec<Seq>,
+        era: Era,
+        places: Vec<Cursor>,
+    },
+}
+
+impl Record {
+    pub fn action(&self) -> Action {
+        Action::data(serde_json::to_vec(self).expect("a record is JSON"))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Member {
+    fence: u64,
+    shares: Shares,
+    lease_ms: u32,
+    /// The log time at which its lease ends.
+    until: u64,
+}
+
+impl Member {
+    fn claim(&self) -> Claim {
+        Claim { fence: self.fence, shares: self.shares }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Ledger {
+    /// The last entry that it has taken.
+    pub seq: Seq,
+    /// That of the last `Resume`.
+    pub era: Era,
+    workers: BTreeMap<String, Member>,
+    /// For each share, the last entry that called it done.
+    done_at: [Seq; Shares::COUNT as usize],
+    places: BTreeMap<NsId, Cursor>,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self { seq: 0, era: 0, workers: BTreeMap::new(), done_at: [0; _], places: BTreeMap::new() }
+    }
+}
+
+impl Ledger {
+    pub fn take(&mut self, seq: Seq, time: Time, record: Option<Record>) {
+        self.seq = seq;
+        self.workers.retain(|_, member| member.until > time.0);
+        match record {
+            Some(Record::Claim { worker, lease_ms, shares }) => {
+                self.workers.remove(&worker);
+                let (shares, fence) = (self.unheld(shares), (u64::from(self.era) << SEQ_BITS) + seq);
+                self.workers.insert(
+                    worker,
+                    Member { fence, shares, lease_ms, until: time.plus_ms(lease_ms.into()).0 },
+                );
+            }
+            Some(Record::Save { worker, fence, places, done }) => {
+                let Some(member) = self.workers.get_mut(&worker).filter(|member| member.fence == fence)
+                else {
+                    return;
+                };
+                member.until = time.plus_ms(member.lease_ms.into()).0;
+                let shares = member.shares;
+                self.set_places(places.into_iter().filter(|cursor| shares.covers(cursor.ns)));
+                shares.iter().filter(|_| done).for_each(|share| self.done_at[usize::from(share)] = seq);
+            }
+            Some(Record::Leave { worker }) => drop(self.workers.remove(&worker)),
+            Some(Record::Seek { places }) => {
+                self.workers.clear();
+                self.set_places(places);
+            }
+            Some(Record::Snapshot { .. }) | None => {}
+        }
+    }
+
+    fn set_places(&mut self, places: impl IntoIterator<Item = Cursor>) {
+        self.places.extend(places.into_iter().map(|cursor| (cursor.ns, cursor)));
+    }
+
+    fn unheld(&self, shares: Shares) -> Shares {
+        self.workers.values().fold(shares, |shares, member| shares.without(member.shares))
+    }
+
+    pub fn claim(&self, worker: &str) -> Option<Claim> {
+        self.workers.get(worker).map(Member::claim)
+    }
+
+    pub fn claims_at(&self, time: Time) -> Vec<(String, Claim)> {
+        let living = self.workers.iter().filter(|(_, member)| member.until > time.0);
+        living.map(|(worker, member)| (worker.clone(), member.claim())).collect()
+    }
+
+    /// When the first of the other workers' leases ends.
+    pub fn first_end_beside(&self, worker: &str) -> Option<Time> {
+        self.workers.iter().filter(|(other, _)| *other != worker).map(|(_, member)| Time(member.until)).min()
+    }
+
+    pub fn place(&self, ns: NsId) -> Option<Cursor> {
+        self.places.get(&ns).copied()
+    }
+
+    pub fn places(&self) -> impl ExactSizeIterator<Item = Cursor> {
+        self.places.values().copied()
+    }
+
+    /// Whether this worker is the one that keeps the log short.
+    pub fn is_first(&self, worker: &str) -> bool {
+        self.workers.keys().next().is_some_and(|first| first == worker)
+    }
+
+    /// Whether every share has been called done after entry `seq`.
+    pub fn is_done_since(&self, seq: Seq) -> bool {
+        self.done_at.iter().all(|at| *at > seq)
+    }
+
+    /// What a worker should hold now. Each keeps its shares up to an even part, and they fill up from the free ones
+    /// in the order of their IDs, so no two ask for the same.
+    pub fn due(&self, worker: &str) -> Shares {
+        let mut held = BTreeMap::from([(worker, Shares::NONE)]);
+        held.extend(self.workers.iter().map(|(worker, member)| (worker.as_str(), member.shares)));
+        let (mut free, count, all) =
+            (self.unheld(Shares::ALL).iter(), held.len(), usize::from(Shares::COUNT));
+        let mut parts = held.into_iter().enumerate().map(|(rank, (one, shares))| {
+            let part = all / count + usize::from(rank < all % count);
+            (one, Shares::collect(shares.iter().chain(&mut free).take(part)))
+        });
+        parts.find(|(one, _)| *one == worker).expect("it is among them").1
+    }
+
+    pub fn snapshot(&self) -> Vec<Record> {
+        let (mut places, parts) = (self.places(), self.places.len() / PLACES_PER_RECORD + 1);
+        let part = |part| {
+            let (workers, done_at) = (self.workers.clone(), self.done_at.into());
+            let places = places.by_ref().take(PLACES_PER_RECORD).collect();
+            Record::Snapshot { at: self.seq, part, parts, workers, done_at, era: self.era, places }
+        };
+        (0..parts).map(part).collect()
+    }
+
+    /// The ledger after entry `seq`, if these records hold its whole snapshot.
+    pub fn restore<'a>(seq: Seq, records: impl Iterator<Item = &'a Record>) -> Option<Self> {
+        let (mut ledger, mut found) = (Self { seq, ..Self::default() }, std::collections::BTreeSet::new());
+        for record in records {
+            let Record::Snapshot { at, part, parts, workers, done_at, era, places } = record else {
+                continue;
+            };
+            if *at == seq && found.insert(*part) {
+                (ledger.workers, ledger.done_at, ledger.era) =
+                    (workers.clone(), done_at[..].try_into().ok()?, *era);
+                ledger.set_places(places.iter().copied());
+                if found.len() == *parts {
+                    return Some(ledger);
+                }
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    fn cursor(number: u16, seq: Seq) -> Cursor {
+        let mut ns = NsId::default();
+        ns.0[30..].copy_from_slice(&number.to_be_bytes());
+        Cursor { ns, seq, root: None, era: 0 }
+    }
+
+    fn claim(ledger: &mut Ledger, worker: &str, shares: Shares, time: u64) -> Claim {
+        ledger.take(
+            ledger.seq + 1,
+            Time(time),
+            Some(Record::Claim { worker: worker.into(), lease_ms: 100, shares }),
+        );
+        ledger.claim(worker).unwrap()
+    }
+
+    fn save(ledger: &mut Ledger, worker: &str, claim: Claim, places: Vec<Cursor>, time: u64) {
+        let record = Record::Save { worker: worker.into(), fence: claim.fence, places, done: false };
+        ledger.take(ledger.seq + 1, Time(time), Some(record));
+    }
+
+    #[test]
+    fn a_worker_past_its_lease_moves_no_place() {
+        let mut ledger = Ledger::default();
+        let old = claim(&mut ledger, "a", Shares::ALL, 0);
+        save(&mut ledger, "a", old, vec![cursor(1, 5)], 50);
+        assert_eq!(claim(&mut ledger, "b", Shares::ALL, 149).shares, Shares::NONE);
+        let new = claim(&mut ledger, "b", Shares::collect([1]), 150);
+        save(&mut ledger, "a", old, vec![cursor(1, 9)], 151);
+        save(&mut ledger, "b", new, vec![cursor(2, 9)], 152);
+        assert!(new.fence > old.fence && ledger.claim("a").is_none());
+        assert_eq!(Vec::from_iter(ledger.places()), [cursor(1, 5)]);
+    }
+
+    #[test]
+    fn no_share_is_held_twice_and_the_workers_come_to_even_parts() {
+        for seed in 0..200 {
+            let (mut dice, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::default());
+            let workers = Vec::from_iter((0..dice.random_range(1..70)).map(|number| number.to_string()));
+            let (mut views, mut time) = (vec![ledger.clone()], 0);
+            for _ in 0..100 {
+                // It acts on a view of any age.
+                let worker = &workers[dice.random_range(0..workers.len())];
+                time += dice.random_range(0..20);
+                claim(&mut ledger, worker, views[dice.random_range(0..views.len())].due(worker), time);
+                let held: usize = ledger.workers.values().map(|member| member.shares.iter().count()).sum();
+                assert_eq!(held + ledger.unheld(Shares::ALL).iter().count(), 64, "seed {seed}");
+                views.push(ledger.clone());
+            }
+            for worker in workers.iter().cycle().take(3 * workers.len()) {
+                let due = ledger.due(worker);
+                claim(&mut ledger, worker, due, time);
+            }
+            assert_eq!(ledger.unheld(Shares::ALL), Shares::NONE, "seed {seed}");
+            for worker in &workers {
+                let shares = ledger.claim(worker).unwrap().shares;
+                assert_eq!(shares, ledger.due(worker), "seed {seed}");
+                assert!(shares.iter().count().abs_diff(64 / workers.len()) <= 1, "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_whole_snapshot_restores_the_ledger() {
+        for count in [0, 4096, 9000] {
+            let mut ledger = Ledger { era: 2, ..Ledger::default() };
+            let all = claim(&mut ledger, "a", Shares::ALL, 0);
+            let longest =
+                |number| Cursor { root: Some(Default::default()), era: 1 << 20, ..cursor(number, 1 << 52) };
+            save(&mut ledger, "a", all, (0..count).map(longest).collect(), 1);
+            let sent = |record: &Record| {
+                let payload = serde_json::to_vec(record).unwrap();
+                assert!(payload.len() <= keelway_format::limits::PAYLOAD_BYTES);
+                serde_json::from_slice(&payload).unwrap()
+            };
+            let parts: Vec<Record> = ledger.snapshot().iter().map(sent).collect();
+            assert_eq!(Ledger::restore(2, parts.iter().rev()), Some(ledger));
+            assert_eq!(
+                (Ledger::restore(2, parts[1..].iter()), Ledger::restore(1, parts.iter())),
+                (None, None)
+            );
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! `keelway pipe`: feeds batches to a command, a webhook or PostgreSQL, and moves on once each is taken.
+
+mod lag;
+mod postgres;
+mod webhook;
+
+use super::feed::{Feed, Line};
+use super::read::Source;
+use crate::{context::Context, exit::Exit, print::Out, signals};
+use anyhow::{Context as _, Result, bail, ensure};
+use keelway_client::{AppBatch, Cursor, Group};
+use keelway_format::Seq;
+use postgres::Postgres;
+use std::io::ErrorKind;
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio_util::sync::CancellationToken;
+use webhook::Webhook;
+
+#[derive(clap::Args)]
+#[group(id = "pipe")]
+pub struct Args {
+    #[command(flatten)]
+    pub source: Source,
+    /// A shell command, which gets each batch as the lines of `read --json`, and exits with 0 once it has dealt with them
+    #[arg(long, value_name = "CMD")]
+    exec: Option<String>,
+    /// An http:// or https:// URL to post those lines to, or a postgres:// URL. A number is the last entry
+    #[arg(long, value_name = "URL|N")]
+    to: Option<String>,
+    /// The table that PostgreSQL gets the entries in
+    #[arg(long, value_name = "NAME", default_value = "keelway_entries", requires = "to")]
+    table: String,
+    /// Share the namespaces with this group's other workers, and keep the places there
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from"])]
+    group: Option<String>,
+    /// How long the others wait before they take over from this worker, if it goes silent
+    #[arg(long, default_value = "10s", value_parser = keelway_node::duration::parse, requires = "group")]
+    lease: Duration,
+    /// Only print the group's workers, and how far it is behind
+    #[arg(long, requires = "group", conflicts_with_all = ["exec", "to", "follow"])]
+    lag: bool,
+    /// Only move the group to these places, each as NAMESPACE:NUMBER of the last entry to pass over
+    #[arg(long, value_name = "CURSOR", num_args = 1.., requires = "group", conflicts_with_all = ["exec", "to", "follow", "lag"])]
+    seek: Vec<Cursor>,
+}
+
+enum Sink {
+    Command(String),
+    Webhook(Webhook),
+    Postgres(Postgres),
+}
+
+impl Args {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let group = self.group(context)?;
+        match &group {
+            Some(group) if self.lag => return lag::show(context, group, out).await,
+            Some(group) if !self.seek.is_empty() => {
+                context.client()?.seek(group, &self.seek).await?;
+                return Ok(Exit::Done);
+            }
+            _ => {}
+        }
+        let last: Option<Seq> = self.to.as_ref().and_then(|to| to.parse().ok());
+        let sink = match (&self.exec, self.to.as_deref().filter(|_| last.is_none()), &group) {
+            (.., Some(_)) if last.is_some() => {
+                bail!(Exit::Usage.because("a group has no last entry: leave out --to"))
+            }
+            (Some(command), None, _) => Sink::Command(command.clone()),
+            (None, Some(url), _) if !url.starts_with("postgres") => {
+                Sink::Webhook(Webhook::new(url, context.global.timeout, self.source.follow)?)
+            }
+            (None, Some(url), Some(group)) => {
+                let id = group.id(context.client()?);
+                Sink::Postgres(Postgres::open(url, &self.table, id, context.global.timeout).await?)
+            }
+            (None, Some(_), None) => {
+                bail!(Exit::Usage.because("PostgreSQL keeps a group's places: add --group NAME"))
+            }
+            _ => bail!(Exit::Usage.because("give either --exec CMD or --to URL")),
+        };
+        let (mut feed, stop) = match group {
+            Some(group) => {
+                let group = Group { own_places: matches!(sink, Sink::Postgres(_)), ..group };
+                (Feed::of_group(context.client()?.join(group).await?), signals::defer()?)
+            }
+            None => (self.source.open(context, last).await?, CancellationToken::new()),
+        };
+        match sink.drain(&mut feed, &stop, self.source.app.is_some()).await {
+            Ok(()) => feed.finish().await,
+            Err(error) => {
+                feed.abandon().await;
+                Err(error)
+            }
+        }
+    }
+
+    fn group(&self, context: &Context) -> Result<Option<Group>> {
+        let Some(name) = &self.group else { return Ok(None) };
+        let (is_app, follow, lease) = (self.source.app.is_some(), self.source.follow, self.lease);
+        Ok(Some(Group {
+            is_app,
+            follow,
+            lease,
+            ..Group::of_app(name, self.source.ns(context)?, &context.signer()?.key)
+        }))
+    }
+}
+
+impl Sink {
+    async fn drain(&self, feed: &mut Feed, stop: &CancellationToken, with_ns: bool) -> Result<()> {
+        let places = async |claim| match self {
+            Self::Postgres(database) => database.take_up(claim).await,
+            _ => unreachable!("the others' places are in the group"),
+        };
+        while let Some(batch) = stop.run_until_cancelled(feed.next_with(places)).await.transpose()?.flatten()
+        {
+            self.take(&batch, with_ns, stop).await.with_context(|| {
+                let (first, last) = (batch.entries[0].seq, batch.entries[batch.entries.len() - 1].seq);
+                let entries = if with_ns {
+                    format!("{} entries", batch.entries.len())
+                } else {
+                    format!("entries {first} to {last}")
+                };
+                format!("the place has not moved past {entries}")
+            })?;
+        }
+        if let Some(worker) = feed.worker() {
+            worker.commit().await?;
+        }
+        Ok(())
+    }
+
+    async fn take(&self, batch: &AppBatch, with_ns: bool, stop: &CancellationToken) -> Result<()> {
+        let fence = batch.claim.map(|claim| claim.fence);
+        match self {
+            Self::Command(command) => {
+                let status = run(command, fence, &Line::all(&batch.entries, with_ns))
+                    .await
+                    .context("cannot run the command")?;
+                ensure!(status.success(), "the command ended with {status}");
+                Ok(())
+            }
+            Self::Webhook(webhook) => webhook.post(fence, Line::all(&batch.entries, true).into(), stop).await,
+            Self::Postgres(database) => database.book(batch).await,
+        }
+    }
+}
+
+async fn run(command: &str, fence: Option<u64>, input: &[u8]) -> std::io::Result<ExitStatus> {
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", command]).envs(fence.map(|fence| ("KEELWAY_FENCE", fence.to_string())));
+    let mut child = shell.stdin(Stdio::piped()).spawn()?;
+    let mut stdin = child.stdin.take().expect("it was asked for");
+    match stdin.write_all(input).await {
+        // A command may stop reading early. Only its exit says what it has taken.
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => return Err(error),
+        _ => drop(stdin),
+    }
+    child.wait().await
+}

@@ -1,0 +1,184 @@
+//! Reading a whole app, alone and in a group. `examples/settle` has the tests that need PostgreSQL.
+
+use crate::shell::{Shell, text};
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+/// An app of `count` lots with no data.
+fn with_lots(count: usize) -> Shell {
+    let shell = Shell::with_network(3);
+    shell.ok(&format!("seq -f lot%g {count} | keelway ns create - --app house"));
+    shell
+}
+
+/// Checks that each namespace's entries come as 1, 2, 3 and on, and returns how many namespaces there are.
+#[track_caller]
+fn whole(lines: &[Value]) -> usize {
+    let mut last = BTreeMap::new();
+    for line in lines {
+        let seq = last.entry(text(&line["ns"])).or_insert(0);
+        *seq += 1;
+        assert_eq!(line["seq"], *seq, "{line}");
+    }
+    last.len()
+}
+
+fn lines_of(shell: &Shell, files: &str) -> Vec<Value> {
+    shell.ok(&format!("cat {files}")).lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// Waits until the group's lag, as JSON, meets a condition in jq.
+fn await_lag(shell: &Shell, condition: &str) {
+    shell.ok(&format!(
+        "until keelway pipe --app house --group g --lag --json | jq -e '{condition}'; do ((SECONDS < 60)); sleep 0.1; done"
+    ));
+}
+
+#[test]
+fn an_app_is_read_whole_and_one_bad_namespace_stops_no_other() {
+    let shell = with_lots(5);
+    shell.ok(
+        "for n in 1 2 3 4; do seq 3 | keelway write lot$n --lines; done; keelway write house 'no listing'",
+    );
+    let all = shell.json_lines(0, "keelway read --app house");
+    assert_eq!((whole(&all), all.len()), (5, 17));
+    assert_eq!(shell.data("keelway read --app house --from last"), ["3"; 4]);
+
+    shell.ok("keelway key new clerk; for ns in house lot1 lot2 lot3; do keelway grant $ns clerk --role reader; done");
+    shell.ok("keelway ns trim lot2 --below 4; keelway ns delete lot3");
+    let ran = shell.exits(5, "keelway read --app house --key clerk --raw | sort");
+    assert_eq!(ran.stdout, "1\n2\n3\n3\n");
+    assert!(ran.stderr.contains("2 of the namespaces could not be read"), "{}", ran.stderr);
+}
+
+#[test]
+fn a_follow_takes_up_later_namespaces_and_those_that_it_is_granted_later() {
+    let shell = with_lots(2);
+    shell.ok("keelway key new clerk; for ns in house lot1; do keelway grant $ns clerk --role reader; done");
+    let follower = shell.start("keelway read --app house --follow --json --key clerk");
+    let mut lines = vec![follower.next().unwrap()];
+    shell.ok("keelway grant lot2 clerk --role reader; keelway ns create later --app house --public; keelway write later bid");
+    let total = shell.json_lines(0, "keelway read --app house").len();
+    lines.extend((1..total).map(|_| follower.next().unwrap()));
+    assert_eq!(whole(&lines), 3);
+}
+
+#[test]
+fn an_apps_places_are_kept_in_a_file_whose_last_line_may_be_torn() {
+    let shell = with_lots(3);
+    let pipe = "keelway pipe --app house --from next --cursor places --exec cat";
+    assert_eq!(shell.ok(pipe), "");
+    shell.ok("keelway write lot1 one; printf %s:9 $(keelway ns show lot1 --json | jq -r .ns) >> places");
+    shell.ok("keelway ns create later --app house; keelway write later two");
+    shell.fails(1, "keelway pipe --app house --cursor places --exec false", "has not moved");
+    let mut got = shell.data(pipe);
+    got.sort();
+    assert_eq!((got, shell.ok(pipe)), (vec!["one".into(), "two".into()], String::new()));
+}
+
+#[test]
+fn a_groups_place_moves_only_when_the_command_succeeds() {
+    let shell = with_lots(20);
+    for source in ["--app house", "lot1"] {
+        let pipe = |command: &str| format!("keelway pipe {source} --group g --lease 2s --exec '{command}'");
+        shell.fails(1, &pipe("exit 7"), "exit status: 7");
+        shell.exits(137, &format!("{}; exit $?", pipe("kill -9 $PPID")));
+        let steady = |command: &str| pipe(command).replace("2s", "1m");
+        assert_eq!(
+            shell.ok(&format!("{} | sort", steady("cat"))),
+            shell.ok(&format!("keelway read {source} --json | sort"))
+        );
+        assert_eq!(shell.ok(&steady("echo again")), "");
+        shell.ok("keelway write lot1 late");
+        let lag = shell.json(0, &format!("keelway pipe {source} --group g --lag"));
+        assert_eq!((&lag["lag"], &lag["workers"]), (&1.into(), &Value::Array(vec![])));
+        assert_eq!(shell.data(&steady("cat")), ["late"]);
+        let place = format!("{}:{}", text(&lag["behind"][0]["ns"]), lag["behind"][0]["seq"]);
+        shell.ok(&format!("keelway pipe {source} --group g --seek {place}"));
+        assert_eq!(shell.data(&steady("cat")), ["late"]);
+    }
+    shell.fails(2, "keelway pipe lot1 --group $(keelway ns create lot2) --exec cat", "not of a group");
+    shell.fails(2, "keelway pipe lot1 --group '' --exec cat", "1 to 128 bytes");
+    shell.fails(5, "keelway pipe absent --group g --exec cat", "no such namespace");
+}
+
+#[test]
+fn workers_that_come_and_go_share_the_app_and_repeat_nothing() {
+    let shell = with_lots(200);
+    let start = |name: &str| {
+        shell.start(&format!(
+            "keelway pipe --app house --group g --follow --lease 5m --exec 'flock all tee -a all >> {name}'"
+        ))
+    };
+    let workers = ["a", "b", "c"].map(start);
+    await_lag(&shell, ".lag == 0 and ([.workers[].shares] | sort) == [21, 21, 22]");
+    shell.ok("rm -f a b c; seq -f later%g 200 | keelway ns create - --app house");
+    await_lag(&shell, ".lag == 0");
+    assert!(["a", "b", "c"].iter().all(|name| whole(&lines_of(&shell, name)) > 20));
+
+    workers[0].signal("TERM");
+    shell.ok("seq -f last%g 100 | keelway ns create - --app house");
+    await_lag(&shell, ".lag == 0 and [.workers[].shares] == [32, 32]");
+    assert_eq!(whole(&lines_of(&shell, "all")), 500);
+}
+
+#[test]
+fn a_frozen_worker_loses_its_shares_and_comes_back_under_a_higher_fence() {
+    let shell = with_lots(1);
+    let start = || {
+        shell.start("keelway pipe --app house --group g --follow --lease 2s --exec 'jq -c \".fence = $KEELWAY_FENCE\"'")
+    };
+    let until = |worker: &crate::shell::Running, data: &str| {
+        shell.ok(&format!("keelway write lot1 {data}"));
+        let line = std::iter::from_fn(|| worker.next()).find(|line| line["data"] == data).unwrap();
+        await_lag(&shell, ".lag == 0");
+        line["fence"].as_u64().unwrap()
+    };
+    let frozen = start();
+    let first = until(&frozen, "one");
+    frozen.signal("STOP");
+    let second = until(&start(), "two");
+    frozen.signal("CONT");
+    assert!(first < second && second < until(&frozen, "three"));
+}
+
+#[test]
+fn a_long_group_is_cut_back_to_a_snapshot_that_keeps_its_places() {
+    let shell = with_lots(10);
+    let pipe = "keelway pipe --app house --group g --exec cat";
+    shell.ok(pipe);
+    let group = text(&shell.json(0, "keelway pipe --app house --group g --lag")["group"]);
+    for _ in 0..2 {
+        shell.ok(&format!(
+            "for n in 1 2; do head -c 900000 /dev/zero | keelway write {group}; done; keelway write lot1 bid"
+        ));
+        assert_eq!(shell.data(pipe), ["bid"]);
+        assert!(shell.ok(&format!("keelway read {group} --raw")).len() < 10_000);
+        assert_eq!(shell.ok(pipe), "");
+    }
+    shell.ok(&format!("keelway ns trim {group} --below $(keelway ns show {group} --json | jq .last_seq)"));
+    shell.fails(5, pipe, "use a new group");
+}
+
+#[test]
+fn a_webhook_gets_a_batch_again_until_it_takes_it() {
+    use axum::http::StatusCode;
+    let shell = with_lots(1);
+    let (runtime, bodies) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let pipe = format!("keelway pipe lot1 --group g --to http://{}/", listener.local_addr().unwrap());
+    let seen = bodies.clone();
+    let answer = async move |body: String| {
+        let mut seen = seen.lock().unwrap();
+        seen.push(body);
+        (StatusCode::from_u16([302, 400, 503, 429, 204][seen.len() - 1]).unwrap(), [("location", "/")])
+    };
+    runtime.spawn(
+        axum::serve(listener, axum::Router::new().route("/", axum::routing::post(answer))).into_future(),
+    );
+    shell.fails(1, &pipe, "302");
+    shell.fails(1, &pipe, "400");
+    shell.ok(&format!("{pipe}; {pipe}"));
+    assert_eq!(*bodies.lock().unwrap(), vec![shell.ok("keelway read --app house --json") + "\n"; 5]);
+}

@@ -1,0 +1,184 @@
+/** A group's namespace: reading it into a ledger, writing records, and keeping it short. */
+
+import { listedBy } from "../app-reader.js";
+import type { Client } from "../client.js";
+import type { Entry } from "../format/page.js";
+import type { Signer } from "../format/write.js";
+import { ReadError, saved, type Written } from "../outcome.js";
+import { parseCursor, type Reader } from "../reader.js";
+import { type Claim, type GroupRecord, inRecords, Ledger, recordOf } from "./ledger.js";
+import { printPlace } from "../feed.js";
+import { toBytes } from "../format/codec.js";
+import pLimit from "p-limit";
+
+const NAME_BYTES = 128;
+/** The log is cut back to a snapshot once it is this large, and twice as large as that. */
+const SNAPSHOT_AFTER_BYTES = 1 << 20;
+/** About what an entry takes beside its payload, and a place within one. */
+const BYTES = { entry: 200, place: 140 };
+/** How many heads are asked for at once, for a lag. */
+const HEADS_IN_FLIGHT = 1024;
+
+/** How far a group is behind. */
+export interface Lag {
+  /** The namespace that holds the group's claims and places. */
+  group: string;
+  /** The entries that the group has yet to commit. */
+  total: number;
+  /** The same for each namespace that has any, or why it cannot be read. */
+  behind: Map<string, number | ReadError>;
+  /** The workers whose leases run, by their IDs. */
+  workers: Map<string, Claim>;
+}
+
+export class GroupLog {
+  readonly ns: string;
+  ledger = new Ledger();
+  /** The latest log time that it has seen. */
+  time = 0;
+  private readonly prefix: string;
+  private bytesSinceSnapshot = 0;
+  private reader: Reader | undefined;
+  private isClosed = false;
+
+  constructor(
+    private readonly client: Client,
+    private readonly name: string,
+    readonly source: { ns: string; isApp: boolean },
+    private readonly key: Signer,
+  ) {
+    if (!name || toBytes(name).length > NAME_BYTES) throw new RangeError("a group's name has 1 to 128 bytes");
+    this.prefix = `group/${source.isApp ? "app" : "ns"}/${source.ns}/`;
+    this.ns = /^[0-9a-f]{64}$/i.test(name)
+      ? name.toLowerCase()
+      : client.namespace(this.prefix + name, key.public);
+  }
+
+  get isLong(): boolean {
+    return (
+      this.bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, 2 * BYTES.place * this.ledger.places.size)
+    );
+  }
+
+  async create(): Promise<void> {
+    const { client, key } = this;
+    // A lost group of this name only costs its places, and a later era's fences are all higher.
+    if (this.ns !== this.name.toLowerCase())
+      return void (await client.create(this.prefix + this.name, { key, acceptEra: Infinity }));
+    // A mistaken ID must not put claims into a namespace that has another use.
+    const { action } = (await client.policy(this.ns, { key }))[0]!.write;
+    if (action.kind !== "create" || !action.policy.name.startsWith(this.prefix))
+      throw new TypeError("that ID is not of a group that reads this app or namespace");
+  }
+
+  write(record: GroupRecord): Promise<Written> {
+    return this.client.write(this.ns, JSON.stringify(record), { key: this.key });
+  }
+
+  /** Reads to the present head or, given `heard`, until it is closed. */
+  async read(heard?: () => void): Promise<void> {
+    for (let lastFloor; !this.isClosed;) {
+      const reader = (this.reader = await this.client.read(this.ns, {
+        key: this.key,
+        from: "earliest",
+        follow: !!heard,
+      }));
+      const trimmed = parseCursor(reader.cursor(), "the cursor").get(this.ns)!.seq;
+      try {
+        const { lastSeq, time } = await this.client.head(this.ns, { key: this.key });
+        this.time = time;
+        if (this.isClosed || (await this.readKept(reader, trimmed, lastSeq, heard))) return;
+        // A read's head can be older than the trim that moved its start, but not twice for one floor.
+        if (lastFloor === trimmed)
+          throw new Error(
+            "the group's namespace was trimmed, and not by its workers, so its places are lost: use a new group",
+          );
+        lastFloor = trimmed;
+      } catch (error) {
+        if (!(error instanceof ReadError && error.code === "trimmed")) throw error;
+      } finally {
+        reader.close();
+      }
+    }
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.reader?.close();
+  }
+
+  async shorten(): Promise<void> {
+    const floor = this.ledger.seq + 1;
+    for (const part of this.ledger.snapshot()) saved(await this.write(part));
+    saved(await this.client.change(this.ns, { kind: "trim", floor }, { key: this.key }));
+  }
+
+  async seek(cursor: string): Promise<void> {
+    const all = [...parseCursor(cursor, "the cursor")].map(([ns, place]) => printPlace(ns, place));
+    await this.create();
+    for (const places of inRecords(all)) saved(await this.write({ op: "seek", places }));
+  }
+
+  async lag(): Promise<Lag> {
+    const { client, key, source } = this;
+    await this.read();
+    const listed = new Set(source.isApp ? [] : [source.ns]);
+    for await (const entry of source.isApp ? await client.read(source.ns, { key, from: "earliest" }) : []) {
+      const ns = listedBy(entry);
+      if (ns) listed.add(ns);
+    }
+    const lag: Lag = { group: this.ns, total: 0, behind: new Map(), workers: new Map() };
+    for (const [worker, { fence, shares, until }] of this.ledger.workers)
+      if (until > this.time) lag.workers.set(worker, { fence, shares });
+    const measure = async (ns: string) => {
+      try {
+        const count =
+          (await client.head(ns, { key })).lastSeq - parseInt(this.ledger.places.get(ns)?.slice(65) ?? "0");
+        if (count > 0) lag.behind.set(ns, count);
+        lag.total += Math.max(0, count);
+      } catch (error) {
+        if (!(error instanceof ReadError)) throw error;
+        if (error.code !== "deleted") lag.behind.set(ns, error);
+      }
+    };
+    const inTurn = pLimit(HEADS_IN_FLIGHT);
+    await Promise.all([...listed].map((ns) => inTurn(measure, ns)));
+    return lag;
+  }
+
+  /** Returns false if the log has no snapshot for its floor. */
+  private async readKept(
+    reader: Reader,
+    trimmed: number,
+    size: number,
+    heard?: () => void,
+  ): Promise<boolean> {
+    let early: Entry[] | undefined = trimmed > 0 ? [] : undefined;
+    for await (let entries of reader.batches()) {
+      if (early) {
+        // The snapshot lies between the floor and the trim that set it.
+        const hasTrim = entries.some(({ kind }) => kind === "trim");
+        entries = early = early.concat(entries);
+        const ledger = hasTrim ? Ledger.restore(trimmed, entries.map(recordOf)) : undefined;
+        if (!ledger && entries.at(-1)!.seq >= size) return false;
+        if (!ledger) continue;
+        [this.ledger, early] = [ledger, undefined];
+      }
+      for (const entry of entries) this.take(entry);
+      if (this.ledger.seq >= size) heard?.();
+    }
+    return !early || this.isClosed;
+  }
+
+  private take(entry: Entry): void {
+    const record = recordOf(entry);
+    this.bytesSinceSnapshot =
+      record?.op === "snapshot" ? 0 : this.bytesSinceSnapshot + BYTES.entry + entry.data.length;
+    if (entry.kind === "resume") {
+      const { action } = entry.write;
+      if (action.kind === "change" && action.change.kind === "resume") this.ledger.era = action.change.era;
+    }
+    this.time = Math.max(this.time, entry.time);
+    this.ledger.take(entry.seq, entry.time, record);
+  }
+}
