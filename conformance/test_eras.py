@@ -27,6 +27,8 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
     client = connect()
     ns, whole = client.create("loses"), client.create("whole")
     write_all(client, ns, numbered(0, 4))
+    client.call("open", ns)
+    kept = client.take(ns)["cursor"]
     backup = network.back_up(ns, whole)
     gone = client.create("gone")
     write_all(client, ns, numbered(4, 8))
@@ -38,7 +40,7 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
     network.recover(backup)
 
     told = {"error": "diverged", "at": 9, "era": 1, "cursor": f"{ns}:5@1"}
-    assert client.take(ns, 1) == told
+    assert client.take(ns, 1) == told | {"cursor": f"{kept}@1"}
     assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "cursor": f"{gone}:0@1"}
     assert resume(client, whole) == 2
     assert fate(client.write(whole, b"on")) == 3
@@ -131,11 +133,14 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
 
     with get("from=4&era=0") as answer:
         problem = json.load(answer)
-        assert (answer.status, problem["code"], problem["next"], problem["era"]) == (409, "diverged", 3, 1)
+        assert (answer.status, problem["code"], problem["next"], problem["era"]) == (409, "diverged", 3, 0)
     for query in "from=3&era=0", "from=3&era=1":
         with get(query) as answer:
             page = json.load(answer)
             assert ([entry["seq"] for entry in page["entries"]], page["era"]) == ([3, 4], 1)
+    for query, era in ("to=2", 0), ("from=2&to=2", 0), ("from=4", 1), ("from=next", 1):
+        with get(query) as answer:
+            assert json.load(answer).get("era", 0) == era
     assert first_event("2")[1] == "id: 3@1"
     assert first_event("3@1")[1] == "id: 4@1"
     assert first_event("3")[:2] == ["id: 3", "event: problem"]

@@ -23,6 +23,8 @@ pub struct Recovery {
     pub decree: Decree,
     /// The reader's entries up to here are still in the log. It must undo those after.
     pub cursor: Cursor,
+    /// The era in which the last of those that remain was written.
+    pub written_in: Era,
 }
 
 /// The era of a `Resume`, and whether it opens its namespace.
@@ -31,6 +33,13 @@ pub fn resumption(entry: &Entry) -> Option<(Era, bool)> {
         Action::Change(change) if let Change::Resume { era, open } = **change => Some((era, open)),
         _ => None,
     }
+}
+
+/// The era in which entry `seq` was written. No era gives a number twice, so the two name one history up to there,
+/// as a root does. The era in which it was read does not: a frozen log has no entry of that era.
+pub fn written_in(policy: &PolicyPage, seq: Seq) -> Era {
+    let up_to = policy.entries.iter().filter(|entry| entry.seq <= seq);
+    up_to.filter_map(resumption).map(|(era, _)| era).max().unwrap_or(0)
 }
 
 /// How many of a log's entries are known to be those that a reader of the earlier `era` was given.

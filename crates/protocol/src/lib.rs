@@ -39,7 +39,7 @@ mod writes;
 pub use api::{Answer, Command, Config, Conn, Draft, Event, Id, Input, Now, Output, Question, Tuning};
 pub use client::Client;
 pub use cursor::{Cursor, ParseCursorError, Place};
-pub use eras::{Recovery, resumption};
+pub use eras::{Recovery, resumption, written_in};
 pub use job::{Done, Job};
 pub use link::Fault;
 pub use outcome::{Doubt, Outcome, Written};

@@ -171,7 +171,7 @@ pub enum ReadError {
 fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {
     match recovery {
         None => format!("entries 1 to {at} are not the ones that the cursor was saved after"),
-        Some(Recovery { decree, cursor }) => format!(
+        Some(Recovery { decree, cursor, .. }) => format!(
             "the stewards recovered the namespace in era {}, and of the {at} entries that were seen before, only \
              the first {} are known to remain: undo the others, and go on from the cursor {cursor}",
             decree.era, cursor.seq

@@ -6,7 +6,7 @@
 use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
 use crate::cursor::Cursor;
-use crate::eras::{Height, Recovery, shared_entries};
+use crate::eras::{Height, Recovery, shared_entries, written_in};
 use crate::groups::{Group, Groups};
 use crate::job::{Opened, Work};
 use crate::link::{Fault, Link};
@@ -149,8 +149,10 @@ impl Reads {
             // The namespace was lost whole, and created again.
             0
         };
-        let cursor = Cursor { seq, root: None, era, ..cursor };
-        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor }));
+        // A frozen log has no `Resume` by which a later recovery could judge this cursor, so it needs the root.
+        let root = (seq > 0 && seq == policy.head.item.size).then_some(policy.head.item.root);
+        let (cursor, written_in) = (Cursor { seq, root, era, ..cursor }, written_in(policy, seq));
+        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor, written_in }));
         self.end(link, id, Err(ReadError::Diverged { at, recovery }));
     }
 

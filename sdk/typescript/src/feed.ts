@@ -282,7 +282,9 @@ export class Feed {
         if (shared >= at && place.root === undefined) return void (this.place = { ...place, era });
         // If the entries before the `resume` differ, the namespace was lost whole and created again.
         const kept = shared < at ? Math.min(shared, place.seq) : 0;
-        const cursor = printPlace(ns, { seq: kept, root: undefined, era });
+        // A frozen log has no `resume` by which a later recovery could judge this cursor, so it needs the root.
+        const root = kept > 0 && kept === policy.size ? toHex(policy.root) : undefined;
+        const cursor = printPlace(ns, { seq: kept, root, era });
         const recovery = { decree: queries.link.directory.decree(era)!, kept, cursor };
         throw new ReadError("diverged", ns, { at, recovery });
       })

@@ -134,7 +134,8 @@ async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Res
         parts.push(part);
     }
     parts.insert(0, Bytes::from_static(b"{\"entries\":["));
-    let era = if feed.era > 0 { format!(",\"era\":{}", feed.era) } else { String::new() };
+    let era =
+        if feed.is_recovered || feed.era > 0 { format!(",\"era\":{}", feed.era) } else { String::new() };
     parts.push(format!("],\"next\":{},\"last_seq\":{}{era}}}", feed.next, feed.last_seq).into());
     let len = parts.iter().map(Bytes::len).sum::<usize>().to_string();
     let headers = [

@@ -5,7 +5,9 @@ use super::local::{Local, compute_page};
 use crate::budget::Account;
 use bytes::Bytes;
 use keelway_format::{Entry, Era, Seq, json::EntryJson};
-use keelway_protocol::{Command, Event, Read, ReadError};
+use keelway_protocol::{
+    Answer, Command, Doubt, Event, Question, Read, ReadError, Start, resumption, written_in,
+};
 use std::io::Write;
 use std::sync::Arc;
 
@@ -20,7 +22,7 @@ pub enum Form {
     Events,
 }
 
-/// An entry's number, and the era in which it was read: `7`, or `7@1` after a recovery.
+/// An entry's number, and the era in which it was written: `7`, or `7@1` after a recovery.
 pub struct EventId(pub Seq, pub Era);
 
 impl EventId {
@@ -46,9 +48,13 @@ pub struct Feed {
     form: Form,
     /// The entry at which the read starts, or 0 until that is known.
     pub first: Seq,
-    /// The eras in which the entries before `first`, and before `next`, were read.
+    /// The eras in which the entry before `first`, and the one before `next`, were written.
     first_era: Era,
     pub era: Era,
+    /// Whether the namespace had been recovered when the read started.
+    pub is_recovered: bool,
+    /// Whether the read starts past the log's end, and has had no entry yet.
+    is_ahead: bool,
     /// The entry after those that are encoded, and how many more may be.
     pub next: Seq,
     left: u64,
@@ -68,7 +74,7 @@ impl Feed {
         form: Form,
         limit: u64,
     ) -> Result<Self, ReadError> {
-        let local = Local::start_for(account.clone(), api, Command::Read(read));
+        let local = Local::start_for(account.clone(), api, Command::Read(read.clone()));
         let (first, first_era, era, next, last_seq, page_bytes, ready, end) = Default::default();
         let mut feed = Self {
             local,
@@ -77,6 +83,8 @@ impl Feed {
             first,
             first_era,
             era,
+            is_recovered: false,
+            is_ahead: false,
             next,
             left: limit,
             last_seq,
@@ -84,12 +92,24 @@ impl Feed {
             ready,
             end,
         };
-        while feed.first == 0 {
-            if let Some(end) = feed.end {
-                return Err(end.err().unwrap_or(ReadError::Stopped));
+        let (head, cursor) = loop {
+            match feed.local.next_event().await {
+                Event::Started(_, head, cursor) => break (head, cursor),
+                Event::Ended(_, end) => return Err(end.err().unwrap_or(ReadError::Stopped)),
+                _ => {}
             }
-            feed.advance().await;
-        }
+        };
+        (feed.first, feed.next, feed.last_seq) = (cursor.seq + 1, cursor.seq + 1, head.item.size);
+        (feed.is_recovered, feed.is_ahead) = (head.certificate.statement.era() > 0, cursor.is_ahead());
+        feed.era = match read.from {
+            _ if feed.is_ahead => head.certificate.statement.era(),
+            Start::After(given) => given.era,
+            _ if cursor.era == 0 || cursor.seq == 0 => 0,
+            _ => Box::pin(look_up_era(api, read, cursor.seq, cursor.era)).await?,
+        };
+        feed.first_era = feed.era;
+        let event = feed.local.ready_event().await;
+        feed.take_in(event).await;
         Ok(feed)
     }
 
@@ -124,26 +144,24 @@ impl Feed {
             if let Some(end) = self.end.clone() {
                 return end.map(|()| None);
             }
-            self.advance().await;
+            let event = self.local.next_event().await;
+            self.take_in(Some(event)).await;
         }
         Ok(self.take())
     }
 
-    /// Waits for an event, and takes in all that come with it. So no opened page is kept while the caller is waited for.
-    async fn advance(&mut self) {
-        let (mut event, mut entries, mut bytes) = (Some(self.local.next_event().await), Vec::new(), 0);
+    /// Takes in an event, and all that come with it. So no opened page is kept while the caller is waited for.
+    async fn take_in(&mut self, mut event: Option<Event>) {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         while let Some(one) = event {
             match one {
-                Event::Started(_, head, cursor) => {
-                    (self.first, self.next, self.last_seq) = (cursor.seq + 1, cursor.seq + 1, head.item.size);
-                    self.era = if cursor.is_ahead() { head.certificate.statement.era() } else { cursor.era };
-                    self.first_era = self.era;
-                }
                 Event::Entries(_, batch) => {
                     self.local.command(Command::Consumed { bytes: batch.weight() });
                     let head = &batch.page.head;
-                    (self.era, self.last_seq) =
-                        (self.era, self.last_seq).max((head.certificate.statement.era(), head.item.size));
+                    if std::mem::take(&mut self.is_ahead) {
+                        self.era = head.certificate.statement.era();
+                    }
+                    self.last_seq = self.last_seq.max(head.item.size);
                     bytes += batch.page.payload_bytes();
                     entries.extend(batch.entries);
                 }
@@ -154,6 +172,7 @@ impl Feed {
         }
         entries.truncate(self.left.try_into().unwrap_or(usize::MAX));
         let (form, first, era, count) = (self.form, self.first, self.era, entries.len() as u64);
+        self.era = entries.iter().fold(era, era_after);
         let text = compute_page(bytes <= SMALL_BYTES, move || form.encode(&entries, first, era)).await;
         (self.next, self.left, self.page_bytes) =
             (self.next + count, self.left - count, self.page_bytes + bytes);
@@ -162,11 +181,30 @@ impl Feed {
     }
 }
 
+fn era_after(era: Era, entry: &Entry) -> Era {
+    resumption(entry).map_or(era, |(resumed, _)| era.max(resumed))
+}
+
+/// The era in which entry `seq` was written, for a read that has started after it in `present`.
+async fn look_up_era(api: &Api, read: Read, seq: Seq, present: Era) -> Result<Era, ReadError> {
+    let timeout = read.timeout.expect("every read over HTTP has one");
+    let turn = tokio::time::timeout(timeout, api.replays.acquire()).await;
+    let _turn = turn.map_err(|_| ReadError::Timeout(Doubt::Busy))?;
+    match Local::ask(api, read.ns, read.access, Question::Policy, timeout).await? {
+        Answer::Policy(policy) if policy.head.certificate.statement.era() == present => {
+            Ok(written_in(&policy, seq))
+        }
+        // Another recovery has come between the two answers.
+        _ => Err(ReadError::Timeout(Doubt::Unavailable)),
+    }
+}
+
 impl Form {
     /// JSON holds no raw line break, so no payload can end its event or forge another.
-    fn encode(self, entries: &[Entry], first: Seq, era: Era) -> Box<[u8]> {
+    fn encode(self, entries: &[Entry], first: Seq, mut era: Era) -> Box<[u8]> {
         let mut text = Vec::new();
         for entry in entries {
+            era = era_after(era, entry);
             match self {
                 Self::List => text.extend((entry.seq > first).then_some(b',')),
                 Self::Events => {

@@ -71,12 +71,12 @@ impl From<ReadError> for Problem {
             ReadError::Stopped => Doubt::Stopped.into(),
             ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
-                let Recovery { decree, cursor } = &**recovery;
+                let Recovery { decree, cursor, written_in } = &**recovery;
                 let hint = "undo the entries from `next` on, and read again from `next`, in `era`";
                 let problem = new(StatusCode::CONFLICT, "diverged", hint);
                 problem
                     .with("next", cursor.seq + 1)
-                    .with("era", cursor.era)
+                    .with("era", *written_in)
                     .with("decree", DecreeJson::new(decree))
             }
             ReadError::Behind { size, .. } => {

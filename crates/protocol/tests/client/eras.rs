@@ -140,6 +140,20 @@ fn a_second_recovery_from_an_older_era_promises_no_entry() {
 }
 
 #[test]
+fn a_cursor_that_a_frozen_log_gave_outlasts_a_second_recovery() {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.others_write(3);
+    let cursor = cursor_at(&mut world, 8);
+    recover(&mut world, &backup, 1);
+    let id = world.read(world.all().start(Start::After(cursor)));
+    let (_, cursor) = divergence(&world, id, 1);
+    recover(&mut world, &backup, 2);
+    resume(&mut world, 2);
+    let id = world.read(world.all().start(Start::After(cursor)));
+    assert_eq!((&world.entries(id)[..], world.ended(id)), (&world.log()[5..], Some(Ok(()))));
+}
+
+#[test]
 fn a_namespace_that_was_lost_whole_diverges_from_its_start() {
     let mut world = World::new(&["one"]);
     let cursor = cursor_at(&mut world, 1);
