@@ -6,6 +6,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
+| [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
