@@ -189,6 +189,7 @@ impl Stream {
                 self.planned.push(planned(Nonce::SETUP, Form::Create(UNSIGNED)));
             }
             let blank = || Invitation {
+                app: None,
                 issuer: PublicKey::default(),
                 may_read: false,
                 expires: Default::default(),

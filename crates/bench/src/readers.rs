@@ -295,7 +295,7 @@ impl Task {
         for (entry, signed) in entries.iter().zip(check_writes(writes.iter())) {
             let allowed = policy.allows(entry.seq, entry.time, &entry.write).map_err(|why| why.to_string());
             match signed.map_err(|why| why.to_string()).and(allowed) {
-                Ok(()) => policy.apply(entry.seq, &entry.write),
+                Ok(()) => policy.apply(entry.seq, entry.time, &entry.write),
                 Err(why) => {
                     self.raise(Promise::Authorized, format!("entry {} fails an audit: {why}", entry.seq))
                 }

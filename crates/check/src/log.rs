@@ -49,6 +49,8 @@ pub struct LogCheck<'a> {
     /// Each place where numbers were skipped: the one expected, and the one that came.
     holes: Vec<(Seq, Seq)>,
     size: Seq,
+    /// The same with redemptions.
+    last_seen: Seq,
     time: Time,
     report: Report,
 }
@@ -66,6 +68,7 @@ impl<'a> LogCheck<'a> {
             signings: Default::default(),
             holes: Vec::new(),
             size: 0,
+            last_seen: 0,
             time: Time(0),
             report: Report::default(),
         }
@@ -77,10 +80,14 @@ impl<'a> LogCheck<'a> {
         if seq <= self.size {
             return flag(Breach::LogGap { expected: self.size + 1, got: seq });
         }
+        if seq > self.last_seen + 1 {
+            self.policy.apply_data(time);
+        }
+        self.last_seen = seq;
         // It stands for an entry that was trimmed, and tells only of the rights that this gave.
         if entry.write.is_redemption() {
             match self.policy.allows(seq, time, &entry.write) {
-                Ok(()) => self.policy.apply(seq, &entry.write),
+                Ok(()) => self.policy.apply(seq, time, &entry.write),
                 Err(why) => flag(Breach::Unauthorized { seq, why }),
             }
             return self.readers.push(entry, &self.policy);
@@ -107,8 +114,8 @@ impl<'a> LogCheck<'a> {
         if stranger && check_writes([&entry.write].into_iter())[0].is_err() {
             flag(Breach::Forged { seq });
         }
-        match self.policy.allows(seq, time, &entry.write) {
-            Ok(()) => self.policy.apply(seq, &entry.write),
+        match self.policy.allows(seq, time, &entry.write).and(self.policy.admits(&entry.write)) {
+            Ok(()) => self.policy.apply(seq, time, &entry.write),
             Err(why) => flag(Breach::Unauthorized { seq, why }),
         }
         self.readers.push(entry, &self.policy);

@@ -33,6 +33,8 @@ pub enum Forbidden {
     NotWriter,
     #[error("its signers, or its invitation's issuer, lack the rank")]
     NotEntitled,
+    #[error("its payload is larger than the policy's limit")]
+    OverSize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +77,14 @@ pub struct Policy {
     open: bool,
     closed: bool,
     closes_at: Option<Time>,
+    extend_ms: Option<u64>,
+    closes_by: Option<Time>,
+    ever_extended: bool,
+    /// Of the last data entry since an extension was first set.
+    data_time: Option<Time>,
+    max_payload: Option<u32>,
+    app: Option<NsId>,
+    is_catalog: bool,
     deleted_at: Option<Seq>,
     floor: Seq,
     ever_had_retention: bool,
@@ -95,6 +105,13 @@ impl Policy {
             open: false,
             closed: false,
             closes_at: None,
+            extend_ms: None,
+            closes_by: None,
+            ever_extended: false,
+            data_time: None,
+            max_payload: None,
+            app: None,
+            is_catalog: false,
             deleted_at: None,
             floor: 1,
             ever_had_retention: false,
@@ -116,8 +133,25 @@ impl Policy {
         }
     }
 
+    /// Whether a leader may admit a write that the policy allows.
+    pub fn admits(&self, write: &Write) -> Result<(), Forbidden> {
+        let fits = write
+            .payload()
+            .zip(self.max_payload)
+            .is_none_or(|(payload, most)| payload.len() <= most as usize);
+        require(fits, Forbidden::OverSize)
+    }
+
+    /// Takes in data that was stamped `time`, or no later than that if it has been trimmed.
+    pub fn apply_data(&mut self, time: Time) {
+        self.data_time = self.ever_extended.then_some(time);
+    }
+
     /// Takes in an entry that [`Policy::allows`].
-    pub fn apply(&mut self, seq: Seq, write: &Write) {
+    pub fn apply(&mut self, seq: Seq, time: Time, write: &Write) {
+        if matches!(write.body.action, Action::Data { .. }) {
+            self.apply_data(time);
+        }
         let mut signers = write.signatures().map(|(key, _)| key);
         let issuer = signers.next().filter(|_| signers.next().is_none());
         match &write.body.action {
@@ -175,7 +209,7 @@ impl Policy {
     }
 
     pub(crate) fn may_be_closed(&self) -> bool {
-        self.closed || self.closes_at.is_some()
+        self.closed || self.closes_at.is_some() || self.closes_by.is_some()
     }
 
     fn allows_first(&self, first: &FirstPolicy, signers: &Signers) -> Result<(), Forbidden> {
@@ -206,6 +240,8 @@ impl Policy {
         match (invitation, signers) {
             (Some(invitation), _) => {
                 require(invitation.expires.time() >= time, Forbidden::InvitationExpired)?;
+                let is_named = |app| self.app == Some(app) && app != self.ns && !self.is_catalog;
+                require(invitation.app.is_none_or(is_named), Forbidden::NotEntitled)?;
                 require(self.rank_of_key(&invitation.issuer) >= Rank::Inviter, Forbidden::NotEntitled)
             }
             (None, Signers::Key(key, _)) => require(self.is_writer(key), Forbidden::NotWriter),
@@ -222,7 +258,11 @@ impl Policy {
             | Recover(Owners { keys, .. }) => {
                 self.none_revoked(keys.iter().copied())?;
             }
-            Set(settings) if settings.iter().any(|one| matches!(one, Setting::CloseAt(_))) => {
+            Set(settings)
+                if settings.iter().any(|one| {
+                    matches!(one, Setting::CloseAt(_) | Setting::Extend(_) | Setting::CloseBy(_))
+                }) =>
+            {
                 require(!self.is_closed(time), Forbidden::Closed)?;
             }
             CloseAt(_) => require(!self.is_closed(time), Forbidden::Closed)?,
@@ -233,10 +273,12 @@ impl Policy {
             Grant { role, .. } => rank > rank_of(*role),
             GrantRoles { roles, .. } => roles.iter().all(|role| rank > rank_of(*role)),
             Set(settings) => settings.iter().all(|setting| match setting {
-                Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
-                    rank >= Rank::Admin
-                }
-                _ => rank == Rank::Owner,
+                Setting::Public(_)
+                | Setting::Open(_)
+                | Setting::Recovery(_)
+                | Setting::MaxAge(_)
+                | Setting::MaxBytes(_) => rank == Rank::Owner,
+                _ => rank >= Rank::Admin,
             }),
             Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(signers, key)),
             Recover(owners) => self.recovery == Some(owners.commitment()) && act_as(owners, signers),
@@ -248,6 +290,7 @@ impl Policy {
             | SetRecovery(_)
             | Trim { .. }
             | Resume { .. }
+            | AppGrant { .. }
             | Delete => rank == Rank::Owner,
         };
         require(entitled, Forbidden::NotEntitled)
@@ -286,6 +329,7 @@ impl Policy {
                 self.set_owners(owners);
                 self.recovery = None;
             }
+            Change::AppGrant { .. } => self.is_catalog = true,
             Change::Close => self.closed = true,
             Change::CloseAt(time) => self.closes_at = *time,
             Change::Trim { floor } => self.floor = self.floor.max(at.min(*floor)),
@@ -301,6 +345,13 @@ impl Policy {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
                 Setting::CloseAt(time) => self.closes_at = time,
+                Setting::CloseBy(time) => self.closes_by = time,
+                Setting::Extend(ms) => {
+                    (self.extend_ms, self.ever_extended) = (ms, self.ever_extended || ms.is_some())
+                }
+                Setting::MaxPayload(bytes) => self.max_payload = bytes,
+                Setting::App(app) => self.app = app,
+                Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => {}
                 Setting::Recovery(recovery) => self.recovery = recovery,
                 Setting::MaxAge(limit) | Setting::MaxBytes(limit) => {
                     self.ever_had_retention |= limit.is_some()
@@ -358,8 +409,12 @@ impl Policy {
             || self.holds(key, |role| role != Role::Reader)
     }
 
-    fn is_closed(&self, time: Time) -> bool {
-        self.closed || self.closes_at.is_some_and(|closes| time >= closes)
+    pub fn is_closed(&self, time: Time) -> bool {
+        let is_extended =
+            self.data_time.zip(self.extend_ms).is_some_and(|(last, ms)| time < last.plus_ms(ms));
+        self.closed
+            || self.closes_by.is_some_and(|closes| time >= closes)
+            || (self.closes_at.is_some_and(|closes| time >= closes) && !is_extended)
     }
 
     fn rank(&self, signers: &Signers) -> Rank {

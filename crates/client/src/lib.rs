@@ -26,6 +26,7 @@ mod app_reader;
 mod bulk;
 mod changes;
 mod client;
+mod closing;
 #[doc(hidden)]
 pub mod dial;
 mod driver;
@@ -50,11 +51,12 @@ pub use app_reader::{AppBatch, AppReader, Turn};
 pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};
+pub use closing::ClosingWatch;
 pub use group::{Claim, Group, GroupError, Lag, Shares, Worker};
 #[doc(hidden)]
 pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
-pub use keelway_log::{PolicyTrail, audit};
+pub use keelway_log::{ClosingState, PolicyTrail, audit};
 pub use keelway_protocol::{
     Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Read, ReadError,
     Recovery, Start, Trust, TrustError, Tuning, Written,

@@ -138,6 +138,7 @@ pub(crate) enum Domain {
     Signing = 20,
     Call = 24,
     Answer = 25,
+    AppInvitation = 26,
 }
 
 impl Hash {

@@ -4,19 +4,55 @@
 //! *redemption* in the write's place: the invitation and the guest's key in an otherwise blank write. The payload's
 //! hash and the guest's signature are left out, since either would confirm a guess at the payload.
 
+use crate::codec::invalid;
 use crate::ids::{Domain, Hash, NsId, PublicKey, Time};
 use crate::signature::{Claim, Purpose, SecretKey, Signature};
 use crate::write::{Action, Body, Hashed, Payload, Signers, Write, WriteId};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// A right to write, signed offline for one key. It rides with that key's first write.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invitation {
     pub issuer: PublicKey,
+    /// An app's catalog, if it is for every namespace that [names that app](crate::Setting::App), and not for one.
+    pub app: Option<NsId>,
     /// Whether the key becomes a reader too.
     pub may_read: bool,
     pub expires: Expiry,
     pub signature: Signature,
+}
+
+/// How [`Invitation::app`] and [`Invitation::may_read`] are encoded.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Scope {
+    Write,
+    WriteAndRead,
+    App { app: NsId, may_read: bool },
+}
+
+impl BorshSerialize for Invitation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let scope = match (self.app, self.may_read) {
+            (None, false) => Scope::Write,
+            (None, true) => Scope::WriteAndRead,
+            (Some(app), may_read) => Scope::App { app, may_read },
+        };
+        (self.issuer, scope, self.expires, &self.signature).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Invitation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (issuer, scope, expires, signature): (_, _, Expiry, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (app, may_read) = match scope {
+            Scope::Write => (None, false),
+            Scope::WriteAndRead => (None, true),
+            Scope::App { app, may_read } if expires.is_version_1() => (Some(app), may_read),
+            Scope::App { .. } => return Err(invalid("an app's invitation is of version 1")),
+        };
+        Ok(Self { issuer, app, may_read, expires, signature })
+    }
 }
 
 /// When an invitation ends, and its version.
@@ -56,14 +92,37 @@ impl Expiry {
 
 impl Invitation {
     pub fn sign(issuer: &SecretKey, ns: NsId, guest: PublicKey, may_read: bool, expires: Time) -> Self {
+        Self::sign_for(issuer, (ns, None), guest, may_read, expires)
+    }
+
+    /// One invitation for all the namespaces of the app whose catalog is `app`.
+    pub fn sign_for_app(
+        issuer: &SecretKey,
+        app: NsId,
+        guest: PublicKey,
+        may_read: bool,
+        expires: Time,
+    ) -> Self {
+        Self::sign_for(issuer, (app, Some(app)), guest, may_read, expires)
+    }
+
+    fn sign_for(
+        issuer: &SecretKey,
+        (ns, app): (NsId, Option<NsId>),
+        guest: PublicKey,
+        may_read: bool,
+        expires: Time,
+    ) -> Self {
         let (expires, signature) = (Expiry::at(expires), Signature([0; 64]));
-        let mut invitation = Self { issuer: issuer.public(), may_read, expires, signature };
+        let mut invitation = Self { issuer: issuer.public(), app, may_read, expires, signature };
         invitation.signature = issuer.sign(Purpose::Invitation, &invitation.claim(ns, guest).digest);
         invitation
     }
 
+    /// What its issuer must have signed, if `guest` uses it in `ns`.
     pub fn claim(&self, ns: NsId, guest: PublicKey) -> Claim {
-        let digest = Hash::of(Domain::Invitation, &(ns, guest, self.may_read, self.expires));
+        let (domain, target) = self.app.map_or((Domain::Invitation, ns), |app| (Domain::AppInvitation, app));
+        let digest = Hash::of(domain, &(target, guest, self.may_read, self.expires));
         Claim { key: self.issuer, purpose: Purpose::Invitation, digest, signature: self.signature }
     }
 }

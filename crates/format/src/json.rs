@@ -56,7 +56,9 @@ impl<'a> EntryJson<'a> {
         match action {
             Action::Change(change) => match &**change {
                 Change::Grant { role: one, .. } => role = Some(one.name()),
-                Change::GrantRoles { roles: all, .. } => roles = all.iter().map(|one| one.name()).collect(),
+                Change::GrantRoles { roles: all, .. } | Change::AppGrant { roles: all, .. } => {
+                    roles = all.iter().map(|one| one.name()).collect()
+                }
                 Change::Set(all) => settings = all.iter().map(|one| (one.name(), one)).collect(),
                 _ => {}
             },
@@ -131,6 +133,7 @@ impl Action {
                 Change::Resume { .. } => "resume",
                 Change::Set(_) => "set",
                 Change::GrantRoles { .. } => "grant_roles",
+                Change::AppGrant { .. } => "app_grant",
             },
         }
     }
@@ -142,6 +145,7 @@ impl Action {
             Self::Create(first) => &first.owners.keys,
             Self::Change(change) => match &**change {
                 Change::SetOwners(owners) | Change::Recover(owners) => &owners.keys,
+                Change::AppGrant { keys, .. } => keys,
                 other => other.listed_keys(),
             },
         }
@@ -201,6 +205,11 @@ impl fmt::Display for Change {
             Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } => {
                 let roles = Vec::from_iter(self.roles().iter().map(|role| role.name()));
                 write!(f, "grant {} to ", roles.join(" and "))?;
+                Keys(keys).fmt(f)
+            }
+            Self::AppGrant { roles, keys } => {
+                let roles = Vec::from_iter(roles.iter().map(|role| role.name()));
+                write!(f, "grant {} in the app's namespaces to ", roles.join(" and "))?;
                 Keys(keys).fmt(f)
             }
             Self::Revoke { keys, grants } => {

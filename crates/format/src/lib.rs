@@ -6,6 +6,7 @@
 
 mod certificate;
 pub mod challenge;
+mod closing;
 mod codec;
 mod consent;
 mod decree;
@@ -23,6 +24,7 @@ mod page;
 mod policy;
 mod prefix;
 mod proof;
+mod rate;
 pub mod recovery;
 mod seen;
 mod setting;
@@ -33,6 +35,7 @@ pub mod wire;
 mod write;
 
 pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, Statement};
+pub use closing::Closing;
 pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
 pub use consent::{Consent, Move};
 pub use decree::{Decree, DecreeProof, Decreed, Era, ProvenDecree, era_of, first_generation};
@@ -48,6 +51,7 @@ pub use page::{Entry, Page, PolicyPage, Run};
 pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retention, Role};
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
+pub use rate::Rate;
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;
 pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_both_ways, verify_each};

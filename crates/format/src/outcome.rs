@@ -79,6 +79,10 @@ pub enum NotYet {
         "the namespace is frozen in era {era}, after a recovery, until its owners run `keelway ns resume`"
     )]
     Frozen { era: Era },
+    #[error("the key is over the namespace's limit for each key: try again in {retry_ms} ms")]
+    OverRate { retry_ms: u64 },
+    #[error("the payload is over the namespace's limit of {max_payload} bytes")]
+    OverSize { max_payload: u32 },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -142,6 +146,8 @@ impl NotYet {
             Self::DiskFull => "disk_full",
             Self::StaleCopy => "stale_copy",
             Self::Frozen { .. } => "frozen",
+            Self::OverRate { .. } => "over_rate",
+            Self::OverSize { .. } => "over_size",
         }
     }
 }

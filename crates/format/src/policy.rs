@@ -121,6 +121,12 @@ pub enum Change {
         roles: Vec<Role>,
         keys: Vec<PublicKey>,
     },
+    /// In an app's catalog: the app's namespaces are to give each key these roles, which ascend. It gives no right in
+    /// the catalog itself.
+    AppGrant {
+        roles: Vec<Role>,
+        keys: Vec<PublicKey>,
+    },
 }
 
 impl Change {
@@ -157,7 +163,7 @@ impl Change {
     /// Whether this sets a closing time so long before `now` that it must be a mistake, such as a time in
     /// seconds. It would close the namespace for ever, so clients do not sign it.
     pub fn closes_long_before(&self, now: Time) -> bool {
-        self.closing_time().flatten().is_some_and(|time| time.plus_ms(limits::CLOSING_PAST_MS) < now)
+        self.closing_times().iter().any(|time| time.plus_ms(limits::CLOSING_PAST_MS) < now)
     }
 }
 

@@ -3,9 +3,10 @@
 //! To add a setting, append a variant to [`Setting`]. The compiler then asks for its name, its words, its limits,
 //! the rank that it needs and its effect. A client that is written in another language appends the same variant.
 
-use crate::ids::{Hash, Time};
+use crate::ids::{Hash, NsId, Time};
 use crate::limits;
 use crate::policy::{Change, Placement, Retention};
+use crate::rate::Rate;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{borrow::Cow, fmt, mem::discriminant, time::Duration};
 
@@ -30,6 +31,18 @@ pub enum Setting {
     Members(Option<u8>),
     /// [`Placement::sites`].
     Sites(Vec<String>),
+    /// The most bytes in one payload.
+    MaxPayload(Option<u32>),
+    /// How many data writes each key may make.
+    WritesPerKey(Option<Rate>),
+    /// How many bytes of payload each key may write.
+    BytesPerKey(Option<Rate>),
+    /// [`crate::Closing::extend_ms`].
+    Extend(Option<u64>),
+    /// [`crate::Closing::close_by`].
+    CloseBy(Option<Time>),
+    /// The catalog of the app whose invitations count here.
+    App(Option<NsId>),
 }
 
 impl Setting {
@@ -50,7 +63,18 @@ impl Setting {
             Self::OwnCommittee(_) => "own_committee",
             Self::Members(_) => "members",
             Self::Sites(_) => "sites",
+            Self::MaxPayload(_) => "max_payload",
+            Self::WritesPerKey(_) => "writes_per_key",
+            Self::BytesPerKey(_) => "bytes_per_key",
+            Self::Extend(_) => "extend_ms",
+            Self::CloseBy(_) => "close_by",
+            Self::App(_) => "app",
         }
+    }
+
+    /// Its value, if that is a time.
+    pub fn time(&self) -> Option<Time> {
+        if let Self::CloseAt(time) | Self::CloseBy(time) = self { *time } else { None }
     }
 
     /// Whether the value is within the format's limits.
@@ -60,7 +84,12 @@ impl Setting {
             Self::Sites(sites) => {
                 sites.len() <= limits::MEMBERS && sites.iter().all(|site| site.len() <= limits::NAME_BYTES)
             }
-            Self::Public(_) | Self::Open(_) | Self::OwnCommittee(_) => true,
+            Self::MaxPayload(bytes) => bytes.is_none_or(|bytes| bytes as usize <= limits::PAYLOAD_BYTES),
+            Self::WritesPerKey(rate) | Self::BytesPerKey(rate) => {
+                rate.is_none_or(|rate| rate.amount > 0 && rate.per_ms > 0)
+            }
+            Self::Extend(ms) => *ms != Some(0),
+            Self::Public(_) | Self::Open(_) | Self::OwnCommittee(_) | Self::CloseBy(_) | Self::App(_) => true,
             Self::CloseAt(_) | Self::Recovery(_) | Self::MaxAge(_) | Self::MaxBytes(_) => true,
         }
     }
@@ -72,9 +101,16 @@ impl serde::Serialize for Setting {
         use serde::Serialize as Json;
         match self {
             Self::Public(on) | Self::Open(on) | Self::OwnCommittee(on) => Json::serialize(on, serializer),
-            Self::CloseAt(time) => Json::serialize(&time.map(|time| time.to_string()), serializer),
+            Self::MaxPayload(bytes) => Json::serialize(bytes, serializer),
+            Self::WritesPerKey(rate) | Self::BytesPerKey(rate) => Json::serialize(rate, serializer),
+            Self::App(app) => Json::serialize(app, serializer),
+            Self::CloseAt(time) | Self::CloseBy(time) => {
+                Json::serialize(&time.map(|time| time.to_string()), serializer)
+            }
             Self::Recovery(commitment) => Json::serialize(commitment, serializer),
-            Self::MaxAge(limit) | Self::MaxBytes(limit) => Json::serialize(limit, serializer),
+            Self::MaxAge(limit) | Self::MaxBytes(limit) | Self::Extend(limit) => {
+                Json::serialize(limit, serializer)
+            }
             Self::Members(members) => Json::serialize(members, serializer),
             Self::Sites(sites) => Json::serialize(&Some(sites).filter(|all| !all.is_empty()), serializer),
         }
@@ -105,6 +141,24 @@ impl fmt::Display for Setting {
             Self::Members(None) => f.write_str("ask for the network's number of members"),
             Self::Sites(sites) if sites.is_empty() => f.write_str("ask for members at any site"),
             Self::Sites(sites) => write!(f, "ask for members at {sites:?}"),
+            Self::MaxPayload(Some(bytes)) => write!(f, "limit each payload to {bytes} bytes"),
+            Self::MaxPayload(None) => f.write_str("take payloads of any size"),
+            Self::WritesPerKey(Some(rate)) => rate.describe("writes", f),
+            Self::WritesPerKey(None) => f.write_str("take any number of writes from a key"),
+            Self::BytesPerKey(Some(rate)) => rate.describe("bytes", f),
+            Self::BytesPerKey(None) => f.write_str("take any number of bytes from a key"),
+            Self::Extend(Some(ms)) => {
+                write!(
+                    f,
+                    "stay open for {} after data",
+                    humantime::format_duration(Duration::from_millis(*ms))
+                )
+            }
+            Self::Extend(None) => f.write_str("let no data extend the closing time"),
+            Self::CloseBy(Some(time)) => write!(f, "close by {time} at the latest"),
+            Self::CloseBy(None) => f.write_str("clear the latest closing time"),
+            Self::App(Some(app)) => write!(f, "take the invitations of app {app}"),
+            Self::App(None) => f.write_str("take no app's invitations"),
         }
     }
 }

@@ -293,6 +293,9 @@ fn change_fits(change: &Change) -> bool {
             Change::GrantRoles { roles, keys } => {
                 roles.len() > 1 && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
             }
+            Change::AppGrant { roles, keys } => {
+                !roles.is_empty() && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
+            }
             Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),
             Change::Resume { era, .. } => (1..=limits::ERA).contains(era),
             Change::Set(all) => !all.is_empty() && all.is_sorted_by(|a, b| a < b && !a.is_like(b)),

@@ -15,6 +15,8 @@ use std::time::Duration;
 const TRICKLE: Rate = Rate::new(10, 16);
 /// A write counts once more for each this many bytes.
 const TRICKLE_BYTES: usize = 32 << 10;
+/// A key that is over its rate goes on at twice that, so some of its writes are saved. This many in a row lift its bar.
+const SAVES_WITHIN_RATE: u32 = 8;
 /// All are forgotten after this long, or when there are this many. A flood is known again in a round trip.
 const MEMORY: Duration = Duration::from_secs(10);
 const KEYS: usize = 4096;
@@ -30,6 +32,9 @@ struct Bar {
     budget: Budget,
     /// Whether a saved write proves nothing, since it can only be a duplicate.
     is_for_ever: bool,
+    rate: Rate,
+    /// How many writes can be saved in a row before one lifts it.
+    saves_left: u32,
 }
 
 #[derive(Default)]
@@ -60,11 +65,11 @@ impl Barred {
     pub fn admits(&mut self, write: &Write, now: Duration) -> bool {
         let Some(filed) = self.sift(write) else { return true };
         self.age(now);
-        let Some(Bar { budget, .. }) = self.bars.get_mut(&filed) else { return true };
-        if budget.is_spent(TRICKLE, now) {
+        let Some(Bar { budget, rate, .. }) = self.bars.get_mut(&filed) else { return true };
+        if budget.is_spent(*rate, now) {
             return !rule("core.barred_keys_trickle");
         }
-        budget.spend_many(1 + (write.encoded_len() / TRICKLE_BYTES) as u32, TRICKLE, now);
+        budget.spend_many(1 + (write.encoded_len() / TRICKLE_BYTES) as u32, *rate, now);
         true
     }
 
@@ -74,9 +79,12 @@ impl Barred {
         match verdict {
             Verdict::Saved(_) => {
                 if let Some(filed) = write.and_then(|write| self.sift(write))
-                    && self.bars.get(&filed).is_some_and(|bar| !bar.is_for_ever)
+                    && let Some(bar) = self.bars.get_mut(&filed).filter(|bar| !bar.is_for_ever)
                 {
-                    self.bars.remove(&filed);
+                    match bar.saves_left.checked_sub(1) {
+                        Some(left) => bar.saves_left = left,
+                        None => _ = self.bars.remove(&filed),
+                    }
                 }
                 false
             }
@@ -88,9 +96,22 @@ impl Barred {
 
     /// Takes note of a decline. Returns whether it bars a new key.
     pub fn declined(&mut self, write: Option<&Write>, why: Decline, now: Duration) -> bool {
-        use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota};
-        matches!(why, Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked))
-            && self.bar(write, false, now)
+        use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota, OverRate, OverSize};
+        if let Decline::NotYet(OverRate { retry_ms }) = why {
+            self.bar(write, false, now);
+            if let Some(bar) =
+                write.and_then(|write| self.sift(write)).and_then(|filed| self.bars.get_mut(&filed))
+            {
+                let per_s = 2000 / retry_ms.clamp(1, 100);
+                (bar.rate, bar.saves_left) = (Rate::new(per_s, 16 + per_s / 2), SAVES_WITHIN_RATE);
+            }
+            // The key is no stranger, and its connection may carry many others.
+            return false;
+        }
+        matches!(
+            why,
+            Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked | OverSize { .. })
+        ) && self.bar(write, false, now)
     }
 
     fn bar(&mut self, write: Option<&Write>, is_for_ever: bool, now: Duration) -> bool {
@@ -104,7 +125,8 @@ impl Barred {
         self.sieve[word] |= mask;
         let known = self.bars.len();
         let bar = self.bars.entry(filed(write, *key));
-        bar.or_insert(Bar { budget: Budget::default(), is_for_ever }).is_for_ever |= is_for_ever;
+        bar.or_insert(Bar { budget: Budget::default(), is_for_ever, rate: TRICKLE, saves_left: 0 })
+            .is_for_ever |= is_for_ever;
         mark("core.key_barred");
         self.bars.len() > known
     }

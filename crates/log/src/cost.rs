@@ -55,6 +55,11 @@ pub(crate) struct Size {
 }
 
 impl Size {
+    /// The number of the last data entry before entry `next`, or 0.
+    pub fn last_data_before(&self, next: Seq) -> Seq {
+        self.data_before(next).0
+    }
+
     /// [`Size::last_data`] and [`Size::trims_left`] just before entry `next`.
     fn data_before(&self, next: Seq) -> (Seq, u64) {
         match next.saturating_sub(self.last_change + 1) {
@@ -71,7 +76,9 @@ fn named_items(action: &Action) -> u64 {
     };
     let of = |change: &Change| match change {
         Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys.len() as u64,
-        Change::GrantRoles { roles, keys } => (roles.len() * keys.len()) as u64,
+        Change::GrantRoles { roles, keys } | Change::AppGrant { roles, keys } => {
+            (roles.len() * keys.len()) as u64
+        }
         Change::Set(settings) => settings.iter().map(of_setting).sum(),
         Change::SetOwners(owners) | Change::Recover(owners) => owners.keys.len() as u64,
         Change::SetPlacement(placement) => placement.sites.len().max(1) as u64,

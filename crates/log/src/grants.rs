@@ -63,6 +63,8 @@ struct Grant {
     at: Seq,
     issuer: Issuer,
     role: Role,
+    /// Whether its issuer has made it only by an invitation.
+    is_invited: bool,
 }
 
 /// All that the log says about one key.
@@ -97,6 +99,8 @@ impl Record {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Keys {
     pub table: Table<Record>,
+    /// Whether an invitation has ever made a grant.
+    pub has_guests: bool,
 }
 
 impl Keys {
@@ -107,6 +111,12 @@ impl Keys {
     /// Whether a grant of a `wanted` role to this key stands, be the key revoked or not.
     pub fn holds(&self, record: &Record, wanted: impl Fn(Role) -> bool) -> bool {
         record.grants.iter().any(|grant| wanted(grant.role) && self.stands(grant))
+    }
+
+    /// Whether a standing grant that is no invitation lets this key write.
+    pub fn writes_uninvited(&self, key: &PublicKey) -> bool {
+        let lets = |grant: &Grant| !grant.is_invited && grant.role != Role::Reader && self.stands(grant);
+        self.table.get(key).is_some_and(|record| record.grants.iter().any(lets))
     }
 
     /// The grants to this key that stand, oldest first.
@@ -133,15 +143,19 @@ impl Keys {
             && (matches!(grant.issuer, Issuer::Owner(_)) || issuer.grants.iter().any(entitled))
     }
 
-    pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq) {
+    pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq, is_invited: bool) {
+        self.has_guests |= is_invited;
         let row = self.table.row(key);
         let mut grants: SmallVec<[Grant; 1]> =
             self.table[row].grants.iter().filter(|grant| self.stands(grant)).copied().collect();
         let held = || grants.iter().filter(|grant| grant.role == role);
         if held().count() < GRANTS_PER_ROLE && held().all(|grant| grant.issuer.row() != issuer.row()) {
             grants.reserve_exact(1);
-            grants.push(Grant { at, issuer, role });
+            grants.push(Grant { at, issuer, role, is_invited });
             self.table[row].grants = grants;
+        } else if !is_invited {
+            let is_repeated = |grant: &&mut Grant| grant.role == role && grant.issuer.row() == issuer.row();
+            self.table[row].grants.iter_mut().filter(is_repeated).for_each(|grant| grant.is_invited = false);
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod accept;
 pub mod audit;
+mod closing;
 mod cost;
 mod eras;
 mod grants;
@@ -17,8 +18,10 @@ mod roster;
 mod summary;
 mod table;
 mod trail;
+mod writers;
 
 pub use accept::{Decision, Known};
+pub use closing::{ClosingBounds, ClosingState};
 pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;
@@ -27,3 +30,4 @@ pub use replay::{BadEntry, Fault};
 pub use roster::harms_roster;
 pub use summary::{Holder, Summary};
 pub use trail::{MayWrite, PolicyTrail, TrailError};
+pub use writers::Limits;

@@ -36,6 +36,17 @@ impl Log {
         log
     }
 
+    /// Tells a restored log the time of its last data entry, which a soft close counts from.
+    #[must_use]
+    pub fn with_data_time(mut self, time: Time) -> Self {
+        let size = self.size();
+        if let Some(policy) = self.policy.as_mut().filter(|_| keelway_marks::rule("extensions-are-restored"))
+        {
+            policy.restore_data_time(size, time);
+        }
+        self
+    }
+
     /// Decides whether a write for this namespace may take the next number, stamped `time`.
     ///
     /// [`keelway_format::check_writes`] must have passed it, and `time` must never go back.
@@ -100,6 +111,9 @@ impl Log {
             Some(Cow::Borrowed(write)) => self.fold(write, seq, &leaf),
             Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),
             None => {}
+        }
+        if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
+            policy.closing.see_data(time);
         }
         seq
     }

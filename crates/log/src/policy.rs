@@ -2,9 +2,10 @@
 
 use crate::cost::Size;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
+use crate::writers::WriterRules;
 use keelway_format::{
-    Action, Change, Era, FirstPolicy, Hash, Owners, Placement, PublicKey, Retention, Role, Seq, Setting,
-    Time, Write,
+    Action, Change, Closing, Era, FirstPolicy, Hash, NsId, Owners, Placement, PublicKey, Retention, Role,
+    Seq, Setting, Time, Write,
 };
 use std::borrow::Cow;
 
@@ -24,7 +25,14 @@ pub struct Policy {
     era: Era,
     shut: bool,
     closed_at: Option<Seq>,
-    closing_time: Option<Time>,
+    pub(crate) closing: Closing,
+    /// The number of the first entry that set an extension, or `Seq::MAX`.
+    extends_after: Seq,
+    /// None until a limit is set.
+    pub(crate) writer_rules: Option<Box<WriterRules>>,
+    app: Option<Box<NsId>>,
+    /// Whether it holds an app's roles.
+    is_catalog: bool,
     deleted_at: Option<Seq>,
     floor: Seq,
     retention: Retention,
@@ -82,13 +90,28 @@ impl Policy {
         self.closed_at
     }
 
+    /// When it closes, unless more data extends that.
+    ///
+    /// A policy that was folded without some data entries has the latest time that they can have led to.
     pub fn closing_time(&self) -> Option<Time> {
-        self.closing_time
+        self.closing.time()
+    }
+
+    /// The catalog of the app whose invitations count here.
+    pub fn app(&self) -> Option<NsId> {
+        self.app.as_deref().copied().filter(|_| !self.is_catalog)
+    }
+
+    /// Takes in the time of the last data entry among the first `size`, once all their policy entries are folded.
+    pub(crate) fn restore_data_time(&mut self, size: Seq, time: Time) {
+        if self.size.last_data_before(size + 1) > self.extends_after {
+            self.closing.see_data(time);
+        }
     }
 
     /// Whether data stamped `time` comes too late.
     pub fn is_closed(&self, time: Time) -> bool {
-        self.closed_at.is_some() || self.closing_time.is_some_and(|closing| time >= closing)
+        self.closing.is_closed(time)
     }
 
     pub fn deleted_at(&self) -> Option<Seq> {
@@ -214,9 +237,9 @@ impl Policy {
             (Action::Data { invitation: Some(invitation), .. }, Some(policy)) => {
                 let issuer = policy.issuer(&invitation.issuer);
                 for (guest, _) in write.signatures() {
-                    policy.keys.grant(&guest, Role::Writer, issuer, seq);
+                    policy.keys.grant(&guest, Role::Writer, issuer, seq, true);
                     if invitation.may_read {
-                        policy.keys.grant(&guest, Role::Reader, issuer, seq);
+                        policy.keys.grant(&guest, Role::Reader, issuer, seq, true);
                     }
                 }
             }
@@ -238,7 +261,11 @@ impl Policy {
             era: 0,
             shut: false,
             closed_at: None,
-            closing_time: None,
+            closing: Closing::default(),
+            extends_after: Seq::MAX,
+            writer_rules: None,
+            app: None,
+            is_catalog: false,
             deleted_at: None,
             floor: 1,
             retention: Retention::default(),
@@ -248,7 +275,12 @@ impl Policy {
     }
 
     fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
+        self.closing.see_change(change);
+        if self.closing.heeds_data() {
+            self.extends_after = self.extends_after.min(seq);
+        }
         match change {
+            Change::AppGrant { .. } => self.is_catalog = true,
             Change::Grant { keys, .. } | Change::GrantRoles { keys, .. } => {
                 let mut signers = write.signatures();
                 let issuer = match (signers.next(), signers.next()) {
@@ -256,7 +288,7 @@ impl Policy {
                     _ => Issuer::Owners,
                 };
                 for role in change.roles() {
-                    keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq));
+                    keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq, false));
                 }
             }
             Change::Revoke { keys, grants } => {
@@ -277,11 +309,11 @@ impl Policy {
             | Change::SetRecovery(_)
             | Change::CloseAt(_)
             | Change::SetRetention(_)
-            | Change::SetPlacement(_) => self.set(change, seq),
+            | Change::SetPlacement(_) => self.set(change, write.body.ns, seq),
         }
     }
 
-    fn set(&mut self, change: &Change, seq: Seq) {
+    fn set(&mut self, change: &Change, ns: NsId, seq: Seq) {
         if let Some(retention) = self.retention.after(change)
             && std::mem::replace(&mut self.retention, retention) != Retention::default()
         {
@@ -294,9 +326,13 @@ impl Policy {
             match *setting {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
-                Setting::CloseAt(time) => self.closing_time = time,
                 Setting::Recovery(commitment) => self.recovery = commitment,
-                // These are the parts of the retention and the placement.
+                Setting::App(app) => self.app = app.filter(|app| *app != ns).map(Box::new),
+                Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => {
+                    self.writer_rules.get_or_insert_with(|| Box::new(WriterRules::DEFAULT)).set(setting);
+                }
+                // These are the parts of the closing, the retention and the placement.
+                Setting::CloseAt(_) | Setting::Extend(_) | Setting::CloseBy(_) => {}
                 Setting::MaxAge(_) | Setting::MaxBytes(_) => {}
                 Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {}
             }

@@ -139,6 +139,9 @@ impl Replay {
             self.policy_hash = next_policy_hash(&self.policy_hash, &leaf);
             Policy::fold(&mut self.policy, &kept, *seq);
         }
+        if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
+            policy.closing.see_data(entry.time);
+        }
         self.last = *seq;
         Ok(())
     }
@@ -188,6 +191,12 @@ impl Replay {
         }
         if time < self.time {
             return Err(Fault::TimeGoesBack);
+        }
+        // The skipped entries are data, which may have kept a soft close open until now.
+        if let Some(policy) =
+            self.policy.as_mut().filter(|policy| seq - self.last > 1 && !policy.is_closed(self.time))
+        {
+            policy.closing.see_data(time);
         }
         self.advance(time, seq - self.last > 1 || entry.is_redemption);
         if let Some(policy) = self.policy.as_deref().filter(|_| entry.is_redemption) {

@@ -43,6 +43,8 @@ pub(crate) fn rank_for(change: &Change) -> Rank {
         Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
             Rank::Admin
         }
+        Setting::Extend(_) | Setting::CloseBy(_) | Setting::App(_) => Rank::Admin,
+        Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => Rank::Admin,
         Setting::Public(_) | Setting::Open(_) | Setting::Recovery(_) => Rank::Owner,
         Setting::MaxAge(_) | Setting::MaxBytes(_) => Rank::Owner,
     };
@@ -65,9 +67,9 @@ impl Policy {
         Ok(if is_shut_out { Err(NotYet::Frozen { era: self.era() }) } else { right })
     }
 
-    /// Whether a change stamped `time` is within its signers' rights. The signatures are the caller's to check.
-    pub fn entitles(&self, write: &Write, time: Time) -> bool {
-        self.rule_on(write, time) == Ok(Ok(()))
+    /// Whether a change is within its signers' rights, whenever it came. The signatures are the caller's to check.
+    pub fn entitles(&self, write: &Write) -> bool {
+        self.rule_on(write, Time(0)) == Ok(Ok(()))
     }
 
     fn rule_on_rights(&self, write: &Write, time: Time) -> Ruling {
@@ -107,7 +109,9 @@ impl Policy {
                 if invitation.expires.time() < time {
                     return Err(Refusal::InvitationExpired);
                 }
-                Ok(entitled(self.rank_of(&invitation.issuer) >= Rank::Inviter))
+                let is_for_here =
+                    invitation.app.is_none_or(|app| self.app() == Some(app) || !rule("apps-are-named"));
+                Ok(entitled(is_for_here && self.rank_of(&invitation.issuer) >= Rank::Inviter))
             }
             Action::Change(change) => self.rule_on_change(change, &write.signers, time),
             Action::Create(_) => Err(Refusal::Conflict { at: 1 }),
@@ -124,7 +128,7 @@ impl Policy {
                     return Err(Refusal::NamesRevokedKey { at });
                 }
             }
-            _ if change.closing_time().is_some() => self.check_not_closed(time)?,
+            _ if change.sets_closing() => self.check_not_closed(time)?,
             _ => {}
         }
         let (rank, signer) = match signers {

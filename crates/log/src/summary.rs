@@ -1,7 +1,8 @@
 //! A policy as JSON, the same on the command line and over HTTP.
 
-use crate::Policy;
-use keelway_format::{Hash, Head, NsId, PublicKey, Seq};
+use crate::closing::as_text;
+use crate::{ClosingState, Limits, Policy};
+use keelway_format::{Hash, Head, NsId, PublicKey, Seq, Time};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -15,14 +16,24 @@ pub struct Summary<'a> {
     recovery: Option<Hash>,
     public: bool,
     open: bool,
-    closed: bool,
-    close_at: Option<String>,
+    #[serde(flatten)]
+    closing: ClosingState,
+    #[serde(serialize_with = "as_text")]
+    close_at: Option<Time>,
+    extend_ms: Option<u64>,
+    #[serde(serialize_with = "as_text")]
+    close_by: Option<Time>,
     deleted_at: Option<Seq>,
     max_age_ms: Option<u64>,
     max_bytes: Option<u64>,
     own_committee: bool,
     members: Option<u8>,
     sites: Option<&'a [String]>,
+    #[serde(flatten)]
+    limits: Limits,
+    /// None unless they differ from everybody's.
+    guest_limits: Option<Limits>,
+    app: Option<NsId>,
 }
 
 /// What one key may do.
@@ -35,7 +46,7 @@ pub struct Holder {
 
 impl Policy {
     /// The owners and settings. This is the policy after `head`.
-    pub fn summary(&self, head: &Head) -> Summary<'_> {
+    pub fn summary(&self, head: &Head, closing: ClosingState) -> Summary<'_> {
         let (retention, placement) = (self.retention(), self.placement());
         Summary {
             ns: head.ns,
@@ -47,14 +58,19 @@ impl Policy {
             recovery: self.recovery(),
             public: self.is_public(),
             open: self.is_open(),
-            closed: self.is_closed(head.time),
-            close_at: self.closing_time().map(|time| time.to_string()),
+            closing,
+            close_at: self.closing.close_at,
+            extend_ms: self.closing.extend_ms,
+            close_by: self.closing.close_by,
             deleted_at: self.deleted_at(),
             max_age_ms: retention.max_age_ms,
             max_bytes: retention.max_bytes,
             own_committee: placement.own_committee,
             members: placement.members,
             sites: (!placement.sites.is_empty()).then_some(&placement.sites),
+            limits: self.limits(),
+            guest_limits: Some(self.guest_limits()).filter(|limits| *limits != self.limits()),
+            app: self.app(),
         }
     }
 

@@ -3,6 +3,7 @@
 //! The node that serves them is not trusted. Each entry's signatures and rights are checked, and
 //! their running hash must be the one in a certified head, so none is forged, altered or left out.
 
+use crate::closing::ClosingBounds;
 use crate::policy::Policy;
 use crate::replay::{BadEntry, Replay, prepare};
 use keelway_format::{
@@ -26,6 +27,8 @@ pub enum MayWrite {
     Yes,
     /// If the entry is stamped before this closing time, which policy entries cannot tell.
     Before(Time),
+    /// If the soft close has not come, which depends on the time of a data entry.
+    WhileOpen,
     NotWriter,
     /// The namespace was recovered in `era`, and takes nothing but its owners' `Resume`.
     Frozen {
@@ -145,6 +148,15 @@ impl PolicyTrail {
         } else {
             (this.or(before.last())?.time, after.first().map_or(head.time, |entry| entry.time))
         };
+        let changes =
+            after.iter().filter(|entry| entry.write.body.action.invitation().is_none()).count() as Seq;
+        let is_soft = policy.closing.extend_ms.is_some();
+        let is_closed = if seq + changes <= head.size {
+            // No data follows a close.
+            Some(false)
+        } else {
+            ClosingBounds::new(before, &Head { size: seq - 1, time: earliest, ..head }).state().closed
+        };
         // A freeze is no entry. It shows in the head's certificate, or in the `Resume` that ended it.
         let era = match this.map(|entry| entry.write.body.action.changes()) {
             Some([Change::Resume { era, .. }]) => *era,
@@ -155,12 +167,14 @@ impl PolicyTrail {
             MayWrite::Deleted { at }
         } else if let Some(at) = policy.revoked_at(key) {
             MayWrite::Revoked { at }
-        } else if policy.is_closed(earliest) {
+        } else if is_closed == Some(true) {
             MayWrite::Closed
         } else if policy.is_frozen(era) {
             MayWrite::Frozen { era }
-        } else if !invited && !policy.may_write(key, earliest) {
+        } else if !invited && !policy.may_write(key, Time(0)) {
             if policy.is_shut() { MayWrite::Shut { era } } else { MayWrite::NotWriter }
+        } else if is_soft {
+            is_closed.map_or(MayWrite::WhileOpen, |_| MayWrite::Yes)
         } else {
             policy.closing_time().filter(|closing| *closing <= latest).map_or(MayWrite::Yes, MayWrite::Before)
         })

@@ -95,8 +95,11 @@ impl World {
         roster_log.iter().filter(is_a_nodes).for_each(|entry| record.sent(&entry.write));
         let checker = Checker::new(self.network, record);
         checker.whole_log(roster.ns, roster_log);
+        let mut rooms = Ok(());
         for app in apps {
-            checker.whole_log(app.ns, self.final_log(user, app)?);
+            let log = self.final_log(user, app)?;
+            rooms = rooms.and(self.judge_room(app.ns, &log));
+            checker.whole_log(app.ns, log);
         }
         for ns in
             checker.record().namespaces().filter(|ns| apps.iter().chain([&roster]).all(|app| app.ns != *ns))
@@ -107,7 +110,7 @@ impl World {
         if !report.is_clean() {
             return Err(Failure::Broken(report));
         }
-        followers?;
+        rooms.and(followers)?;
         heads.iter().try_for_each(|head| self.await_members(head))?;
         self.await_rest()?;
         apps.iter().try_for_each(|app| self.check_floor(user, app))?;

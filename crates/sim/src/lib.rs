@@ -25,6 +25,7 @@ mod post;
 mod restores;
 mod revival;
 mod rogue;
+mod rooms;
 mod script;
 mod signer;
 mod stewards;

@@ -28,6 +28,8 @@ struct Namespace {
     sent_at: BTreeMap<Seq, Time>,
     /// The highest floor that any reader has been told in each era. A decree may take a trim back.
     floors: BTreeMap<Era, Seq>,
+    /// The latest that it can have been when a write was first refused as too late.
+    closed_by: Option<Time>,
     /// The latest era in which its owner has opened it.
     opened: Era,
 }
@@ -57,6 +59,10 @@ pub(crate) struct Truth {
 }
 
 impl Truth {
+    pub fn closed_by(&self, ns: NsId) -> Option<Time> {
+        self.namespaces.get(&ns)?.closed_by
+    }
+
     /// The latest era that the stewards have signed for this prefix.
     pub fn signed_era(&self, prefix: &Prefix) -> Era {
         self.decrees
@@ -128,9 +134,12 @@ impl World {
             (Verdict::Refused(Refusal::InvitationExpired), Action::Data { invitation: Some(one), .. }) => {
                 latest < one.expires.time()
             }
-            (Verdict::Refused(Refusal::Closed), _) => !namespace.changes.iter().any(|change| {
-                *change == Change::Close || change.closing_time().flatten().is_some_and(|time| time <= latest)
-            }),
+            (Verdict::Refused(Refusal::Closed), _) => {
+                namespace.closed_by.get_or_insert(latest);
+                !namespace.changes.iter().any(|change| {
+                    *change == Change::Close || change.closing_times().iter().any(|time| *time <= latest)
+                })
+            }
             _ => false,
         };
         if is_early {

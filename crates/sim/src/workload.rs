@@ -4,8 +4,8 @@ use crate::dice::{Dice, ms};
 use crate::script::App;
 use crate::world::World;
 use keelway_format::{
-    Action, Body, Change, FirstPolicy, Grants, Invitation, Network, Owners, Placement, PublicKey, Retention,
-    Role, SecretKey, Setting, Write, WriteId,
+    Action, Body, Change, FirstPolicy, Grants, Invitation, Network, NsId, Owners, Placement, PublicKey, Rate,
+    Retention, Role, SecretKey, Setting, Write, WriteId,
 };
 use keelway_protocol::{Access, Command, Cursor, Draft, Id, Question, Read, Start};
 use std::sync::Arc;
@@ -18,6 +18,10 @@ const KEYS: usize = 6;
 const CROWD: usize = 9_000;
 /// Few enough that named IDs are often used twice.
 const NAMES: usize = 4;
+/// Nodes never read an app's catalog, so it need not exist.
+const CATALOG: NsId = NsId([7; 32]);
+/// No key regains anything of a rate with this period within a run.
+pub(crate) const YEAR_MS: u64 = 365 * 86_400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -42,9 +46,12 @@ enum Step {
     Hop,
     Crowd,
     Quota,
+    SoftClose,
+    Limits,
+    App,
 }
 
-const MIX: [(Step, u32); 21] = [
+const MIX: [(Step, u32); 24] = [
     (Step::Data, 24),
     (Step::Create, 2),
     (Step::Named, 6),
@@ -66,6 +73,9 @@ const MIX: [(Step, u32); 21] = [
     (Step::Hop, 3),
     (Step::Crowd, 2),
     (Step::Quota, 2),
+    (Step::SoftClose, 3),
+    (Step::Limits, 1),
+    (Step::App, 1),
 ];
 
 struct Tenant {
@@ -154,7 +164,11 @@ impl Workload {
             Step::ExpectSeq => Draft::new(ns, &writer, self.data()).expect_seq(self.dice.within(1..=30)),
             Step::Invite => {
                 let expires = world.time().plus_ms(self.dice.pick(&[50, 60_000]));
-                let invitation = Invitation::sign(&inviter, ns, key.public(), self.dice.chance(0.5), expires);
+                let (guest, may_read) = (key.public(), self.dice.chance(0.5));
+                let invitation = match self.dice.chance(0.3) {
+                    true => Invitation::sign_for_app(&inviter, CATALOG, guest, may_read, expires),
+                    false => Invitation::sign(&inviter, ns, guest, may_read, expires),
+                };
                 Draft::new(ns, &key, self.data()).invitation(invitation)
             }
             Step::Grant => {
@@ -182,6 +196,33 @@ impl Workload {
                 ]);
                 let trim = Change::Trim { floor: self.dice.within(1..=40) };
                 change(&owner, if self.dice.chance(0.4) { trim } else { retain })
+            }
+            Step::SoftClose => {
+                let at = Setting::CloseAt(Some(world.time().plus_ms(self.dice.pick(&[300, 2_000]))));
+                let by = Setting::CloseBy(self.dice.chance(0.3).then(|| world.time().plus_ms(5_000)));
+                change(
+                    &owner,
+                    Change::set([
+                        at,
+                        by,
+                        Setting::Extend(Some(self.dice.pick(&[400, 2_000, 20_000, 20_000]))),
+                    ]),
+                )
+            }
+            Step::Limits => {
+                let limits = [
+                    Setting::MaxPayload(self.dice.pick(&[Some(100), Some(1_000), None])),
+                    Setting::WritesPerKey(
+                        self.dice.chance(0.5).then_some(Rate { amount: 2, per_ms: YEAR_MS }),
+                    ),
+                    Setting::BytesPerKey(
+                        self.dice.chance(0.5).then_some(Rate { amount: 400, per_ms: YEAR_MS }),
+                    ),
+                ];
+                change(&owner, Change::set([self.dice.pick(&limits)]))
+            }
+            Step::App => {
+                change(&owner, Change::set([Setting::App(self.dice.chance(0.8).then_some(CATALOG))]))
             }
             Step::End => {
                 let soon = Some(world.time().plus_ms(self.dice.pick(&[500, 3_000, 120_000])));

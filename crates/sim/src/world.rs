@@ -121,7 +121,7 @@ pub struct World {
     pub(crate) has_faulty_build: bool,
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
-    terms_led: BTreeSet<(Prefix, Era, u64)>,
+    pub(crate) terms_led: BTreeSet<(Prefix, Era, u64)>,
     keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.

@@ -140,8 +140,19 @@ impl Migration<'_> {
         let until = Bucket(old.last_shelved_bucket.map_or(0, |last| last.0.saturating_add(1)));
         let (shelved_until, annexed_until, extents) = (until, until, self.extents(old.extents));
         let policy = Vec::new();
-        let mut summary =
-            Summary { time, tree, trimmed, bytes, shelf, shelved_until, annexed_until, policy, extents, ids };
+        let mut summary = Summary {
+            time,
+            data_time: time,
+            tree,
+            trimmed,
+            bytes,
+            shelf,
+            shelved_until,
+            annexed_until,
+            policy,
+            extents,
+            ids,
+        };
         // An old use of an invitation cannot be told from the entries, so it goes on a shelf.
         if is_tiny && summary.tree.size() > 1 {
             old.policy = summary.old_tiny_policy(self.step.disk)?;

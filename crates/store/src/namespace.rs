@@ -14,6 +14,9 @@ pub struct Stored {
     pub tree: Frontier,
     /// The stamp of the last entry, unless that is trimmed.
     pub time: Option<Time>,
+    /// The stamp of the last data entry, trimmed or not, or else of entry 1. It can be later if 0.4.0 or an earlier
+    /// release saved that entry, or if later data is committed and has yet to be copied.
+    pub data_time: Time,
     pub policy: Vec<Entry>,
     /// An automatic ID in an earlier bucket must be looked up.
     pub horizon: Bucket,
@@ -29,7 +32,14 @@ pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
         let horizon = horizon.max(summary.shelved_until);
         summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
         let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
-        Ok(Stored { tree: summary.tree, time, policy, horizon, recent: summary.ids })
+        Ok(Stored {
+            tree: summary.tree,
+            time,
+            data_time: summary.data_time,
+            policy,
+            horizon,
+            recent: summary.ids,
+        })
     })
 }
 

@@ -25,6 +25,8 @@ pub struct Remains {
     pub tree: Frontier,
     /// No earlier than the last of them.
     pub time: Time,
+    /// The source's [`crate::Stored::data_time`].
+    pub data_time: Time,
     /// In order, and after those of earlier parts.
     pub policy: Vec<Entry>,
     pub ids: Vec<(IdKey, Seen)>,
@@ -72,8 +74,8 @@ fn read_part(
     cursor: Option<RemainsCursor>,
     bytes: &mut usize,
 ) -> Result<Remains> {
-    let Summary { time, trimmed, shelf, ids, shelved_until, .. } = Summary::read(view, ns)?;
-    let mut part = Remains { ns, tree: trimmed, time, policy: Vec::new(), ids, next: None };
+    let Summary { time, data_time, trimmed, shelf, ids, shelved_until, .. } = Summary::read(view, ns)?;
+    let mut part = Remains { ns, tree: trimmed, time, data_time, policy: Vec::new(), ids, next: None };
     let mut resume = Vec::new();
     if let Some(cursor) = cursor {
         if Some(cursor.shelf) != shelf || cursor.tree.size() > part.tree.size() {
@@ -185,6 +187,7 @@ impl Remains {
         }
         removal::apply(step, Removal::Trim { ns: self.ns, floor: self.tree.size() + 1 })?;
         (summary.time, summary.trimmed, summary.tree) = (self.time, self.tree.clone(), self.tree);
+        summary.data_time = self.data_time;
         Ok(summary.tree.size())
     }
 }

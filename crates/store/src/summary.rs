@@ -19,6 +19,8 @@ const LISTED_POLICY: usize = 6;
 pub(crate) struct Summary {
     /// Of the last entry.
     pub time: Time,
+    /// [`crate::Stored::data_time`]. The row ends with how far it is before `time`, unless that is 0.
+    pub data_time: Time,
     pub tree: Frontier,
     /// The tree of the entries that have been trimmed.
     pub trimmed: Frontier,
@@ -127,7 +129,11 @@ impl BorshSerialize for Summary {
         numbers.into_iter().try_for_each(|number| Varint(number).serialize(writer))?;
         self.tree.hashes().iter().chain(self.trimmed.hashes()).try_for_each(|hash| hash.serialize(writer))?;
         self.extents.iter().try_for_each(|extent| extent.serialize(writer))?;
-        self.ids.iter().try_for_each(|id| id.serialize(writer))
+        self.ids.iter().try_for_each(|id| id.serialize(writer))?;
+        match self.time.0.saturating_sub(self.data_time.0) {
+            0 => Ok(()),
+            since_data_ms => Varint(since_data_ms).serialize(writer),
+        }
     }
 }
 
@@ -139,6 +145,10 @@ impl BorshDeserialize for Summary {
         fn tree(reader: &mut impl Read, size: u64) -> io::Result<Frontier> {
             let hashes = list::<Hash>(reader, size.count_ones().into())?;
             Frontier::new(size, hashes).ok_or_else(|| io::ErrorKind::InvalidData.into())
+        }
+        fn last_number(reader: &mut impl Read) -> io::Result<u64> {
+            let mut first = [0];
+            if reader.read(&mut first)? == 0 { Ok(0) } else { Varint::read(&mut first.chain(reader)) }
         }
         let [time, size, trimmed, bytes, shelf, shelved_until, annexed_until, policy, extents, ids] =
             <[Varint; 10]>::deserialize_reader(reader)?.map(|number| number.0);
@@ -153,6 +163,7 @@ impl BorshDeserialize for Summary {
             trimmed: tree(reader, trimmed)?,
             extents: list(reader, extents)?,
             ids: list(reader, ids)?,
+            data_time: Time(time.saturating_sub(last_number(reader)?)),
         };
         let is_possible = size.max(bytes).max(shelf) <= MAX_COUNT
             && trimmed <= size

@@ -149,6 +149,10 @@ fn grow(
     summary.bytes += u64::from(extent.len);
     summary.extents.push(extent);
     summary.ids.extend(growth.ids);
+    let changes = growth.policy.iter().filter(|entry| entry.write.body.action.invitation().is_none()).count();
+    if extent.first == 1 || changes < extent.count as usize {
+        summary.data_time = extent.time;
+    }
     if let Some(shelf) = summary.shelf {
         summary.shelve_policy(step, shelf, growth.policy);
     }

@@ -3,7 +3,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
-import { type Codec, decode, encode } from "./format/codec.js";
+import { checkFlag, type Codec, decode, encode, u64 } from "./format/codec.js";
 import { digitsOf, parseKey, printKey } from "./format/printed.js";
 import { isPoint, isUsable, message } from "./format/signature.js";
 import { Invitation, Ticket, Token } from "./format/types.js";
@@ -75,15 +75,19 @@ export interface Terms {
   expires: number;
   /** Whether the guest may also read. */
   mayRead?: boolean;
+  /** Whether the ID is that of an app's catalog, and the invitation is for all the app's namespaces. */
+  app?: boolean;
 }
 
 /** Lets `guest` into the namespace with this ID at its first write. `issuer` must rank as an inviter then. */
 export async function invite(issuer: Signer, ns: string, guest: string, terms: Terms): Promise<string> {
-  const { mayRead = false } = terms;
+  const scope = { mayRead: terms.mayRead ?? false, app: checkFlag(terms.app ?? false) ? ns : undefined };
   // The top 16 bits of an invitation's expiry hold its version, which is 1.
   const expires = 2 ** 48 + Math.max(0, Math.min(terms.expires, 2 ** 48 - 1));
-  const signature = await issuer.sign(message("invitation", invitationDigest(ns, guest, mayRead, expires)));
-  return base64urlnopad.encode(encode(Invitation, { issuer: issuer.public, mayRead, expires, signature }));
+  const signature = await issuer.sign(
+    message("invitation", invitationDigest(ns, guest, scope, encode(u64, expires))),
+  );
+  return base64urlnopad.encode(encode(Invitation, { issuer: issuer.public, ...scope, expires, signature }));
 }
 
 /** Lets its holder read the namespace with this ID as `reader`, until `expires`: at most an hour ahead. */

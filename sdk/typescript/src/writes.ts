@@ -114,8 +114,8 @@ export class Writes {
   /** Signs and stores a write at once, whether or not a node is connected. */
   draft(ns: string, draft: Draft, timeoutMs: number, lane = this.lane()): Promise<Written> {
     const { action } = draft;
-    const closesAt = (action.kind === "change" ? settingsOf(action.change).closeAt : null) ?? null;
-    if (closesAt !== null && closesAt < this.clock.time() - LONG_PAST_MS) {
+    const { closeAt, closeBy } = action.kind === "change" ? settingsOf(action.change) : {};
+    if (Math.min(closeAt ?? Infinity, closeBy ?? Infinity) < this.clock.time() - LONG_PAST_MS) {
       const past = { outcome: "refused", reason: "closing_time_past" } as const;
       if (draft.id === undefined) return Promise.resolve(past);
       // It may have been saved while the time was still recent.

@@ -1,9 +1,9 @@
 //! Closing times, which cannot be undone once they have passed.
 
-use crate::{context::Context, exit::Exit, values};
+use crate::{context::Context, exit::Exit, print, print::Out, values};
 use anyhow::{Result, bail, ensure};
-use keelway_client::{Outcome, ReadError};
-use keelway_format::{Action, Body, Entry, Refusal, Time, limits};
+use keelway_client::{ClosingState, Outcome, PolicyTrail, ReadError};
+use keelway_format::{Action, Body, Entry, NsId, Refusal, Setting, limits};
 use std::time::Duration;
 
 /// How far apart a command may have read the time and signed its change: a tenth of the wait, within these bounds.
@@ -39,21 +39,62 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
-/// The closing time that this entry sets, if that was `wait` ahead when the entry was signed or saved.
-pub fn closing_after(entry: &Entry, wait: Duration) -> Option<Time> {
-    let Action::Change(change) = &entry.write.body.action else { return None };
-    let time = change.closing_time()??;
+/// The close as of a trail's head.
+pub async fn state(context: &Context, trail: &PolicyTrail) -> Result<ClosingState> {
+    let head = trail.head().ok_or(ReadError::NotFound)?;
+    Ok(context.client()?.closing_at(trail.entries(), &head, context.access()?).await?.state())
+}
+
+/// `keelway ns closing`.
+pub async fn show(context: &Context, out: &mut Out, ns: NsId, follow: bool) -> Result<Exit> {
+    let mut watch = context.client()?.closing(ns, context.access()?).await?;
+    loop {
+        let state = watch.state();
+        let text = match (state.closed, state.closes_at) {
+            (Some(true), _) => "closed".into(),
+            (Some(false), Some(time)) => format!("closes at {time}"),
+            (Some(false), None) => "open".into(),
+            (None, _) => "not known, since its last data has been dropped".into(),
+        };
+        out.result(&state, text)?;
+        out.flush()?;
+        if !follow || print::unless_closed(watch.changed()).await??.is_none() {
+            return Ok(Exit::Done);
+        }
+    }
+}
+
+/// The closing times that a command gave as waits.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Waits {
+    pub close_at: Option<Duration>,
+    pub close_by: Option<Duration>,
+}
+
+impl Waits {
+    pub fn of(self, setting: &Setting) -> Option<Duration> {
+        match setting {
+            Setting::CloseAt(_) => self.close_at,
+            Setting::CloseBy(_) => self.close_by,
+            _ => None,
+        }
+    }
+}
+
+/// Whether this setting of an entry is a time that was `wait` ahead when the entry was signed or saved.
+pub fn was_ahead(entry: &Entry, setting: &Setting, wait: Duration) -> bool {
+    let Some(time) = setting.time() else { return false };
     let signed = entry.write.body.id.deadline().0.saturating_sub(limits::DEFAULT_DEADLINE_MS);
     let within = (values::millis(wait) / 10).clamp(SIGNED_WITHIN_MS.0, SIGNED_WITHIN_MS.1);
     // A slow clock makes the deadline early, and a stall makes the time stamp late.
     let fits = |began: u64| time.0.abs_diff(began.saturating_add(values::millis(wait))) <= within;
-    (fits(signed) || fits(entry.time.0)).then_some(time)
+    fits(signed) || fits(entry.time.0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{Change, NsId, SecretKey, WriteId};
+    use keelway_format::{Change, SecretKey, Time, WriteId};
 
     #[test]
     fn a_wait_is_recognised_whether_the_clock_was_slow_or_the_entry_late() {
@@ -64,7 +105,10 @@ mod tests {
             let body = Body::new(NsId::default(), id, Action::change(Change::CloseAt(Some(closing))));
             let write = body.sign(&SecretKey::from_seed([1; 32]));
             let entry = Entry { seq: 2, time: Time(began + late_ms), write };
-            assert_eq!([hour, 2 * hour].map(|wait| closing_after(&entry, wait)), [Some(closing), None]);
+            assert_eq!(
+                [hour, 2 * hour].map(|wait| was_ahead(&entry, &Setting::CloseAt(Some(closing)), wait)),
+                [true, false]
+            );
         }
     }
 }

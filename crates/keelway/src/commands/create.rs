@@ -4,6 +4,7 @@
 //! entry. Repeating the command finishes what was begun and changes nothing else.
 
 use super::change::Proposing;
+use super::closing::Waits;
 use super::ns::{self, Settings};
 use super::{catalog::Catalog, lines, proposal, repeats::Asked, steps, sweep, ticket};
 use crate::context::{Context, Signer};
@@ -82,7 +83,7 @@ impl Args {
         if let Some(text) = &self.ticket {
             ticket::keep(context, text).await?;
         }
-        let now = if self.settings.closing_wait().is_some() {
+        let now = if self.settings.waits() != Waits::default() {
             self.proposing.now(context, network).await?
         } else {
             Time(0)
@@ -128,7 +129,7 @@ impl Args {
                             creator.client.namespace(creator.signer.key.public(), &self.name),
                             &self.name,
                         );
-                        report.id = steps::id(&creator.settings, self.settings.closing_wait(), Some(catalog));
+                        report.id = steps::id(&creator.settings, self.settings.waits(), Some(catalog));
                         report.message =
                             report.message.map(|why| format!("the catalog {app} comes first: {why}"));
                     }
@@ -166,7 +167,7 @@ impl Creator<'_> {
         let (mut written, mut step) = (pending.await, None);
         if written.saved().is_ok() && !self.settings.is_empty() {
             let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
-            let asked = Asked { context, ns, key: &signer.key, wait: self.flags.closing_wait() };
+            let asked = Asked { context, ns, key: &signer.key, waits: self.flags.waits() };
             (written, step) =
                 (asked.create(&settings).await?, Some("it exists, but its settings are not saved"));
         }
@@ -175,10 +176,10 @@ impl Creator<'_> {
 
     /// A wait counts from each namespace's own creation, however slowly the names come.
     fn as_of_now(&self, setting: &Setting) -> Setting {
-        match (setting, self.flags.closing_wait()) {
-            (Setting::CloseAt(Some(time)), Some(_)) => {
-                Setting::CloseAt(Some(time.plus_ms(values::millis(self.began.elapsed()))))
-            }
+        let later = setting.time().map(|time| time.plus_ms(values::millis(self.began.elapsed())));
+        match (setting, self.flags.waits().of(setting)) {
+            (Setting::CloseAt(_), Some(_)) => Setting::CloseAt(later),
+            (Setting::CloseBy(_), Some(_)) => Setting::CloseBy(later),
             _ => setting.clone(),
         }
     }
@@ -195,7 +196,7 @@ impl Creator<'_> {
         let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         // A repeated creation has another ID each time, and prints the same.
         let catalog = self.catalog.as_ref().map(|catalog| catalog.ns);
-        let whole = || steps::id(&self.settings, self.flags.closing_wait(), catalog);
+        let whole = || steps::id(&self.settings, self.flags.waits(), catalog);
         report.id = written.saved().err().and_then(|_| whole().or(report.id.take()));
         report.message = match (written.outcome, report.message, step) {
             (Outcome::Refused(Refusal::Conflict { at }), ..) => {

@@ -8,6 +8,7 @@ mod create;
 mod fate;
 mod feed;
 mod key;
+mod limits;
 mod lines;
 mod ns;
 pub mod operate;

@@ -1,6 +1,8 @@
 //! `keelway ns`.
 
 use super::change::Delivery;
+use super::closing::{self, Waits};
+use super::limits::Limits;
 use super::{create, repeats::Asked};
 use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
@@ -10,7 +12,7 @@ use keelway_client::{Changes, ReadError};
 use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Seq, Setting, Time, limits};
 use keelway_roster::Standing;
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,6 +37,13 @@ pub enum Command {
     },
     /// Refuse all data from now on, for ever
     Close(Target),
+    /// Print when a namespace closes, with the extensions so far, or that it has closed
+    Closing {
+        ns: String,
+        /// Print each new time, and end once it has closed
+        #[arg(long, short)]
+        follow: bool,
+    },
     /// Drop old data, for ever. Policy entries stay
     Trim {
         #[command(flatten)]
@@ -104,6 +113,14 @@ pub struct Settings {
     /// Refuse data from this time: a wait such as 90s, a time such as 2030-01-05T18:00:00Z, or none
     #[arg(long, value_name = "WHEN")]
     close_at: Option<OrNone<When>>,
+    /// Stay open past --close-at until this long after the last data, such as 2m, or none
+    #[arg(long, value_name = "WAIT")]
+    extend: Option<OrNone<values::Age>>,
+    /// Refuse data from this time, however the closing time is extended, or none
+    #[arg(long, value_name = "WHEN")]
+    close_by: Option<OrNone<When>>,
+    #[command(flatten)]
+    limits: Limits,
     /// Drop data older than this, such as 30d, or none
     #[arg(long, value_name = "AGE")]
     max_age: Option<OrNone<values::Age>>,
@@ -134,8 +151,9 @@ fn is_none(list: &[String]) -> bool {
 }
 
 impl Settings {
-    pub fn closing_wait(&self) -> Option<Duration> {
-        if let Some(OrNone(Some(When::In(wait)))) = self.close_at { Some(wait) } else { None }
+    pub fn waits(&self) -> Waits {
+        let wait = |when| if let Some(OrNone(Some(When::In(wait)))) = when { Some(wait) } else { None };
+        Waits { close_at: wait(self.close_at), close_by: wait(self.close_by) }
     }
 
     /// The nodes follow a placement only as far as they can, and say nothing of the rest.
@@ -178,7 +196,11 @@ impl Settings {
             }
             None => None,
         };
+        let extend_ms = self.extend.map(|wait| wait.0.map(|wait| values::millis(wait.0)));
+        ensure!(extend_ms != Some(Some(0)), Exit::Usage.because("--extend takes 1ms or more, or none"));
         let settings = [
+            extend_ms.map(Setting::Extend),
+            self.close_by.map(|when| Setting::CloseBy(when.0.map(|when| when.time(now)))),
             self.public.map(Setting::Public),
             self.open.map(Setting::Open),
             self.close_at.map(|when| Setting::CloseAt(when.0.map(|when| when.time(now)))),
@@ -189,7 +211,9 @@ impl Settings {
             self.members.map(|members| Setting::Members(members.0)),
             self.sites.clone().map(|sites| Setting::Sites(if is_none(&sites) { Vec::new() } else { sites })),
         ];
-        Ok(settings.into_iter().flatten().collect())
+        let mut settings = Vec::from_iter(settings.into_iter().flatten().chain(self.limits.list()?));
+        settings.sort();
+        Ok(settings)
     }
 }
 
@@ -201,6 +225,9 @@ impl Command {
             Self::Resume(args) => return args.run(context, out).await,
             Self::Move(args) => return args.run(context, out).await,
             Self::Consent(destination) => return destination.consent(context, out).await,
+            Self::Closing { ns, follow } => {
+                return closing::show(context, out, context.ns(&ns)?, follow).await;
+            }
             Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {
@@ -228,12 +255,12 @@ async fn set(
     delivery: Delivery,
 ) -> Result<Exit> {
     settings.check_placement(context).await?;
-    let wait = settings.closing_wait();
-    let now = if wait.is_some() { delivery.now(context, ns).await? } else { Time(0) };
+    let waits = settings.waits();
+    let now = if waits != Waits::default() { delivery.now(context, ns).await? } else { Time(0) };
     let list = settings.list(&context.home, now)?;
     ensure!(!list.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
     let send =
-        async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, wait }.set(changes).await;
+        async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, waits }.set(changes).await;
     delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
 }
 
@@ -277,7 +304,7 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
         }
         return Ok(Exit::Done);
     }
-    let mut summary = json!(policy.summary(&head));
+    let mut summary = json!(policy.summary(&head, closing::state(context, &trail).await?));
     // A retention raises the floor with no policy entry.
     if policy.deleted_at().is_none() {
         summary["first_seq"] = (context.trimmed(ns).await? + 1).into();

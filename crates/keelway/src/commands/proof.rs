@@ -267,7 +267,13 @@ impl MayWrite {
             Exit::NotYet
                 .because(format!("the policy so far governs entries 2 to {next}: pick --at among them"))
         };
-        let (exit, reason, text) = match trail.may_write_at(&key, at).ok_or_else(unruled)? {
+        let mut answer = trail.may_write_at(&key, at).ok_or_else(unruled)?;
+        if answer == WhileOpen && at == next {
+            let closed = super::closing::state(context, &trail).await?.closed;
+            answer = closed.map_or(WhileOpen, |is_closed| if is_closed { Closed } else { Yes });
+        }
+        let (exit, reason, text) = match answer {
+            WhileOpen => (Exit::Done, Some("while_open"), "yes, unless the soft close had come".into()),
             Yes => (Exit::Done, None, "yes".into()),
             Before(time) => (Exit::Done, Some("before_closing"), format!("yes, if stamped before {time}")),
             NotWriter => {

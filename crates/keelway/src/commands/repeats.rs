@@ -3,22 +3,21 @@
 //! The bytes alone do not show that. A closing time that is given as a wait differs in each run, and 0.4.0 and
 //! earlier spelt most settings in other ways.
 
-use super::closing;
+use super::closing::{self, Waits};
 use crate::{context::Context, print};
 use anyhow::Result;
 use keelway_client::{Changes, Outcome, ReadError, Written};
 use keelway_format::{
     Action, Author, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting, Time, WriteId,
 };
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 /// One command's settings for one namespace.
 pub struct Asked<'a> {
     pub context: &'a Context,
     pub ns: NsId,
     pub key: &'a Arc<SecretKey>,
-    /// The closing time, if it was given as a wait.
-    pub wait: Option<Duration>,
+    pub waits: Waits,
 }
 
 /// What the runs of `ns create` so far have made of one field.
@@ -95,10 +94,11 @@ impl Asked<'_> {
     }
 
     fn is_in(&self, entry: &Entry, setting: &Setting) -> bool {
-        match (setting, self.wait) {
-            (Setting::CloseAt(_), Some(wait)) => closing::closing_after(entry, wait).is_some(),
-            _ => change_of(entry).is_some_and(|change| change.settings().contains(setting)),
-        }
+        let is_it = |saved: &Setting| match self.waits.of(setting) {
+            Some(wait) => saved.is_like(setting) && closing::was_ahead(entry, saved, wait),
+            None => saved == setting,
+        };
+        change_of(entry).is_some_and(|change| change.settings().iter().any(is_it))
     }
 }
 

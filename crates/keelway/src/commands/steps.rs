@@ -4,7 +4,7 @@
 //! lists them, as in `creation-SUM:public=MARK,listing=CATALOG`, and `fate` asks about each. Any text can be a
 //! write's name, so SUM is a hash of the rest, which no name has by chance.
 
-use super::closing;
+use super::closing::{self, Waits};
 use crate::values;
 use keelway_format::{Action, Change, Entry, NsId, Setting};
 use std::time::Duration;
@@ -22,11 +22,11 @@ pub enum Step<'a> {
     },
 }
 
-/// None if the creation is a single write. `wait` is its closing time, if that was given as one.
-pub fn id(settings: &[Setting], wait: Option<Duration>, catalog: Option<NsId>) -> Option<String> {
-    let setting = |setting: &Setting| match (setting, wait) {
-        (Setting::CloseAt(_), Some(wait)) => format!("{}=in{}", setting.name(), values::millis(wait)),
-        _ => format!("{}={}", setting.name(), value_mark(setting)),
+/// None if the creation is a single write.
+pub fn id(settings: &[Setting], waits: Waits, catalog: Option<NsId>) -> Option<String> {
+    let setting = |setting: &Setting| match waits.of(setting) {
+        Some(wait) => format!("{}=in{}", setting.name(), values::millis(wait)),
+        None => format!("{}={}", setting.name(), value_mark(setting)),
     };
     let steps =
         Vec::from_iter(settings.iter().map(setting).chain(catalog.map(|ns| format!("{LISTING}={ns}"))));
@@ -49,7 +49,7 @@ pub fn parse(id: &str) -> Option<Vec<Step<'_>>> {
 /// Whether this setting of the entry has the value that `mark` stands for.
 pub fn fits(entry: &Entry, setting: &Setting, mark: &str) -> bool {
     match mark.strip_prefix("in").and_then(|ms| ms.parse().ok()) {
-        Some(ms) => closing::closing_after(entry, Duration::from_millis(ms)).is_some(),
+        Some(ms) => closing::was_ahead(entry, setting, Duration::from_millis(ms)),
         None => value_mark(setting) == mark,
     }
 }

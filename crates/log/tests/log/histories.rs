@@ -4,7 +4,7 @@
 use crate::room::*;
 use keelway_format::*;
 use keelway_log::audit::{AuditError, Report};
-use keelway_log::{Decision, Log, MayWrite, PolicyTrail};
+use keelway_log::{ClosingBounds, ClosingState, Decision, Log, MayWrite, PolicyTrail};
 use proptest::prelude::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -13,6 +13,7 @@ use std::sync::LazyLock;
 
 const STEPS: usize = 200;
 const KEYS: u8 = 16;
+const APP: NsId = NsId([7; 32]);
 const ROLES: [Role; 4] = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
 static PUBLIC: LazyLock<Vec<PublicKey>> = LazyLock::new(|| (0..KEYS).map(public).collect());
 
@@ -101,7 +102,17 @@ impl Story {
                 ];
                 Change::set(fields.sample(rng, 2).cloned())
             }
-            50..230 => Change::Grant { role: *ROLES.choose(rng).unwrap(), keys: some_keys(rng, 2) },
+            50..70 => {
+                let mut soon = |most_ms| Some(self.room.time.plus_ms(rng.random_range(0..most_ms)));
+                let fields = [Setting::CloseAt(soon(4_000)), Setting::CloseBy(soon(200_000))];
+                let extend = Setting::Extend(rng.random_bool(0.9).then(|| rng.random_range(1..12_000)));
+                Change::set(fields.into_iter().filter(|_| rng.random_bool(0.5)).chain([extend]))
+            }
+            70..85 => Change::set([Setting::App(
+                *[None, Some(APP), Some(APP), Some(self.room.ns())].choose(rng).unwrap(),
+            )]),
+            85..88 => Change::AppGrant { roles: vec![Role::Admin], keys: some_keys(rng, 2) },
+            88..230 => Change::Grant { role: *ROLES.choose(rng).unwrap(), keys: some_keys(rng, 2) },
             230..300 => {
                 let after = Grants::FallAfter(rng.random_range(0..=size + 1));
                 let grants = *[Grants::Stand, Grants::Fall, after].choose(rng).unwrap();
@@ -132,7 +143,12 @@ impl Story {
             ..10 if !self.sent.is_empty() => return self.sent.choose(&mut self.rng).unwrap().clone(),
             ..25 => (Action::data(vec![self.rng.random_range(0..2)]), vec![self.anybody()]),
             25..28 => (bid(), self.among(&owners)),
-            28..43 => {
+            28..33 => {
+                let (issuer, guest) = (self.delegate(), self.anybody());
+                let app = if self.rng.random_bool(0.8) { APP } else { self.room.ns() };
+                (self.room.invited_to_app(issuer, app, guest), vec![guest])
+            }
+            33..43 => {
                 let (issuer, guest) = (self.delegate(), self.anybody());
                 (self.room.invited(issuer, guest, self.rng.random()), vec![guest])
             }
@@ -262,7 +278,7 @@ impl Story {
             ));
         }
         let seq = self.room.force(write);
-        self.naive.apply(seq, write);
+        self.naive.apply(seq, self.room.time, write);
         self.assert_same_policy(&self.room.log);
     }
 
@@ -286,14 +302,30 @@ impl Story {
         let room = &self.room;
         let restored =
             Log::restore(room.network(), room.ns(), room.log.tree().clone(), room.policy_entries());
+        let last_data = room.entries.iter().rfind(|entry| entry.write.payload().is_some());
+        let restored = restored.with_data_time(last_data.map_or(room.time, |entry| entry.time));
+        assert_eq!(restored.policy().unwrap().closing_time(), room.policy().closing_time());
         assert_eq!(restored.head(room.time), room.log.head(room.time));
         self.assert_same_policy(&restored);
+
+        let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item);
+        let truth = ClosingState {
+            closes_at: room.policy().closing_time(),
+            closed: Some(self.naive.is_closed(room.time)),
+        };
+        let ClosingState { closes_at, closed } = bounds.state();
+        assert_eq!((closes_at.or(truth.closes_at), closed.or(truth.closed)), (truth.closes_at, truth.closed));
+        if let Some(seq) = bounds.unread() {
+            bounds.learn(room.entries[seq as usize - 1].time);
+        }
+        assert_eq!(bounds.state(), truth);
 
         let mut trail = PolicyTrail::new(room.network(), room.ns());
         while !trail.add(&room.answer(trail.query(), 16), &room.directory).unwrap() {}
         for &(key, seq, could) in &self.could_write {
             let may = match trail.may_write_at(&key, seq).unwrap() {
                 MayWrite::Before(closing) => room.entries[seq as usize - 1].time < closing,
+                MayWrite::WhileOpen if last_data.is_some_and(|last| last.seq < seq) => continue,
                 answer => answer == MayWrite::Yes,
             };
             assert_eq!(may, could, "{key:?} at {seq}");

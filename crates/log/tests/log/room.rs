@@ -105,7 +105,13 @@ impl Room {
         Action::Data { payload: Payload::Bytes("first bid".into()), invitation: Some(Box::new(invitation)) }
     }
 
-    /// The same with an invitation such as 0.1.0 and 0.2.0 signed.
+    pub fn invited_to_app(&self, issuer: u8, app: NsId, guest: u8) -> Action {
+        let invitation =
+            Invitation::sign_for_app(&key(issuer), app, public(guest), true, self.time.plus_ms(60_000));
+        Action::Data { payload: Payload::Bytes("first bid".into()), invitation: Some(Box::new(invitation)) }
+    }
+
+    /// A bid with an invitation such as 0.1.0 and 0.2.0 signed.
     pub fn invited_by_version_0(&self, issuer: u8, guest: u8, may_read: bool) -> Action {
         let mut action = self.invited(issuer, guest, may_read);
         if let Action::Data { invitation: Some(invitation), .. } = &mut action {

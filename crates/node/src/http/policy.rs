@@ -7,8 +7,9 @@ use super::lookups::Asking;
 use super::{Api, Problem};
 use crate::budget::Account;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
-use keelway_log::PolicyTrail;
-use keelway_protocol::{Answer, Doubt, Question, Read, ReadError, Start};
+use keelway_format::PolicyPage;
+use keelway_log::{ClosingBounds, ClosingState, PolicyTrail};
+use keelway_protocol::{Answer, Command, Doubt, Event, Question, Read, ReadError, Start};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -35,19 +36,39 @@ pub async fn get(
     };
     let turn = tokio::time::timeout(timeout.0, api.replays.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| Doubt::Busy)?;
-    let Answer::Policy(page) = Local::ask(&api, ns, access, Question::Policy, timeout.0).await? else {
+    let Answer::Policy(page) = Local::ask(&api, ns, access.clone(), Question::Policy, timeout.0).await?
+    else {
         unreachable!("the policy was asked for")
     };
+    let closing = closing(&api, &page, Read { access, timeout: Some(timeout.0), ..Read::new(ns) }).await?;
     let replay = move || {
         let (_turn, directory) = (turn, api.trust.directory().expect("a node knows its network"));
         let mut trail = PolicyTrail::new(directory.network(), ns);
         trail.add(&page, &directory).map_err(ReadError::BadPolicy)?;
         let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
-        let mut answer = json!(policy.summary(&head));
+        let mut answer = json!(policy.summary(&head, closing));
         answer["first_seq"] = floor.unwrap_or(policy.floor()).into();
         answer["key_count"] = policy.holders().count().into();
         answer["keys"] = policy.holders().take(LISTED_KEYS).map(|key| json!(policy.holder(key))).collect();
         Ok(Json(answer))
     };
     compute(false, replay).await
+}
+
+/// Reads the last data entry, if the close depends on it.
+async fn closing(api: &Api, policy: &PolicyPage, read: Read) -> Result<ClosingState, ReadError> {
+    let mut bounds = ClosingBounds::new(&policy.entries, &policy.head.item);
+    let Some(seq) = bounds.unread() else { return Ok(bounds.state()) };
+    let mut local = Local::start(api, Command::Read(read.from(seq).to(seq)));
+    loop {
+        match local.next_event().await {
+            Event::Entries(_, batch) => batch.entries.iter().for_each(|entry| bounds.learn(entry.time)),
+            Event::Ended(_, Ok(()) | Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. })) => {
+                bounds.learn_dropped(&policy.entries);
+            }
+            Event::Ended(_, Err(error)) => return Err(error),
+            _ => continue,
+        }
+        return Ok(bounds.state());
+    }
 }

@@ -1,7 +1,7 @@
 //! Errors as HTTP answers: a stable code, the cause, the cure, and the values needed for it.
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header::RETRY_AFTER};
 use axum::response::{IntoResponse, Response};
 use keelway_format::{NotYet, Refusal, json::DecreeJson};
 use keelway_protocol::{Doubt, ReadError, Recovery};
@@ -42,7 +42,8 @@ impl Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        (self.status, Json(self.body)).into_response()
+        let retry = self.body["retry_ms"].as_u64().map(|ms| [(RETRY_AFTER, ms.div_ceil(1000))]);
+        (self.status, retry, Json(self.body)).into_response()
     }
 }
 
@@ -142,6 +143,14 @@ impl From<NotYet> for Problem {
             }
             NotYet::NoTicket => forbidden("ask an operator for a ticket"),
             NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "ask an operator for a larger ticket"),
+            NotYet::OverRate { retry_ms } => {
+                new(StatusCode::TOO_MANY_REQUESTS, "send it again after `retry_ms`")
+                    .with("retry_ms", retry_ms)
+            }
+            NotYet::OverSize { max_payload } => {
+                new(StatusCode::PAYLOAD_TOO_LARGE, "send less, or have the limit raised")
+                    .with("max_payload", max_payload)
+            }
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

@@ -50,6 +50,7 @@ mod repair;
 mod restarts;
 mod restless;
 mod revivals;
+mod rooms;
 mod seizures;
 mod senders;
 mod shrinking;

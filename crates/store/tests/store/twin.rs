@@ -92,9 +92,19 @@ impl Twin {
         let recent = self.ids.iter().filter(|(key, _)| key.bucket >= Some(horizon)).copied().collect();
         let is_trimmed = self.size() > 0 && read_runs(disk, self.ns, self.size(), self.size(), 1).is_err();
         let time = self.entries.last().filter(|_| !is_trimmed).map(|last| last.time);
+        let last_data = self.entries.iter().rfind(|entry| entry.write.payload().is_some());
+        let data_time = stored.data_time;
+        assert!(last_data.is_none_or(|last| last.time == data_time));
         assert_eq!(
             stored,
-            Stored { tree: self.tree.clone(), time, policy: self.policy(1, self.size()), horizon, recent }
+            Stored {
+                tree: self.tree.clone(),
+                time,
+                data_time,
+                policy: self.policy(1, self.size()),
+                horizon,
+                recent
+            }
         );
         assert_eq!(size(disk, self.ns), Ok(self.size()));
 

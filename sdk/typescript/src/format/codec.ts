@@ -159,13 +159,13 @@ export const exactU64: Codec<bigint> = {
   read: (i) => BigInt(i.u32()) + (BigInt(i.u32()) << 32n),
   write: (o, v) => o.u32(Number(v & 0xffffffffn)).u32(Number((v >> 32n) & 0xffffffffn)),
 };
+export function checkFlag(value: unknown): boolean {
+  if (typeof value === "boolean") return value;
+  throw new TypeError(`a flag is true or false, not of type ${typeof value}`);
+}
 export const bool: Codec<boolean> = {
   read: (i) => i.choice(2) === 1,
-  write(output, value) {
-    if (typeof value !== "boolean")
-      throw new TypeError(`a flag is true or false, not of type ${typeof value}`);
-    output.u8(value ? 1 : 0);
-  },
+  write: (o, v) => o.u8(checkFlag(v) ? 1 : 0),
 };
 export const bytes: Codec<Uint8Array> = {
   read: (i) => i.take(i.u32()),

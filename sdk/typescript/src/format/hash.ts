@@ -20,6 +20,7 @@ export enum Domain {
   Token,
   Recovery,
   Name,
+  AppInvitation = 26,
 }
 
 /** Inputs up to this length have a view that is made once. */

@@ -1,6 +1,17 @@
 /** The types of docs/formats.md. A variant's `kind` is the word that the command line and HTTP use for it. */
 
-import { bool, bytes, type Codec, DecodeError, encoded, exactU64, fixed, hash, hex } from "./codec.js";
+import {
+  bool,
+  bytes,
+  checkFlag,
+  type Codec,
+  DecodeError,
+  encoded,
+  exactU64,
+  fixed,
+  hash,
+  hex,
+} from "./codec.js";
 import { list, oneOf, option, string, struct, u16, u32, u64, u8, type Value, variants } from "./codec.js";
 import { parseKey } from "./printed.js";
 
@@ -55,6 +66,9 @@ export const Role = oneOf(...ROLES);
 export type Role = Value<typeof Role>;
 export const Grants = variants({ stand: {}, fall: {}, fall_after: { seq: u64 } });
 export type Grants = Value<typeof Grants>;
+/** A key that has rested may use the whole amount at once, and regains it evenly over the period. */
+export const Rate = struct({ amount: u64, perMs: u64 });
+export type Rate = Value<typeof Rate>;
 const SETTINGS = {
   public: { value: bool },
   open: { value: bool },
@@ -65,6 +79,12 @@ const SETTINGS = {
   ownCommittee: { value: bool },
   members: { value: option(u8) },
   sites: { value: list(string) },
+  maxPayload: { value: option(u32) },
+  writesPerKey: { value: option(Rate) },
+  bytesPerKey: { value: option(Rate) },
+  extendMs: { value: option(u64) },
+  closeBy: { value: option(u64) },
+  app: { value: option(NsId) },
 };
 /** In the order in which a change lists them. */
 export const SETTING_NAMES = Object.keys(SETTINGS) as (keyof typeof SETTINGS)[];
@@ -87,6 +107,7 @@ export const Change = variants({
   resume: { era: u32, open: bool },
   set: { settings: list(Setting) },
   grant_roles: { roles: list(Role), keys: list(PublicKey) },
+  app_grant: { roles: list(Role), keys: list(PublicKey) },
 });
 export type Change = Value<typeof Change>;
 
@@ -116,8 +137,23 @@ export const FirstPolicy = struct({
 });
 export type FirstPolicy = Value<typeof FirstPolicy>;
 
-export const Invitation = struct({ issuer: PublicKey, mayRead: bool, expires: u64, signature: Signature });
-export type Invitation = Value<typeof Invitation>;
+const Scope = variants({ write: {}, write_and_read: {}, app: { app: NsId, mayRead: bool } });
+const Scoped = struct({ issuer: PublicKey, scope: Scope, expires: u64, signature: Signature });
+/** `app` is a catalog's ID, if the invitation is for a whole app. */
+export type Invitation = Omit<Value<typeof Scoped>, "scope"> & { mayRead: boolean; app?: string };
+export const Invitation: Codec<Invitation> = {
+  read(input) {
+    const { scope, ...rest } = Scoped.read(input);
+    if (scope.kind !== "app") return { ...rest, mayRead: scope.kind === "write_and_read" };
+    if (Math.floor(rest.expires / 2 ** 48) !== 1)
+      throw new DecodeError("an app's invitation is of version 1");
+    return { ...rest, mayRead: scope.mayRead, app: scope.app };
+  },
+  write(output, { app, mayRead, ...rest }) {
+    const kind = checkFlag(mayRead) ? "write_and_read" : "write";
+    Scoped.write(output, { ...rest, scope: app === undefined ? { kind } : { kind: "app", app, mayRead } });
+  },
+};
 export const Token = struct({ key: PublicKey, expires: u64, signature: Signature });
 export type Token = Value<typeof Token>;
 
@@ -196,6 +232,8 @@ export const NotYet = variants({
   disk_full: {},
   stale_copy: {},
   frozen: { era: u32 },
+  over_rate: { retryMs: u64 },
+  over_size: { maxPayload: u32 },
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

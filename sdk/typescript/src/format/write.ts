@@ -145,12 +145,18 @@ export function sign(body: Body, by: Signer | Signer[]): Promise<Signed> {
 export const namespaceId = (policy: Uint8Array): string =>
   toHex(hashing(Domain.Namespace).raw(policy).digest());
 
-export const invitationDigest = (ns: string, guest: string, mayRead: boolean, expires: number): Hash =>
-  hashing(Domain.Invitation)
-    .put(NsId, ns)
+/** `expires` is encoded, as an expiry may be past what a number holds. */
+export const invitationDigest = (
+  ns: string,
+  guest: string,
+  { app, mayRead }: Pick<Invitation, "app" | "mayRead">,
+  expires: Uint8Array,
+): Hash =>
+  hashing(app === undefined ? Domain.Invitation : Domain.AppInvitation)
+    .put(NsId, app ?? ns)
     .put(PublicKey, guest)
     .put(bool, mayRead)
-    .put(u64, expires)
+    .raw(expires)
     .digest();
 
 export const tokenDigest = (ns: string, expires: number): Hash =>
@@ -211,10 +217,8 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
     verify(key, message(purpose, signed), signature);
   const checks = shares.map(({ key, signature }) => holds(key, "write", digest, signature));
   if (invitation) {
-    // The terms are hashed from their bytes, as an expiry may be past what a number holds.
     const termsEnd = signersAt - SIGNATURE_BYTES;
-    const invited = hashing(Domain.Invitation).put(NsId, ns).put(PublicKey, shares[0]!.key);
-    const terms = invited.raw(bytes, termsEnd - 9, termsEnd).digest();
+    const terms = invitationDigest(ns, shares[0]!.key, invitation, bytes.subarray(termsEnd - 8, termsEnd));
     checks.push(holds(invitation.issuer, "invitation", terms, invitation.signature));
   }
   return (await Promise.all(checks)).includes(false) ? { kind: "bad_signature" } : undefined;
@@ -244,7 +248,10 @@ function ownersFit({ threshold, keys }: Owners): boolean {
 function changeFits(change: Change): boolean {
   if (
     "roles" in change &&
-    !(change.roles.length > 1 && ascending(change.roles.map((role) => ROLES.indexOf(role))))
+    !(
+      change.roles.length > (change.kind === "app_grant" ? 0 : 1) &&
+      ascending(change.roles.map((role) => ROLES.indexOf(role)))
+    )
   )
     return false;
   if ("keys" in change) return within(change.keys, LIMITS.keysPerChange) && change.keys.every(isUsable);
@@ -254,6 +261,8 @@ function changeFits(change: Change): boolean {
     const places = change.settings.map(({ kind }) => SETTING_NAMES.indexOf(kind));
     if (places.length === 0 || !ascending(places)) return false;
   }
-  const { members = null, sites = [] } = settingsOf(change);
+  const { members = null, sites = [], maxPayload, writesPerKey, bytesPerKey, extendMs } = settingsOf(change);
+  if ([writesPerKey, bytesPerKey].some((rate) => rate && rate.amount * rate.perMs === 0)) return false;
+  if (extendMs === 0 || (maxPayload ?? 0) > LIMITS.payloadBytes) return false;
   return [null, 3, 5, 7].includes(members) && sites.length <= LIMITS.members && sites.every(nameFits);
 }

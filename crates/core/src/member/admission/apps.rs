@@ -8,6 +8,7 @@
 
 use super::allowances::Allowances;
 use super::loans::{Borrower, Lender, Shortfall};
+use super::rates::Rates;
 use super::recall::Recalls;
 use super::tickets::Standing;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
@@ -87,6 +88,7 @@ pub(crate) struct Apps {
     pub(super) recalls: Recalls,
     lender: Lender,
     borrower: Borrower,
+    rates: Rates,
     pub allowances: Allowances,
 }
 
@@ -138,7 +140,9 @@ impl Apps {
     ) -> Self {
         let places = saved.iter().enumerate().map(|(at, (key, _))| (*key, at)).collect();
         let apps = saved.into_iter().map(|(key, standing)| App { key, standing, ..App::default() }).collect();
-        let mut new = Self { network, has_tickets, policy_items, apps, places, process, ..Self::default() };
+        let rates = Rates::new(u128::from_le_bytes(process) as u64);
+        let mut new =
+            Self { network, has_tickets, policy_items, apps, places, process, rates, ..Self::default() };
         (0..new.apps.len()).for_each(|at| new.note_tickets(at));
         new
     }
@@ -275,16 +279,23 @@ impl Apps {
         time: Time,
         now: Duration,
     ) -> Result<(), Decline> {
-        let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? else {
-            return Ok(());
+        let charge = match log.policy().and_then(|policy| policy.limits_on(write)) {
+            Some(limits) => self.rates.check(write, limits, now).map_err(Decline::NotYet)?,
+            None => None,
         };
-        let voters = voters.filter(|_| rule("core.members_lend_their_room"));
-        self.borrower.take(limit, cost, voters, roster.nodes.len() as u64, now).map_err(|shortfall| {
-            match shortfall {
-                Shortfall::Awaited => Decline::Busy { retry_ms: LOAN_RETRY_MS },
-                Shortfall::Full => Decline::NotYet(NotYet::OverQuota),
-            }
-        })
+        if let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? {
+            let voters = voters.filter(|_| rule("core.members_lend_their_room"));
+            self.borrower.take(limit, cost, voters, roster.nodes.len() as u64, now).map_err(|shortfall| {
+                match shortfall {
+                    Shortfall::Awaited => Decline::Busy { retry_ms: LOAN_RETRY_MS },
+                    Shortfall::Full => Decline::NotYet(NotYet::OverQuota),
+                }
+            })?;
+        }
+        if let Some(charge) = charge {
+            self.rates.pay(charge);
+        }
+        Ok(())
     }
 
     /// What to ask of the voters for the writes that were just judged.

@@ -4,6 +4,7 @@
 mod allowances;
 mod apps;
 mod loans;
+mod rates;
 mod recall;
 mod tickets;
 mod urgency;

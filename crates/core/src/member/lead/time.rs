@@ -39,7 +39,7 @@ pub(super) struct Stamp {
 pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
     let is_barred_by_closing = match action {
         Action::Data { .. } => true,
-        Action::Change(change) => change.closing_time().is_some(),
+        Action::Change(change) => change.sets_closing(),
         Action::Create(_) => false,
     };
     let closing = policy.and_then(Policy::closing_time).filter(|_| is_barred_by_closing);

@@ -23,7 +23,7 @@ pub(crate) struct Tip {
 
 impl Tip {
     pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
-        let log = Log::restore(network, ns, stored.tree, stored.policy);
+        let log = Log::restore(network, ns, stored.tree, stored.policy).with_data_time(stored.data_time);
         Self {
             applied: log.size(),
             applied_time: stored.time.unwrap_or_default(),

@@ -140,7 +140,7 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
         for entry in entries {
             let is_entitled = match (&policy, &entry.write.body.action) {
                 (None, Action::Create(first)) => first.id() == ns,
-                (Some(policy), Action::Change(_)) => policy.entitles(&entry.write, entry.time),
+                (Some(policy), Action::Change(_)) => policy.entitles(&entry.write),
                 _ => false,
             };
             let is_signed = || check_writes([&Hashed::new(entry.write.clone())].into_iter()) == [Ok(())];

@@ -24,8 +24,7 @@ fn owners(owners: &Owners) -> Value {
 }
 
 fn setting(setting: &Setting) -> Value {
-    let value =
-        if let Setting::CloseAt(time) = setting { json!(time.map(|time| time.0)) } else { json!(setting) };
+    let value = setting.time().map_or(json!(setting), |time| json!(time.0));
     json!({"name": setting.name(), "value": value})
 }
 
@@ -49,9 +48,9 @@ fn change(change: &Change) -> Value {
         Change::Set(settings) => {
             json!({"kind": "Set", "settings": Vec::from_iter(settings.iter().map(setting))})
         }
-        Change::GrantRoles { roles, keys } => {
+        Change::GrantRoles { roles, keys } | Change::AppGrant { roles, keys } => {
             let roles = Vec::from_iter(roles.iter().map(|role| format!("{role:?}")));
-            json!({"kind": "GrantRoles", "roles": roles, "keys": keys})
+            json!({"kind": crate::room::variant(change), "roles": roles, "keys": keys})
         }
         Change::Close => json!({"kind": "Close"}),
         Change::CloseAt(time) => json!({"kind": "CloseAt", "time": time.map(|time| time.0)}),

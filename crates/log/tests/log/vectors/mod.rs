@@ -4,6 +4,7 @@ mod eras;
 mod json;
 mod messages;
 mod proofs;
+mod rules;
 
 use crate::room::{OWNER, Room, START, bid, grant, keys, public, revoke, sign};
 use crate::support::{directory, key};
@@ -187,6 +188,11 @@ fn invalid_writes() -> Vec<Value> {
         ("settings out of order", Change::Set(vec![age.clone(), public.clone()])),
         ("a field that is set twice", Change::Set(vec![age, Setting::MaxAge(Some(1))])),
         ("a committee of four", Change::Set(vec![public, Setting::Members(Some(4))])),
+        ("a rate of nothing", Change::set([Setting::WritesPerKey(Some(Rate { amount: 0, per_ms: 1 }))])),
+        ("a rate in no time", Change::set([Setting::BytesPerKey(Some(Rate { amount: 1, per_ms: 0 }))])),
+        ("a limit over 1 MiB", Change::set([Setting::MaxPayload(Some((1 << 20) + 1))])),
+        ("an extension of no time", Change::set([Setting::Extend(Some(0))])),
+        ("no roles in an app", Change::AppGrant { roles: Vec::new(), keys: keys(&[6]) }),
         ("one role as several", roles(&[Role::Writer])),
         ("roles out of order", roles(&[Role::Writer, Role::Reader])),
     ]

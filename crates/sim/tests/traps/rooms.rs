@@ -1,0 +1,167 @@
+//! The soft close, limits on writers and an app's invitations, through failovers, trims, moves and wrong clocks.
+
+use crate::stage::*;
+use keelway_format::{Change, Invitation, NotYet, NsId, Rate, Refusal, Setting};
+use keelway_protocol::{Draft, Outcome};
+use keelway_sim::{Failure, ms};
+
+const CLOSED: Outcome = Outcome::Refused(Refusal::Closed);
+const EXTEND_MS: u64 = 60_000;
+const DAY_MS: i64 = 86_400_000;
+
+/// An auction that only its one bid keeps open, for about a minute.
+fn extended() -> Result<Stage, Failure> {
+    let mut stage = Stage::new()?;
+    let close_at = Setting::CloseAt(Some(stage.time().plus_ms(1_000)));
+    stage.change(Change::set([close_at, Setting::Extend(Some(EXTEND_MS))]))?;
+    stage.bid(A, "in time")?;
+    stage.run_for(ms(2_000))?;
+    Ok(stage)
+}
+
+fn is_open(stage: &mut Stage, node: usize) -> Verdict {
+    expect(matches!(stage.try_bid(node, "late")?, Outcome::Saved(_)), "the auction is open")
+}
+
+fn trim_and_move(stage: &mut Stage) -> Verdict {
+    stage.run_for(ms(20_000))?;
+    stage.change(Change::Trim { floor: 99 })?;
+    stage.run_for(ms(10_000))?;
+    stage.move_to(root(), &[D, E, F])
+}
+
+#[test]
+fn an_extension_outlasts_a_restart_of_every_member() {
+    needs("extensions-are-restored", "the auction is open", || {
+        let mut stage = extended()?;
+        stage.run_for(ms(20_000))?;
+        stage.restart_with_clocks(0)?;
+        is_open(&mut stage, B)?;
+        stage.kill(A);
+        stage.run_for(ms(EXTEND_MS - 5_000))?;
+        is_open(&mut stage, B)?;
+        stage.run_for(ms(EXTEND_MS))?;
+        expect(stage.try_bid(C, "too late")? == CLOSED, "it closes")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn members_that_never_had_the_last_bid_extend_by_it() {
+    needs("extensions-are-restored", "the auction is open", || {
+        let mut stage = extended()?;
+        trim_and_move(&mut stage)?;
+        is_open(&mut stage, G)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_trim_extends_nothing_and_a_closed_auction_cannot_be_extended() {
+    holds(|| {
+        let mut stage = extended()?;
+        let closed = stage.time().plus_ms(EXTEND_MS);
+        trim_and_move(&mut stage)?;
+        let left = ms(closed.0 - stage.time().0);
+        stage.run_for(left)?;
+        expect(stage.try_bid(G, "too late")? == CLOSED, "it closes a minute after the bid")?;
+        let (user, app) = (stage.via(G), stage.app.clone());
+        for setting in [Setting::Extend(Some(10 * EXTEND_MS)), Setting::CloseAt(None), Setting::CloseBy(None)]
+        {
+            let draft =
+                Draft::new(app.ns, &app.owner, keelway_format::Action::change(Change::set([setting])));
+            let change = stage.send(user, draft, ms(10_000));
+            expect(stage.await_outcome(change)? == CLOSED, "it stays closed")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leaders_clock_that_jumps_neither_ends_nor_stretches_an_extension() {
+    for clock_ms in [DAY_MS, -DAY_MS] {
+        holds(|| {
+            let mut stage = extended()?;
+            stage.hosts[A].clock_ms = clock_ms;
+            is_open(&mut stage, B)?;
+            stage.run_for(ms(EXTEND_MS + 1_000))?;
+            expect(stage.try_bid(B, "too late")? == CLOSED, "it closes")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_key_gets_one_amount_from_each_leader_and_none_from_a_clock() {
+    needs("core.keys_have_rates", "two bids are saved", || {
+        let mut stage = Stage::new()?;
+        let rate = Rate { amount: 2, per_ms: 3_600_000 };
+        stage.change(Change::set([Setting::WritesPerKey(Some(rate))]))?;
+        let saved = |stage: &mut Stage| -> Result<usize, Failure> {
+            let outcomes = [D, E, F, G]
+                .map(|node| stage.try_bid(node, "again"))
+                .into_iter()
+                .collect::<Result<Vec<_>, _>>()?;
+            let is_told = |outcome: &&Outcome| {
+                matches!(outcome, Outcome::NotYet(NotYet::OverRate { retry_ms: 1_700_000..=1_800_000 }))
+            };
+            Ok(4 - outcomes.iter().filter(is_told).count())
+        };
+        expect(saved(&mut stage)? == 2, "two bids are saved")?;
+        stage.hosts[A].clock_ms = DAY_MS;
+        expect(saved(&mut stage)? == 0, "a step of the clock gives nothing")?;
+        stage.hosts[A].clock_ms = 0;
+        stage.make_leader(root(), B)?;
+        expect(saved(&mut stage)? == 2, "a new leader gives one more amount")?;
+        stage.make_leader(root(), A)?;
+        expect(saved(&mut stage)? == 0, "an earlier leader remembers")?;
+        stage.change(Change::set([Setting::WritesPerKey(None)]))?;
+        expect(saved(&mut stage)? == 4, "the limit is lifted")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_write_that_is_too_large_lands_once_the_limit_is_raised_and_stays_saved_if_it_is_lowered() {
+    needs("core.payloads_are_limited", "it is turned away", || {
+        let mut stage = Stage::new()?;
+        let bid = stage.signed_bid("five!", 30_000);
+        stage.change(Change::set([Setting::MaxPayload(Some(4))]))?;
+        expect(
+            stage.offer(D, &bid)? == Outcome::NotYet(NotYet::OverSize { max_payload: 4 }),
+            "it is turned away",
+        )?;
+        for limit in [5, 4] {
+            stage.change(Change::set([Setting::MaxPayload(Some(limit))]))?;
+            expect(stage.offer(D, &bid)? == Outcome::Saved(5), "it is saved")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn an_apps_invitation_counts_only_where_an_entry_names_the_app() {
+    needs("apps-are-named", "it does not count", || {
+        let mut stage = Stage::new()?;
+        let (catalog, guest, app, user) = (NsId([7; 32]), stage.new_key(), stage.app.clone(), stage.via(G));
+        let expires = stage.time().plus_ms(600_000);
+        let invitation = Invitation::sign_for_app(&app.owner, catalog, guest.public(), false, expires);
+        let bid = |stage: &mut Stage, bytes: usize| {
+            let bid = stage.send(
+                user,
+                Draft::data(app.ns, &guest, vec![0; bytes]).invitation(invitation.clone()),
+                ms(10_000),
+            );
+            stage.await_outcome(bid)
+        };
+        for next in [NsId([8; 32]), catalog] {
+            expect(bid(&mut stage, 1)? == Outcome::NotYet(NotYet::NotEntitled), "it does not count")?;
+            stage.change(Change::set([Setting::App(Some(next))]))?;
+        }
+        stage.move_to(root(), &[D, E, F])?;
+        let over_size = Outcome::NotYet(NotYet::OverSize { max_payload: 64 << 10 });
+        expect(bid(&mut stage, 70_000)? == over_size, "a guest has the default limits")?;
+        expect(bid(&mut stage, 1)? == Outcome::Saved(5), "it counts")?;
+        stage.end()
+    });
+}
