@@ -1,11 +1,13 @@
-//! Two models of what Keelway promises through restarts, moves and lost disks. They share no code with the product.
+//! Models of what Keelway promises through restarts, moves, lost disks and pauses. They share no code with the product.
 //!
 //! [`committee`] follows one committee vote by vote. [`network`] follows several committees, the roster and the
-//! stewards, and takes an election and a commit as one step. Both are searched exhaustively within small bounds.
+//! stewards, and takes an election and a commit as one step. [`timely`] follows bids near a closing time.
+//! All are searched exhaustively within small bounds.
 //! Each rule can be removed, and the tests then demand a counterexample.
 
 pub mod committee;
 pub mod network;
+pub mod timely;
 
 use stateright::{Checker, HasDiscoveries, Model};
 

@@ -4,12 +4,14 @@ use crate::tally::{Screen, Tally};
 use crate::{Bid, Bidding, Committee, Load, System};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use keelway_client::format::{NsId, Role, SecretKey};
+use keelway_client::format::{Change, NsId, Role, SecretKey, Time};
 use keelway_client::{Client, Draft, Options, Read, ReadError, Start, Trust, bulk_order, network_of};
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
 
 const AUCTION: &str = "auction";
+/// The year 2100. No run reaches it, and every bid pays for it.
+const CLOSING_TIME: Time = Time(4_102_444_800_000);
 /// Four million namespaces then belong to 30,000 apps.
 const QUIET_PER_APP: usize = 133;
 /// Quiet namespaces are created in runs of neighbouring IDs, with a few runs unanswered at a time.
@@ -66,7 +68,10 @@ impl Keelway {
 
 impl System for Keelway {
     async fn create(&self, _members: usize) -> Result<()> {
-        self.dial(0).await?.create(&self.owner(), AUCTION).1.await.saved().context("creating the auction")?;
+        let (client, owner) = (self.dial(0).await?, self.owner());
+        client.create(&owner, AUCTION).1.await.saved().context("creating the auction")?;
+        let closing = client.change(self.auction(&client), &owner, Change::CloseAt(Some(CLOSING_TIME)));
+        closing.await.saved().context("setting its closing time")?;
         Ok(())
     }
 

@@ -106,6 +106,9 @@ pub struct Namespaces {
     pub public: bool,
     #[serde(default)]
     pub own_committee: bool,
+    /// Whether each has a closing time, which no run reaches.
+    #[serde(default)]
+    pub closes: bool,
     /// An earlier group, whose first namespace's founding committee these are put on.
     pub beside: Option<String>,
     /// Data entries that each holds before the run.

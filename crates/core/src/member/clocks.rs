@@ -142,6 +142,11 @@ impl Clocks {
         self.own.time(now)
     }
 
+    /// The same, counting a jump that is not believed yet.
+    pub fn own_at_the_latest(&self, now: Now) -> Time {
+        self.own.later_time(now)
+    }
+
     /// How far the wall clock is ahead of the time by this node, after a jump that is not believed yet.
     pub fn jump_ms(&self, now: Now) -> Option<i64> {
         Some(ahead_ms(now.wall, self.own(now))).filter(|ms| *ms > 0)

@@ -476,6 +476,11 @@ impl Committees {
     }
 
     /// Puts the rows of the replicas that have changed. All of them have been driven.
+    /// For a change that calls for no drive.
+    pub fn lead_of(&mut self, committee: &Prefix) -> Option<&mut crate::lead::Lead> {
+        self.replicas.get_mut(committee)?.lead.as_deref_mut()
+    }
+
     pub fn checkpoint(&mut self, host: &mut Host) {
         for committee in std::mem::take(&mut self.unsaved) {
             if let Some(number) = self.tombstones.get(&committee) {

@@ -11,6 +11,8 @@ pub(crate) struct Forward {
     pub term: Term,
     /// If it is set, the leader sends it back once it has read this message.
     pub mark: Option<u64>,
+    /// A nonce for which the sender has had members read their clocks, and its own reading.
+    pub reading: Option<(u64, Time)>,
     /// By gateway, each in its order.
     pub requests: Vec<(PublicKey, Vec<Forwarded>)>,
 }
@@ -18,7 +20,7 @@ pub(crate) struct Forward {
 impl Forward {
     /// Asks only to be confirmed.
     pub fn probe(term: Term) -> Self {
-        Self { term, mark: Some(0), requests: Vec::new() }
+        Self { term, mark: Some(0), reading: None, requests: Vec::new() }
     }
 }
 

@@ -256,6 +256,16 @@ pub(crate) enum MemberMessage {
     Distance(Member, u64),
     /// From the leader: it has read the [`Forward`] with this mark.
     Confirmed(u64),
+    /// From a follower that has forwarded timed writes: tell the leader the time.
+    ReadClock {
+        nonce: u64,
+    },
+    /// To the leader, at that follower's request.
+    Reading {
+        follower: Member,
+        nonce: u64,
+        time: Time,
+    },
     /// To the leader: the sender has no subscribers to these, as of the batch that it checked last.
     Unfollowed {
         term: Term,

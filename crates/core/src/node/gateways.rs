@@ -122,7 +122,7 @@ impl Node {
     pub(super) fn on_forward(
         &mut self,
         envelope: Envelope,
-        Forward { term, mark: asked, requests }: Forward,
+        Forward { term, mark: asked, reading, requests }: Forward,
     ) {
         let Envelope { committee, from, to, .. } = envelope;
         let is_for_this_leader = self.committees.get(&committee).is_some_and(|replica| {
@@ -139,6 +139,9 @@ impl Node {
             return;
         }
         self.ask_for_birth(from.node, committee);
+        if let Some(lead) = self.committees.lead_of(&committee) {
+            lead.readings.bundle_came(from.node, reading, self.host.now.elapsed);
+        }
         if let Some(mark) = asked {
             self.host.out.post(envelope.back(), MemberMessage::Confirmed(mark));
         }

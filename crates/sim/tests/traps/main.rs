@@ -15,6 +15,7 @@ mod certificates;
 mod challenges;
 mod chase;
 mod clocks;
+mod closing;
 mod cold_starts;
 mod credit;
 mod crowds;

@@ -58,7 +58,7 @@ impl Forwarder {
         }
         let mark = (self.taken - self.marked >= credit as u64 / CONFIRMATIONS).then_some(self.taken);
         self.marked = mark.unwrap_or(self.marked);
-        Some(Forward { term, mark, requests })
+        Some(Forward { term, mark, reading: None, requests })
     }
 
     pub fn confirm(&mut self, mark: u64) {

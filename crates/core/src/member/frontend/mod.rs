@@ -12,6 +12,7 @@ mod awaited;
 mod forwarder;
 mod lag;
 mod locate;
+mod timed;
 
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
 pub(crate) use crate::messages::notes::Forward;
@@ -228,13 +229,14 @@ impl Frontend {
     fn send_bundle(&mut self, host: &mut Host) {
         let Some((term, leader)) = self.serving else { return };
         let now = host.now.elapsed;
-        if let Some(bundle) = self.forwarder.take(
+        if let Some(mut bundle) = self.forwarder.take(
             term,
             self.throttle.pace().unwrap_or_default(),
             host.tuning.forward_bytes,
             now,
         ) {
             host.link.liveness.expect(leader.node, now, &host.tuning);
+            timed::ask_for_readings(&mut bundle, self.envelope(leader), host);
             host.out.send(leader.node, Message::Forward(self.envelope(leader), bundle));
         }
     }

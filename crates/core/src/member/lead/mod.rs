@@ -11,13 +11,17 @@ mod distances;
 mod flight;
 mod floors;
 mod heads;
+mod lobby;
 mod pacing;
 mod paused;
 mod queue;
 mod read_starts;
+mod readings;
 mod recheck;
 mod steer;
 mod time;
+
+pub(crate) use time::ends;
 
 use crate::Tuning;
 use crate::batch::Op;
@@ -72,6 +76,7 @@ pub(crate) struct Lead {
     /// Whether it has heard enough of the members' clocks in this term to stamp a batch.
     has_stamped: bool,
     recheck: recheck::Recheck,
+    pub readings: readings::Readings,
     duplicates: Budget,
     refusals: Budget,
     /// Large namespaces that the followers are loading, and when each may go on.
@@ -112,6 +117,7 @@ impl Lead {
             followed: BTreeMap::new(),
             has_stamped: false,
             recheck: Default::default(),
+            readings: Default::default(),
             duplicates: Budget::default(),
             refusals: Budget::default(),
             warming: VecDeque::new(),
@@ -127,7 +133,12 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
-        self.recheck.foresee(&ask, host);
+        if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
+            self.enqueue(ask, host);
+        }
+    }
+
+    fn enqueue(&mut self, ask: Ask, host: &mut Host) {
         if let Err(ask) = self.queues.push(ask, &host.spaces, &host.tuning, host.now) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;

@@ -3,6 +3,7 @@
 //! The leader's host may have been paused for any length of time, and a write that has been numbered cannot be undone.
 
 use super::Lead;
+use super::lobby::Lobby;
 use super::queue::Queue;
 use super::time::{Stamp, ends};
 use crate::batch::Op;
@@ -12,7 +13,7 @@ use crate::replica::Replica;
 use keelway_format::NsId;
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
-use keelway_peer::{Ask, What};
+use keelway_peer::{Ask, What, is_revocation};
 use std::time::Duration;
 
 /// How often a leader whose log has a doubt about the time looks whether that is over.
@@ -23,6 +24,7 @@ pub(super) struct Recheck {
     /// The clocks must be read after this.
     wanted: Option<Duration>,
     waiting: Vec<Waiting>,
+    lobby: Lobby,
     /// How long the last write waited for the clocks.
     pub took: Duration,
     /// Since when the log's doubt has seemed to be over, and when to look again.
@@ -43,13 +45,19 @@ impl Recheck {
         self.wanted = self.wanted.max(since);
     }
 
-    /// Asks ahead for a request that will need it.
-    pub fn foresee(&mut self, ask: &Ask, host: &Host) {
-        if let What::Write(write) = &ask.what
-            && ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some()
-        {
-            self.want(Some(ask.came_at));
+    /// Asks ahead for a request that will need it. Returns the request, unless it waits in the lobby, as it does while
+    /// `others_bring_readings`.
+    pub fn foresee(&mut self, ask: Ask, others_bring_readings: bool, host: &Host) -> Option<Ask> {
+        let What::Write(write) = &ask.what else { return Some(ask) };
+        let is_timed = ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some();
+        self.want(is_timed.then_some(ask.came_at));
+        let waits =
+            (is_timed && others_bring_readings) || (self.lobby.has_line_for(&ask) && !is_revocation(write));
+        if !(waits && rule("core.timed_writes_wait_apart")) {
+            return Some(ask);
         }
+        self.lobby.push(ask);
+        None
     }
 
     /// Whether a queue should have no turn yet. One that has waited for long has its head stated all the same, since
@@ -71,12 +79,21 @@ impl Recheck {
 }
 
 impl Lead {
-    pub(super) fn release_checked(&mut self, replica: &Replica, host: &Host) {
-        let Recheck { wanted, waiting, took, .. } = &mut self.recheck;
-        if wanted.is_none() {
+    pub(super) fn release_checked(&mut self, replica: &Replica, host: &mut Host) {
+        if self.recheck.wanted.is_none() && self.recheck.lobby.first_came_at().is_none() {
             return;
         }
-        let (now, checked_at) = (host.now.elapsed, Stamp::now(replica, host).checked_at);
+        let (now, stamp) = (host.now.elapsed, self.stamp(replica, host));
+        let (Recheck { wanted, waiting, lobby, took, .. }, checked_at) =
+            (&mut self.recheck, stamp.checked_at);
+        let released = lobby.release(|ask| {
+            if ask.came_at <= checked_at {
+                *took = now.saturating_sub(checked_at);
+            }
+            stamp.is_checked_for(ask)
+                || ask.came_at + ASK_AGAIN <= now
+                || !stamp.is_timed(ask, host.spaces.policy(ask.ns()))
+        });
         wanted.take_if(|wanted| *wanted <= checked_at);
         for one in waiting.extract_if(.., |one| one.came_at <= checked_at || one.until <= now) {
             if one.came_at <= checked_at {
@@ -84,6 +101,7 @@ impl Lead {
             }
             self.queues.unblock(one.ns);
         }
+        released.into_iter().for_each(|ask| self.enqueue(ask, host));
     }
 
     /// Proposes the end of the log's doubt about the time, once fresh readings leave none, or its narrowing.
@@ -118,6 +136,7 @@ impl Lead {
     }
 
     pub(super) fn ask_for_clocks(&mut self, replica: &mut Replica, host: &mut Host) {
+        self.recheck.lobby.first_came_at().into_iter().for_each(|at| replica.wake_by(at + ASK_AGAIN));
         if let Some(since) = self.recheck.wanted {
             let next =
                 host.clocks.ask((self.committee, replica.raft.config()), since, host.now, &mut host.out);

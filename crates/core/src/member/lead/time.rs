@@ -1,6 +1,7 @@
 //! The time that a leader stamps on its batches, and what it can tell an operator about its members' clocks.
 
 use super::Lead;
+use super::readings::Cleared;
 use crate::Now;
 use crate::batch::Op;
 use crate::clocks::{Clocks, JUMP_BELIEVED_AFTER, REPORTED_MS, TOLERANCE_MS, ahead_ms};
@@ -32,11 +33,12 @@ pub(super) struct Stamp {
     challenge: Option<Time>,
     /// A majority's clocks have been read since this moment, and bear the stamp out.
     pub checked_at: Duration,
+    cleared: Cleared,
 }
 
 /// The times after which a write with this action would be too late. One that a retention will drop by its stamp needs
 /// as sure a time, and so has an end that never comes.
-pub(super) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
+pub(crate) fn ends(action: &Action, policy: Option<&Policy>) -> impl Iterator<Item = Time> + use<> {
     let is_barred_by_closing = match action {
         Action::Data { .. } => true,
         Action::Change(change) => change.sets_closing(),
@@ -62,16 +64,22 @@ impl Stamp {
         let (latest, tolerated) = (clocks.latest(config, now), time.plus_ms(TOLERANCE_MS));
         let is_in_doubt = latest > tolerated && rule("core.doubtful_times_decide_nothing");
         let checked_at = clocks.checked_at(config, latest.max(tolerated), now);
-        Self { time, latest: if is_in_doubt { latest } else { time }, challenge: None, checked_at }
+        Self { time, latest: if is_in_doubt { latest } else { time }, checked_at, ..Self::default() }
     }
 
     /// Whether this is a write that could be too late, and that came after the clocks were last read.
-    pub fn is_unchecked_for(self, ask: &Ask, policy: Option<&Policy>) -> bool {
-        self.checked_at < ask.came_at && self.is_timed(ask, policy)
+    pub fn is_unchecked_for(&self, ask: &Ask, policy: Option<&Policy>) -> bool {
+        !self.is_checked_for(ask) && self.is_timed(ask, policy)
+    }
+
+    /// Whether a majority's clocks were read after this request existed, and bear the stamp out.
+    pub fn is_checked_for(&self, ask: &Ask) -> bool {
+        let clears = |&(via, until): &_| ask.came_at <= until && Some(via) == ask.asker.via;
+        ask.came_at <= self.checked_at || self.cleared.iter().map_while(Option::as_ref).any(clears)
     }
 
     /// Whether this is a write that some time to come would bar.
-    pub fn is_timed(self, ask: &Ask, policy: Option<&Policy>) -> bool {
+    pub fn is_timed(&self, ask: &Ask, policy: Option<&Policy>) -> bool {
         matches!(&ask.what, What::Write(write) if ends(&write.body.action, policy).any(|end| self.time <= end))
             && rule("core.timed_writes_wait_for_clocks")
     }
@@ -96,7 +104,7 @@ impl Stamp {
     }
 
     /// Whether `end` is still to come by the stamp, but may have passed.
-    pub fn leaves_open(self, end: Time) -> bool {
+    pub fn leaves_open(&self, end: Time) -> bool {
         self.time <= end && end < self.latest
     }
 
@@ -111,18 +119,28 @@ impl Stamp {
     }
 
     /// Whether a write that is good at the stamp may in truth be too late.
-    pub fn may_be_past(self, action: &Action, policy: Option<&Policy>) -> bool {
+    pub fn may_be_past(&self, action: &Action, policy: Option<&Policy>) -> bool {
         ends(action, policy).any(|end| self.leaves_open(end))
     }
 }
 
 impl Lead {
+    /// As [`Stamp::now`], with the readings that were taken on the writes' way.
+    pub(super) fn stamp(&self, replica: &Replica, host: &Host) -> Stamp {
+        let (stamp, own) =
+            (Stamp::now(replica, host), (host.out.me, host.clocks.own_at_the_latest(host.now)));
+        Stamp {
+            cleared: self.readings.cleared(replica.raft.config(), own, stamp.time.plus_ms(TOLERANCE_MS)),
+            ..stamp
+        }
+    }
+
     /// The time for a batch made now, or None if the leader must first hear more of the members' clocks.
     ///
     /// A leader that has just started knows only the time of its last batch, which may be long past. The
     /// first clocks that it hears may include one that is far behind.
     pub(super) fn time_to_stamp(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Stamp> {
-        let (now, config, stamp) = (host.now, replica.raft.config(), Stamp::now(replica, host));
+        let (now, config, stamp) = (host.now, replica.raft.config(), self.stamp(replica, host));
         if !self.has_stamped {
             let (time, agreed, run_on) =
                 (stamp.time, host.clocks.agreed(config, now), replica.run_on(&host.clocks, now));

@@ -253,6 +253,16 @@ impl Replica {
                 }
             }
             MemberMessage::Confirmed(mark) if is_leader => self.frontend.confirm(mark),
+            MemberMessage::ReadClock { nonce } if let Some(leader) = self.raft.leader() => {
+                let time = host.clocks.own_at_the_latest(host.now);
+                host.out.post(self.envelope(leader), MemberMessage::Reading { follower: from, nonce, time });
+            }
+            MemberMessage::Reading { follower, nonce, time }
+                if [from, follower].into_iter().all(|one| self.raft.config().is_voter(one))
+                    && let Some(lead) = &mut self.lead =>
+            {
+                lead.readings.hear((follower.node, nonce), from.node, time, now)
+            }
             MemberMessage::Unfollowed { term, checked, namespaces } => {
                 if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
                     lead.unfollowed(from.node, &namespaces, checked);
