@@ -29,7 +29,7 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 - The leader also works out the latest that it can be, counting each absent member as the latest that it hears. If a closing time or an expiry lies between that and the stamp, it answers `busy`.
   A time that a majority's wall clocks show is always among the possible ones, believed or not. A token may reach an hour past the latest, so one can be signed that is good at all of them.
   A reader that has its key needs no date at all: it signs [a challenge](bugs/private-reads-wait-for-clocks.md) that the leader has drawn.
-- A paused host's clocks all stand still, so its leader carries every reading forward by too little. A write that a time could bar therefore [waits for a majority's clocks](bugs/paused-leader-late-bid.md) to be read after it came.
+- A paused host's clocks all stand still, so its leader carries every reading forward by too little. A write that a time could bar therefore [waits for a majority's clocks](bugs/paused-leader-late-bid.md) to be read after it came. They are [read on its way](closing-time.md).
   Reads do not wait: a member that finds a stamp early tells the time ahead of its signature, and whoever makes the certificate judges the tokens again.
 - An early stamp makes an entry look old. So the log [notes each doubt](bugs/slow-clock-drops-fresh-bids.md), and a retention counts the age of its entries from the latest that they can have been written.
 - The followers' check stays, against a faulty build. A sound leader with a wrong clock no longer trips it, so it keeps the lead, and balancing has nothing to fight.
