@@ -42,6 +42,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
     (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue", "Borrow", "Loan"], &[]),
+    (Member, &["ReadClock", "Reading"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
