@@ -3,7 +3,9 @@
 mod budget;
 mod bundle;
 mod pool;
+mod rota;
 
 pub use budget::{Budget, Rate};
 pub use bundle::Bundle;
 pub use pool::{Bounds, Pool};
+pub use rota::Rota;

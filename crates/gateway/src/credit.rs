@@ -14,13 +14,16 @@ use keelway_format::NsId;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, VecDeque};
 
-/// How many checked writes are held for a namespace, against what it will soon need.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Stock {
-    Empty,
-    Low,
-    Plenty,
+/// The checked writes of one namespace that wait at the gateway.
+#[derive(Clone, Copy)]
+pub struct Stock {
+    pub bytes: usize,
+    /// With this much, checking another gains nothing.
+    pub ample_bytes: usize,
 }
+
+/// A stock need only last until the next writes are checked.
+const MOST_STOCK_BYTES: usize = 4 << 20;
 
 /// One namespace's writes.
 #[derive(Default)]
@@ -28,9 +31,16 @@ struct Line {
     outstanding: usize,
     /// By order of arrival, each with its bytes.
     held: BTreeMap<u64, (Call, usize)>,
+    /// Of those, and of the writes that have no member to go to.
     held_bytes: usize,
     /// Whether it waits for a turn.
     is_listed: bool,
+}
+
+impl Line {
+    fn is_spent(&self) -> bool {
+        self.outstanding == 0 && self.held_bytes == 0 && !self.is_listed
+    }
 }
 
 #[derive(Default)]
@@ -89,11 +99,17 @@ impl Credit {
         way
     }
 
+    /// Counts a write that has no member to go to.
+    pub fn park(&mut self, open: &Open) -> Way {
+        self.lines.entry(open.ask.ns()).or_default().held_bytes += open.ask.bytes;
+        Way::Parked
+    }
+
     /// The write has been answered, given up or recalled.
     pub fn leave(&mut self, open: &Open, limits: &Limits) {
         let (ns, bytes) = (open.ask.ns(), open.ask.bytes);
         let line = self.lines.get_mut(&ns).expect("a line stays while it has writes");
-        if open.way == Way::Held {
+        if matches!(open.way, Way::Held | Way::Parked) {
             line.held.remove(&open.order);
             line.held_bytes -= bytes;
         } else {
@@ -102,7 +118,7 @@ impl Credit {
             *(if open.way == Way::Overdrawn { &mut self.overdrawn_bytes } else { &mut self.spent_bytes }) -=
                 bytes;
         }
-        if line.outstanding == 0 && !line.is_listed {
+        if line.is_spent() {
             self.lines.remove(&ns);
         }
     }
@@ -130,18 +146,19 @@ impl Credit {
                     (self.spent_bytes + bytes, self.large_bytes + large(bytes, limits));
                 return Some(call);
             }
-            if line.outstanding == 0 {
+            if line.is_spent() {
                 self.lines.remove(&ns);
             }
         }
         None
     }
 
+    /// The namespaces that take turns share a stock of twice the credit.
     pub fn stock(&self, ns: NsId, limits: &Limits) -> Stock {
-        match self.lines.get(&ns).map_or(0, |line| line.held_bytes) {
-            0 => Stock::Empty,
-            held if held < 2 * self.bytes(limits) => Stock::Low,
-            _ => Stock::Plenty,
+        let all_bytes = MOST_STOCK_BYTES.min(2 * self.bytes(limits));
+        Stock {
+            bytes: self.lines.get(&ns).map_or(0, |line| line.held_bytes),
+            ample_bytes: all_bytes.div_ceil(self.turns.len().max(1)),
         }
     }
 }

@@ -57,6 +57,8 @@ enum Way {
     Direct,
     /// A write that waits for credit.
     Held,
+    /// A write that waits for its route to find a member.
+    Parked,
     OnCredit,
     Overdrawn,
     /// A follow that its crowd's subscription stands for.
@@ -78,6 +80,9 @@ pub struct Gateway {
     routes: Routes,
     /// The routes that may be holding writes.
     holding: BTreeSet<Prefix>,
+    parked: usize,
+    /// The namespaces whose stocks may have shrunk.
+    eased: Vec<NsId>,
     follows: Follows,
     witnesses: Witnesses,
     /// For checking members' pages.
@@ -100,6 +105,8 @@ impl Gateway {
             sessions,
             routes,
             holding,
+            parked: 0,
+            eased: Vec::new(),
             follows,
             witnesses,
             checks,
@@ -120,9 +127,27 @@ impl Gateway {
     }
 
     pub fn stock(&self, ns: NsId, cx: Context<'_>) -> Stock {
-        let route =
-            (!self.holding.is_empty()).then(|| self.routes.get(cx.directory.owner(ns).committee)).flatten();
-        route.map_or(Stock::Empty, |route| route.credit.stock(ns, &self.limits))
+        let none = Stock { bytes: 0, ample_bytes: self.limits.first_credit_bytes };
+        let route = self.routes.get(cx.directory.owner(ns).committee);
+        route.map_or(none, |route| route.credit.stock(ns, &self.limits))
+    }
+
+    /// Whether so many of a namespace's writes wait here that another need not be checked yet.
+    pub fn is_stocked(&self, ns: NsId, cx: Context<'_>) -> bool {
+        (self.parked > 0 || !self.holding.is_empty()) && {
+            let Stock { bytes, ample_bytes } = self.stock(ns, cx);
+            bytes > 0 && bytes >= ample_bytes
+        }
+    }
+
+    /// The namespaces whose stocks may have shrunk since the last call. It must be called after each poll.
+    pub fn take_eased(&mut self) -> impl Iterator<Item = NsId> {
+        self.eased.drain(..)
+    }
+
+    /// Whether a session has room for a write, if it and all sessions have so many bytes that wait unchecked.
+    pub fn has_room_beside(&self, session: Session, bytes: (usize, usize)) -> bool {
+        self.sessions.has_room_beside(session, bytes, &self.limits)
     }
 
     /// Opens a session, unless it is open.
@@ -279,6 +304,7 @@ impl Gateway {
             while let Some(call) = route.credit.release(&self.limits) {
                 let open = self.sessions.get_mut(call).expect("a write leaves its line when it is closed");
                 open.way = Way::OnCredit;
+                note(&mut self.eased, open.ask.ns());
                 route.canaries.sent(open, cx.now);
                 let member = open.sent_to.expect("only writes with somewhere to go are held");
                 self.out.forward((*committee, member), &open.ask, route.pace.unwrap_or_default(), cx.now);
@@ -332,7 +358,12 @@ impl Gateway {
             self.follows.set(open, false);
         }
         open.sent_to = route.assign(kind, &mut self.out);
-        let Some(member) = open.sent_to else { return };
+        let Some(member) = open.sent_to else {
+            if kind != Kind::Query {
+                (open.way, self.parked) = (route.credit.park(open), self.parked + 1);
+            }
+            return;
+        };
         let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
         open.way = match open.ask.what {
             What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits),
@@ -359,7 +390,7 @@ impl Gateway {
                 self.out.counters.writes_held += 1;
                 self.holding.insert(open.committee);
             }
-            Way::Rides => {}
+            Way::Rides | Way::Parked => {}
         }
     }
 
@@ -372,7 +403,9 @@ impl Gateway {
                 self.routes.of(open.committee).canaries.forget(open.call());
             }
             Way::Direct => {}
-            Way::Held | Way::OnCredit | Way::Overdrawn => {
+            Way::Held | Way::Parked | Way::OnCredit | Way::Overdrawn => {
+                self.parked -= usize::from(open.way == Way::Parked);
+                note(&mut self.eased, open.ask.ns());
                 self.routes.of(open.committee).credit.leave(open, &self.limits)
             }
             Way::Rides => self.follows.leave_crowd(open.ask.ns(), open.call()),
@@ -593,5 +626,11 @@ impl Gateway {
                 self.out.tell_member(*node, ToMember::Whose { committee, namespaces: namespaces.clone() });
             }
         }
+    }
+}
+
+fn note(eased: &mut Vec<NsId>, ns: NsId) {
+    if eased.last() != Some(&ns) {
+        eased.push(ns);
     }
 }

@@ -147,24 +147,24 @@ impl Sessions {
         self.clients.get_mut(&session)?.open.get_mut(&tag)
     }
 
+    /// Whether a session has room for a write, if it and all sessions have so many bytes elsewhere.
+    pub fn has_room_beside(&self, session: Session, (own, all): (usize, usize), limits: &Limits) -> bool {
+        self.clients
+            .get(&session)
+            .is_some_and(|client| has_room(client.bytes + own, self.bytes + all, limits))
+    }
+
     /// Keeps a request of a session that is open, unless there is no room for it.
     pub fn admit(&mut self, mut open: Open, limits: &Limits, now: Duration) -> Option<&mut Open> {
         let client = self.clients.get_mut(&open.ask.asker.session)?;
         open.has_pass = client.passes.allow(&open.ask, &self.passes);
-        // The last quarter of the room is for connections with little open.
-        let room = limits.gateway_bytes;
-        let room = if client.bytes < limits.session_bytes / 64 { room } else { room - room / 4 };
         let is_full = match open.follower() {
             Some(_) => {
                 let is_light = client.follows < FEW_FOLLOWS;
                 let room = if is_light { FOLLOWS } else { FOLLOWS - FOLLOWS / 4 };
                 client.follows >= FOLLOWS_PER_SESSION || self.follows >= room
             }
-            None => {
-                client.bytes >= limits.session_bytes
-                    || self.bytes >= room
-                    || client.strangers.is_spent(STRANGERS, now)
-            }
+            None => !has_room(client.bytes, self.bytes, limits) || client.strangers.is_spent(STRANGERS, now),
         };
         if is_full && !(open.has_pass && self.bytes < 2 * limits.gateway_bytes) {
             return None;
@@ -219,6 +219,13 @@ impl Sessions {
     pub fn calls_of(&self, session: Session) -> Vec<Call> {
         in_order(self.clients.get(&session).into_iter().flat_map(|client| client.open.values()))
     }
+}
+
+/// The last quarter of the room is for connections with little open.
+fn has_room(own_bytes: usize, all_bytes: usize, limits: &Limits) -> bool {
+    let room = limits.gateway_bytes;
+    let room = if own_bytes < limits.session_bytes / 64 { room } else { room - room / 4 };
+    own_bytes < limits.session_bytes && all_bytes < room
 }
 
 fn in_order<'a>(open: impl Iterator<Item = &'a Open>) -> Vec<Call> {

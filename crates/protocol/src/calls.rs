@@ -118,6 +118,11 @@ impl<T> Calls<T> {
         }
     }
 
+    /// The call waits in the client, because the node is full.
+    pub fn hold_back(&mut self, tag: Tag) {
+        self.change(tag, |call| (call.stage, call.doubt) = (Stage::Held, Doubt::Busy));
+    }
+
     /// The call has proved itself: it has no time limit from now on, and its back-off starts afresh.
     pub fn keep_open(&mut self, tag: Tag) {
         self.change(tag, |call| (call.give_up, call.tries) = (NEVER, 0));
@@ -179,7 +184,7 @@ impl<T> Calls<T> {
     pub fn oldest(&self) -> Option<Owed> {
         let mut owed =
             self.open.iter().filter_map(|(tag, call)| Some(Owed { since: call.since?, tag: *tag }));
-        if keelway_marks::rule("longest-wait-counts") { owed.min() } else { owed.next() }
+        if keelway_marks::rule("longest-wait-counts") { owed.take(self.owed).min() } else { owed.next() }
     }
 
     pub fn deadline(&self) -> Duration {

@@ -13,6 +13,7 @@
 
 mod agreement;
 mod api;
+mod brakes;
 mod calls;
 mod client;
 mod clock;

@@ -4,6 +4,7 @@
 //! is a draft whose bytes a committee has certified dead.
 
 use crate::api::{Draft, Event, Id};
+use crate::brakes::{Brakes, FULL_HINTS_MS};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::drafted::Drafted;
 use crate::eras::Height;
@@ -35,6 +36,14 @@ pub(crate) struct Open {
     signed: Option<(Write, Hash)>,
 }
 
+impl Open {
+    /// Its namespace, if a brake may hold it. A change of policy passes, and an ordered writer paces itself.
+    fn brakable(&self) -> Option<NsId> {
+        let body = &self.signed.as_ref()?.0.body;
+        (self.writer.is_none() && matches!(body.action, Action::Data { .. })).then_some(body.ns)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Writes {
     pub calls: Calls<Open>,
@@ -42,6 +51,7 @@ pub(crate) struct Writes {
     /// The writers that may have something to send.
     stirred: BTreeSet<Id>,
     unsigned: Vec<Tag>,
+    brakes: Brakes,
     bytes: usize,
 }
 
@@ -186,7 +196,13 @@ impl Writes {
                 }
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
-            Decline::Busy { retry_ms } => self.wait_turn(link, tag, Doubt::Busy, retry_ms),
+            Decline::Busy { retry_ms } => {
+                let is_full = FULL_HINTS_MS.contains(&retry_ms) && rule("client-brakes-for-a-full-node");
+                if let Some(ns) = sent.and_then(|call| call.what.brakable()).filter(|_| is_full) {
+                    self.brakes.refused(link, ns);
+                }
+                self.wait_turn(link, tag, Doubt::Busy, retry_ms);
+            }
             Decline::Unavailable => self.retry(link, tag, Doubt::Unavailable, 0),
             _ => return Err(Fault::lie("it answered a write as if it were a read")),
         }
@@ -208,6 +224,7 @@ impl Writes {
             self.stirred.insert(*id);
         }
         self.calls.rewind();
+        self.brakes.rewind();
     }
 
     pub fn poll(&mut self, link: &mut Link) {
@@ -220,8 +237,14 @@ impl Writes {
         }
         self.sign(link);
         while let Some(tag) = self.calls.next_queued() {
-            send(&mut self.calls, link, tag);
+            let ns = self.brakes.are_on().then(|| self.calls.get(tag)?.what.brakable()).flatten();
+            if ns.is_some_and(|ns| self.brakes.holds(link, ns, tag)) {
+                self.calls.hold_back(tag);
+            } else {
+                send(&mut self.calls, link, tag);
+            }
         }
+        self.brakes.release(now, |tag| send(&mut self.calls, link, tag));
         self.stirred.retain(|id| {
             let Some(writer) = self.writers.get_mut(id) else { return false };
             if !writer.may_send(now) {
@@ -239,7 +262,7 @@ impl Writes {
 
     pub fn deadline(&self) -> Duration {
         let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
-        pauses.min().unwrap_or(NEVER).min(self.calls.deadline())
+        pauses.min().unwrap_or(NEVER).min(self.calls.deadline()).min(self.brakes.deadline())
     }
 
     fn only_asks(&self, tag: Tag) -> bool {
@@ -383,6 +406,9 @@ impl Writes {
         let call = self.calls.remove(tag)?;
         if call.stage() == Stage::Sent && receipt.is_none() {
             link.send(Request::Cancel { tag });
+        }
+        if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
+            self.brakes.closed(link, write.body.ns, tag);
         }
         let Open { id, writer, bytes, signed, .. } = call.what;
         self.bytes -= bytes;

@@ -12,6 +12,7 @@
  */
 
 import type { Turn } from "./backlog.js";
+import type { Brakes } from "./brakes.js";
 import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
 import type { Signed, Signer } from "./format/write.js";
@@ -77,6 +78,8 @@ export interface OpenWrite {
   isReady: boolean;
   /** Whether a node or the outbox may have a copy, which could land whatever this client does. */
   hasLeft: boolean;
+  /** Present if it is data. A brake may hold a lone one, and then lets it out to be sent once. */
+  brake?: "free" | "held" | "let out";
   /** Present while the node owes an answer. */
   sentAt: number | undefined;
   /** Since when this node has been turning it away. */
@@ -115,6 +118,7 @@ export class Lane {
   /** `release` must replace a write's bytes by its spare, and flush again. */
   constructor(
     private readonly link: Link,
+    private readonly brakes: Brakes<OpenWrite>,
     readonly isWriters: boolean,
     private readonly release: (write: OpenWrite) => void,
   ) {}
@@ -163,6 +167,7 @@ export class Lane {
         this.release(write);
         break;
       }
+      if (this.isBraked(write)) break;
       write.wasEarly = false;
       write.wasSentInTurn = isFirst && followsSaved;
       const { bytes } = write.signed!;
@@ -193,6 +198,14 @@ export class Lane {
       until: performance.now() + waitMs + DRAIN_MS,
       timer: setTimeout(() => this.resume(), waitMs),
     };
+  }
+
+  private isBraked(write: OpenWrite): boolean {
+    const isLone = !this.isWriters && this.open.size === 1;
+    if (write.brake === "let out") write.brake = "free";
+    else if (write.brake === "free" && isLone && this.brakes.holds(write, write.doubt === "busy"))
+      [write.brake, write.doubt] = ["held", "busy"];
+    return write.brake === "held";
   }
 
   private resume(): void {

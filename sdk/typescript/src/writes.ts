@@ -7,6 +7,7 @@
  */
 
 import { Backlog, type Turn } from "./backlog.js";
+import { Brakes, isFullHint } from "./brakes.js";
 import { type Clock, settledBy } from "./clock.js";
 import { decode } from "./format/codec.js";
 import { eraOf } from "./format/decree.js";
@@ -94,6 +95,14 @@ export class Writes {
   private readonly lanes = new Set<Lane>();
   /** For the bytes in outcomes that must not be submitted on their own. */
   private readonly turns = new WeakMap<Uint8Array, Turn>();
+  private readonly brakes = new Brakes<OpenWrite>(
+    (ns) => this.link.directory.committee(ns),
+    (write) => {
+      write.brake = "let out";
+      write.lane.flush();
+      return this.isOpen(write);
+    },
+  );
   private weight = 0;
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   isClosed = false;
@@ -108,7 +117,7 @@ export class Writes {
 
   /** `isWriters` says that later writes may follow the first. */
   lane(isWriters = false): Lane {
-    return new Lane(this.link, isWriters, (write) => this.release(write));
+    return new Lane(this.link, this.brakes, isWriters, (write) => this.release(write));
   }
 
   /** Signs and stores a write at once, whether or not a node is connected. */
@@ -173,10 +182,12 @@ export class Writes {
   disconnected(): void {
     for (const write of this.open.values()) write.sentAt = write.declinedAt = undefined;
     for (const lane of this.lanes) lane.rewind();
+    this.brakes.rewind();
   }
 
   /** Gives up on the writes that are out of time, and lists those for which an answer is owed. */
   tick(owed: Owed): void {
+    if (this.link.isUp) this.brakes.release();
     const now = performance.now();
     for (const write of this.open.values()) {
       if (write.held) continue;
@@ -233,6 +244,7 @@ export class Writes {
         receipt,
       );
     });
+    this.brakes.release();
   }
 
   async declined(tag: number, decline: Decline): Promise<void> {
@@ -257,6 +269,7 @@ export class Writes {
         return this.finish(write, notYet(why));
       }
       case "busy":
+        if (write.brake && !write.lane.isWriters && isFullHint(decline.retryMs)) this.brakes.refused(write);
         return this.retry(write, "busy", decline.retryMs);
       case "unavailable":
         return this.retry(write, "unavailable");
@@ -421,6 +434,7 @@ export class Writes {
     if (write.sentAt !== undefined) this.link.send({ kind: "cancel", tag: write.tag });
     this.open.delete(write.tag);
     this.weight -= write.weight;
+    if (write.brake !== "held") this.brakes.closed(write);
     write.lane.remove(write);
     if (write.lane.open.size === 0) this.lanes.delete(write.lane);
   }
@@ -498,6 +512,7 @@ export class Writes {
       }
       if (!this.open.has(tag)) return;
       write.isReady = true;
+      if (action.kind === "data") write.brake = "free";
       lane.flush();
     };
     write.launched = signing.then(keepAndSend).catch((error) => {

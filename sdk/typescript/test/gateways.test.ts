@@ -215,3 +215,22 @@ test("a chain of handovers that comes in parts is put together", async (t) => {
   assert.equal(saved(await bus.write(ns, "bid")), 2);
   assert.deepEqual([left, parts], [[], 4]);
 });
+
+test("a backlog for a full node waits in the client", async (t) => {
+  let [open, requests] = [0, 0];
+  const { bus, ns } = await behind(t, {
+    request(request, answer) {
+      if (request.kind !== "write") return [request];
+      requests++;
+      if (open < 20) return (open++, [request]);
+      answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 100 } });
+      return [];
+    },
+    reply(reply) {
+      if (reply.kind === "verdicts") open -= reply.verdicts.length;
+      return [reply];
+    },
+  });
+  (await Promise.all(Array.from({ length: 1000 }, () => bus.write(ns, "bid")))).forEach(saved);
+  assert(requests < 3000, `${requests} requests`);
+});

@@ -1,112 +1,216 @@
-//! A herd's writes, before their signatures are checked.
+//! The backlog: writes that wait for a committee, before their signatures are checked.
 //!
-//! Once the gateway holds plenty of a namespace's checked writes, checking another at once gains nothing.
-//! So the rest wait here in order, and are checked as those get credit: in large groups, which cost less
-//! than half as much, and at the leader's pace, not the herd's.
+//! Once the gateway has an ample stock of a namespace's checked writes, the rest wait here, where a write costs a copy
+//! in and a copy out. They are checked as the stock runs low: in large groups, and at the leader's pace. The
+//! connections take turns, and each keeps its own order. So one that floods delays the others by a turn, not by its
+//! whole line.
 //!
-//! If clients give up and send again, the oldest write is always the one that is about to be given up, and no answer
-//! would come in time. So a write goes last once it has waited half as long as the last one that its connection
-//! cancelled. That moves no other connection's writes back.
+//! If a client gives up and sends again, its oldest write is always about to be given up, and no answer would come in
+//! time. So a line is served from its end while its first write has waited half as long as the last cancelled one did.
 
-use crate::intake::Unchecked;
 use foldhash::HashMap;
-use keelway_format::NsId;
+use keelway_flow::Rota;
 use keelway_format::wire::Tag;
+use keelway_format::{NsId, Order, Write};
 use keelway_peer::Session;
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-/// Each is looked at on every poll. Any further herd is checked as it comes.
-const NAMESPACES: usize = 64;
+/// A connection's writes of one turn share a proof and a packet.
+const TURN_BYTES: usize = 4 << 10;
 
-/// Whether a write has been put last, and its number in the order of arrival.
-type Place = (bool, u64);
+pub(crate) struct Waiting {
+    pub tag: Tag,
+    pub write: Write,
+    pub bytes: usize,
+    came_at: Duration,
+    /// Its place among its connection's writes.
+    number: u64,
+}
+
+/// A connection that has writes here.
+#[derive(Default)]
+struct Sender {
+    bytes: usize,
+    count: usize,
+    numbered: u64,
+    namespaces: BTreeSet<NsId>,
+    /// The tags that it has given up, each with when, and how many writes had come by then.
+    cancelled: HashMap<Tag, (Duration, u64)>,
+    /// How long its last cancelled write had waited.
+    patience: Option<Duration>,
+}
+
+impl Sender {
+    /// Takes a write out of the count. Returns whether its client still waits for it.
+    fn release(&mut self, write: &Waiting) -> bool {
+        (self.bytes, self.count) = (self.bytes - write.bytes, self.count - 1);
+        let waited = self.cancelled_at(write).map(|at| at.saturating_sub(write.came_at));
+        self.patience = waited.or(self.patience);
+        waited.is_none()
+    }
+
+    fn cancelled_at(&self, write: &Waiting) -> Option<Duration> {
+        self.cancelled.get(&write.tag).filter(|(_, count)| write.number <= *count).map(|(at, _)| *at)
+    }
+}
+
+/// One namespace's backlog.
+#[derive(Default)]
+struct Herd {
+    lines: Rota<Session, VecDeque<Waiting>>,
+    /// About what has left for its check, and has not reached the gateway yet.
+    checking_bytes: usize,
+}
 
 #[derive(Default)]
 pub(crate) struct Deferred {
-    herds: BTreeMap<NsId, BTreeMap<Place, (Tag, Unchecked)>>,
-    calls: HashMap<(Session, Tag), (NsId, u64)>,
-    /// How long each connection's last cancelled write had waited. It is forgotten when no herd is left.
-    patience: HashMap<Session, Duration>,
-    arrivals: u64,
+    herds: HashMap<NsId, Herd>,
+    senders: HashMap<Session, Sender>,
     bytes: usize,
 }
 
 impl Deferred {
-    /// Whether a write to `ns` must wait here. `is_stocked` says whether the gateway holds plenty.
-    pub fn takes(&self, ns: NsId, is_stocked: bool) -> bool {
-        self.herds.contains_key(&ns) || (is_stocked && self.herds.len() < NAMESPACES)
+    pub fn has(&self, ns: NsId) -> bool {
+        self.herds.contains_key(&ns)
     }
 
-    pub fn push(&mut self, ns: NsId, tag: Tag, write: Unchecked) {
-        (self.bytes, self.arrivals) = (self.bytes + write.bytes, self.arrivals + 1);
-        self.calls.insert((write.asker.session, tag), (ns, self.arrivals));
-        self.herds.entry(ns).or_default().insert((false, self.arrivals), (tag, write));
+    /// What one connection has here, and what all have.
+    pub fn bytes(&self, session: Session) -> (usize, usize) {
+        (self.senders.get(&session).map_or(0, |sender| sender.bytes), self.bytes)
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn push(&mut self, (session, tag): (Session, Tag), write: Write, bytes: usize, came_at: Duration) {
+        let (ns, sender) = (write.body.ns, self.senders.entry(session).or_default());
+        let line = self.herds.entry(ns).or_default().lines.join(session);
+        if line.is_empty() {
+            sender.namespaces.insert(ns);
+            line.reserve_exact(1);
+        }
+        (sender.bytes, sender.count, sender.numbered) =
+            (sender.bytes + bytes, sender.count + 1, sender.numbered + 1);
+        self.bytes += bytes;
+        line.push_back(Waiting { tag, write, bytes, came_at, number: sender.numbered });
     }
 
-    pub fn namespaces(&self) -> Vec<NsId> {
-        self.herds.keys().copied().collect()
-    }
-
+    /// A cancelled write stays until its turn, or until half of its connection's may be cancelled.
     pub fn cancel(&mut self, session: Session, tag: Tag, now: Duration) {
-        let Some(&(ns, arrival)) = self.calls.get(&(session, tag)) else { return };
-        let write = self.remove(ns, (false, arrival)).or_else(|| self.remove(ns, (true, arrival)));
-        if let Some(write) = write.filter(|_| !self.herds.is_empty()) {
-            self.patience.insert(session, now.saturating_sub(write.came_at));
+        let Some(sender) = self.senders.get_mut(&session) else { return };
+        sender.cancelled.insert(tag, (now, sender.numbered));
+        if 2 * sender.cancelled.len() > sender.count {
+            self.drop_writes(session, |sender, write| sender.cancelled_at(write).is_some());
         }
     }
 
-    pub fn pop(&mut self, ns: NsId, now: Duration) -> Option<Unchecked> {
-        let herd = self.herds.get_mut(&ns)?;
-        loop {
-            let first = herd.first_entry().expect("an empty herd is removed");
-            let (place @ (is_last, arrival), (_, write)) = (*first.key(), first.get());
-            let patience = self.patience.get(&write.asker.session);
-            if is_last || patience.is_none_or(|patience| now <= write.came_at + *patience / 2) {
-                return self.remove(ns, place);
+    pub fn close(&mut self, session: Session) {
+        self.drop_writes(session, |_, _| true);
+    }
+
+    fn drop_writes(&mut self, session: Session, is_dead: impl Fn(&Sender, &Waiting) -> bool) {
+        let Some(sender) = self.senders.get_mut(&session) else { return };
+        self.bytes -= sender.bytes;
+        for ns in std::mem::take(&mut sender.namespaces) {
+            let line = self.herds.get_mut(&ns).and_then(|herd| herd.lines.get_mut(&session));
+            let line = line.expect("a line stays while it has writes");
+            line.retain(|write| is_dead(sender, write).then(|| sender.release(write)).is_none());
+            line.shrink_to_fit();
+            sender.namespaces.extend((!line.is_empty()).then_some(ns));
+        }
+        self.bytes += sender.bytes;
+        sender.cancelled.clear();
+        if sender.count == 0 {
+            self.senders.remove(&session);
+        }
+    }
+
+    /// None unless the namespace has a backlog.
+    pub fn checking_bytes(&mut self, ns: NsId) -> Option<&mut usize> {
+        self.herds.get_mut(&ns).map(|herd| &mut herd.checking_bytes)
+    }
+
+    /// Hands the writes of a namespace's next turn to `take`.
+    pub fn serve(&mut self, ns: NsId, now: Duration, mut take: impl FnMut(Session, Waiting)) {
+        let Some(Herd { lines, checking_bytes }) = self.herds.get_mut(&ns) else { return };
+        let has_more = lines.serve(|session, line| {
+            let Some(sender) = self.senders.get_mut(&session) else { return false };
+            let until = *checking_bytes + TURN_BYTES;
+            while let Some(first) = line.front().filter(|_| *checking_bytes < until) {
+                let is_doomed = sender.patience.is_some_and(|patience| first.came_at + patience / 2 < now)
+                    && sender.cancelled_at(first).is_none()
+                    && line.back().is_some_and(|last| last.write.body.order == Order::Free);
+                let write = if is_doomed { line.pop_back() } else { line.pop_front() };
+                let write = write.expect("it has a first");
+                self.bytes -= write.bytes;
+                if sender.release(&write) {
+                    *checking_bytes += write.bytes;
+                    take(session, write);
+                }
             }
-            let doomed = first.remove();
-            herd.insert((true, arrival), doomed);
-        }
-    }
-
-    fn remove(&mut self, ns: NsId, place: Place) -> Option<Unchecked> {
-        let herd = self.herds.get_mut(&ns)?;
-        let (tag, write) = herd.remove(&place)?;
-        self.bytes -= write.bytes;
-        self.calls.remove(&(write.asker.session, tag));
-        if herd.is_empty() {
+            if sender.count == 0 {
+                self.senders.remove(&session);
+            } else if line.is_empty() {
+                sender.namespaces.remove(&ns);
+            } else if line.len() < line.capacity() / 4 {
+                line.shrink_to(2 * line.len());
+            }
+            !line.is_empty()
+        });
+        if !has_more {
             self.herds.remove(&ns);
         }
         if self.herds.is_empty() {
             *self = Self::default();
         }
-        Some(write)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{PublicKey, wire::Request};
-    use keelway_peer::Asker;
+    use keelway_format::{Action, Body, SecretKey, Time, WriteId};
+
+    const NS: NsId = NsId([1; 32]);
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    /// Each write fills a turn, and its tag is when it came.
+    fn push(deferred: &mut Deferred, session: u64, tags: &[Tag]) {
+        let body = Body::new(NS, WriteId::Auto { deadline: Time(0), nonce: 0 }, Action::data("bid"));
+        let write = body.sign(&SecretKey::from_seed([1; 32]));
+        tags.iter()
+            .for_each(|tag| deferred.push((Session(session), *tag), write.clone(), TURN_BYTES, ms(*tag)));
+    }
+
+    fn drain(deferred: &mut Deferred) -> Vec<Tag> {
+        let mut tags = Vec::new();
+        while deferred.has(NS) {
+            deferred.serve(NS, ms(1000), |_, write| tags.push(write.tag));
+        }
+        tags
+    }
 
     #[test]
     fn a_write_that_will_soon_be_given_up_goes_last_and_a_patient_one_keeps_its_place() {
-        let (mut deferred, ns, ms) = (Deferred::default(), NsId([1; 32]), Duration::from_millis);
-        let (hasty, patient) = (Session(1), Session(2));
-        for (session, came_ms) in [(hasty, 0), (hasty, 100), (patient, 200), (hasty, 300), (hasty, 900)] {
-            let asker = Asker::direct(PublicKey::default(), session);
-            deferred.push(ns, came_ms, Unchecked::new(asker, None, Request::Ping, ms(came_ms)));
-        }
-        deferred.cancel(hasty, 0, ms(1000));
-        let mut next = || deferred.pop(ns, ms(1000)).map(|write| write.came_at);
-        assert_eq!([next(), next(), next()], [200, 900, 100].map(|came| Some(ms(came))));
-        deferred.cancel(hasty, 300, ms(1000));
-        assert_eq!((deferred.bytes(), deferred.namespaces().len()), (0, 0));
+        let mut deferred = Deferred::default();
+        push(&mut deferred, 1, &[0, 100, 900]);
+        push(&mut deferred, 2, &[200, 950]);
+        deferred.cancel(Session(1), 0, ms(1000));
+        assert_eq!(drain(&mut deferred), [900, 200, 100, 950]);
+    }
+
+    #[test]
+    fn cancelled_writes_give_their_room_back_and_a_tag_may_be_used_again() {
+        let mut deferred = Deferred::default();
+        push(&mut deferred, 1, &[1, 2, 3]);
+        push(&mut deferred, 2, &[4]);
+        push(&mut deferred, 3, &[5, 6]);
+        [1, 2].into_iter().for_each(|tag| deferred.cancel(Session(1), tag, ms(9000)));
+        deferred.close(Session(2));
+        assert_eq!(deferred.bytes(Session(1)), (TURN_BYTES, 3 * TURN_BYTES));
+        deferred.cancel(Session(3), 5, ms(9000));
+        push(&mut deferred, 3, &[5]);
+        assert_eq!(drain(&mut deferred), [3, 6, 5]);
     }
 }

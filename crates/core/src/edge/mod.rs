@@ -8,12 +8,17 @@ mod deferred;
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
 use crate::message::Message;
 use crate::outbox::is_errand;
-use deferred::Deferred;
-use keelway_format::wire::{Reply, Request, Tag, VERSION};
+use deferred::{Deferred, Waiting};
+use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent};
+use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, request_bytes};
+use std::time::Duration;
+
+const FULL_RETRY_MS: u32 = 100;
+/// A write that has not reached the gateway this long after it left the backlog is taken to have been turned away.
+const CHECK_WITHIN: Duration = Duration::from_millis(100);
 
 /// What the node knows of the apps that create namespaces.
 pub(crate) trait Creators {
@@ -43,11 +48,15 @@ pub(crate) struct Edge {
     pub gateway: Gateway,
     pub intake: Intake,
     deferred: Deferred,
+    /// The backlogs that have been drawn on since `recounted_at`.
+    drawn: Vec<NsId>,
+    recounted_at: Duration,
 }
 
 impl Edge {
     pub fn new(gateway: Gateway) -> Self {
-        Self { gateway, intake: Intake::new(Side::Edge), deferred: Deferred::default() }
+        let (deferred, drawn, recounted_at) = Default::default();
+        Self { gateway, intake: Intake::new(Side::Edge), deferred, drawn, recounted_at }
     }
 
     /// Answers a client's ping, with this node's own time.
@@ -58,7 +67,6 @@ impl Edge {
 
     /// Takes a client's write, query or cancellation.
     pub fn request(&mut self, session: Session, request: Request, view: &View, cx: &mut intake::Context) {
-        let mut deferral = None;
         if let Request::Write { tag, write } = &request {
             if !self.gateway.admits(write, cx.now) {
                 cx.counters.busy_answers += 1;
@@ -69,44 +77,40 @@ impl Edge {
                 let why = Decline::NotYet(NotYet::Blocked);
                 return cx.out.reply(session, Reply::Declined { tag: *tag, why });
             }
-            deferral = self.defers(session, write, view).then_some((write.body.ns, *tag));
         } else if let Request::Cancel { tag } = request {
             self.deferred.cancel(session, tag, cx.now);
         }
         cx.counters.requests += u64::from(!is_errand(session));
-        let unchecked = Unchecked::new(Asker::direct(cx.out.me, session), None, request, cx.now);
-        match deferral {
-            Some((ns, tag)) => self.defer(ns, tag, unchecked, cx),
-            None => self.take_in(unchecked, cx),
+        let bytes = request_bytes(&request);
+        match request {
+            Request::Write { tag, write } if self.defers(session, &write, view) => {
+                if self.gateway.has_room_beside(session, self.deferred.bytes(session)) {
+                    mark("core.write_deferred");
+                    self.deferred.push((session, tag), write, bytes, cx.now);
+                } else {
+                    cx.counters.busy_answers += 1;
+                    let why = Decline::Busy { retry_ms: FULL_RETRY_MS };
+                    cx.out.reply(session, Reply::Declined { tag, why });
+                }
+            }
+            request => {
+                let unchecked = Unchecked::new(Asker::direct(cx.out.me, session), None, request, cx.now);
+                if let Some(tag) = self.intake.take_in(unchecked, cx) {
+                    self.gateway.cancel(session, tag);
+                }
+            }
         }
     }
 
-    fn take_in(&mut self, unchecked: Unchecked, cx: &mut intake::Context) {
-        let session = unchecked.asker.session;
-        if let Some(tag) = self.intake.take_in(unchecked, cx) {
-            self.gateway.cancel(session, tag);
-        }
+    pub fn close(&mut self, session: Session) {
+        self.deferred.close(session);
+        self.gateway.close(session);
     }
 
     fn defers(&self, session: Session, write: &Write, view: &View) -> bool {
-        let ns = write.body.ns;
-        self.deferred.takes(ns, self.gateway.stock(ns, view.network) == Stock::Plenty)
+        (self.deferred.has(write.body.ns) || self.gateway.is_stocked(write.body.ns, view.network))
             && !(may_be_urgent(write) || is_errand(session))
             && rule("core.herds_are_checked_late")
-    }
-
-    fn defer(&mut self, ns: NsId, tag: Tag, write: Unchecked, cx: &mut intake::Context) {
-        mark("core.write_deferred");
-        self.deferred.push(ns, tag, write);
-        while self.deferred.bytes() > cx.tuning.intake_bytes && self.take_in_deferred(ns, cx) {}
-    }
-
-    /// Returns whether there was one.
-    fn take_in_deferred(&mut self, ns: NsId, cx: &mut intake::Context) -> bool {
-        self.deferred
-            .pop(ns, cx.now)
-            .map(|write| self.take_in(Unchecked { came_at: cx.now, ..write }, cx))
-            .is_some()
     }
 
     /// Gives the gateway the requests whose checks are back.
@@ -115,29 +119,46 @@ impl Edge {
             for checked in requests {
                 match checked {
                     Checked::Cancel(asker, tag) => self.gateway.cancel(asker.session, tag),
-                    Checked::Ask { ask, .. } => self.gateway.ask(ask, view.network),
+                    Checked::Ask { ask, .. } => {
+                        if let Some(checking_bytes) = self.deferred.checking_bytes(ask.ns()) {
+                            *checking_bytes = checking_bytes.saturating_sub(ask.bytes);
+                        }
+                        self.gateway.ask(ask, view.network);
+                    }
                 }
             }
         }
     }
 
-    /// Hands out checks. Each namespace whose held writes run low gets a job's worth of its deferred ones. That waits
-    /// for the last such job, unless none is left.
+    /// Hands out checks, among them those of the backlogs whose stocks run low.
     pub fn dispatch(&mut self, view: &View, cx: &mut intake::Context) {
-        let was_idle = self.intake.queue.is_idle();
-        for ns in self.deferred.namespaces() {
-            let stock = self.gateway.stock(ns, view.network);
-            if stock == Stock::Empty || (stock == Stock::Low && was_idle) {
-                // Those that are turned away make no job, whose end would bring the next poll.
-                let mut taken = 0;
-                while (taken < cx.tuning.requests_per_job || self.intake.queue.is_idle())
-                    && self.take_in_deferred(ns, cx)
-                {
-                    taken += 1;
-                }
-            }
+        let mut due = Vec::from_iter(self.gateway.take_eased().filter(|ns| self.deferred.has(*ns)));
+        // A write that is turned away never eases a stock.
+        if self.intake.queue.is_idle() || self.recounted_at + CHECK_WITHIN <= cx.now {
+            self.drawn.iter().for_each(|ns| _ = self.deferred.checking_bytes(*ns).map(std::mem::take));
+            due.append(&mut self.drawn);
+            self.recounted_at = cx.now;
         }
+        due.into_iter().for_each(|ns| self.restock(ns, view, cx));
         self.intake.dispatch(cx.tuning, cx.out);
+    }
+
+    fn restock(&mut self, ns: NsId, view: &View, cx: &mut intake::Context) {
+        let Stock { bytes, ample_bytes } = self.gateway.stock(ns, view.network);
+        let coming = |deferred: &mut Deferred| deferred.checking_bytes(ns).map(|checking| bytes + *checking);
+        if coming(&mut self.deferred).is_none_or(|coming| coming > ample_bytes * 3 / 4) {
+            return;
+        }
+        self.drawn.extend((self.drawn.last() != Some(&ns)).then_some(ns));
+        // Those that are turned away at once make no job, whose end would bring the next poll.
+        while coming(&mut self.deferred)
+            .is_some_and(|coming| coming < ample_bytes || self.intake.queue.is_idle())
+        {
+            self.deferred.serve(ns, cx.now, |session, Waiting { tag, write, .. }| {
+                let asker = Asker::direct(cx.out.me, session);
+                self.intake.take_in(Unchecked::new(asker, None, Request::Write { tag, write }, cx.now), cx);
+            });
+        }
     }
 
     /// Sends what the gateway has for clients and other nodes, and returns the rest in its order.

@@ -7,7 +7,7 @@
 
 use super::Sender;
 use crate::intake::Unchecked;
-use foldhash::HashMap;
+use keelway_flow::Rota;
 use keelway_format::NsId;
 use keelway_format::wire::Request;
 use keelway_marks::rule;
@@ -57,39 +57,6 @@ struct Line {
     bytes: usize,
 }
 
-/// Members that take turns, each for as long as it has something waiting.
-struct Rota<K, V> {
-    members: HashMap<K, V>,
-    order: VecDeque<K>,
-}
-
-impl<K, V> Default for Rota<K, V> {
-    fn default() -> Self {
-        Self { members: HashMap::default(), order: VecDeque::new() }
-    }
-}
-
-impl<K: Copy + Eq + std::hash::Hash, V: Default> Rota<K, V> {
-    fn join(&mut self, key: K) -> &mut V {
-        self.members.entry(key).or_insert_with(|| {
-            self.order.push_back(key);
-            V::default()
-        })
-    }
-
-    /// Gives the next member its turn, which returns whether it has more. Returns whether any has.
-    fn serve(&mut self, turn: impl FnOnce(&mut V) -> bool) -> bool {
-        if let Some(key) = self.order.pop_front() {
-            if turn(self.members.get_mut(&key).expect("the order lists members")) {
-                self.order.push_back(key);
-            } else {
-                self.members.remove(&key);
-            }
-        }
-        !self.order.is_empty()
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Lines {
     senders: Rota<Sender, Rota<Topic, Line>>,
@@ -103,9 +70,9 @@ impl Lines {
 
     /// Whether the line has less than `short_bytes` waiting, and its sender has few others.
     pub fn is_light(&self, Place(sender, topic): Place, short_bytes: usize) -> bool {
-        self.senders.members.get(&sender).is_none_or(|topics| {
-            (topics.order.len() <= FEW_LINES || matches!(topic, Topic::Changes(_)))
-                && topics.members.get(&topic).is_none_or(|line| line.bytes < short_bytes)
+        self.senders.get(&sender).is_none_or(|topics| {
+            (topics.len() <= FEW_LINES || matches!(topic, Topic::Changes(_)))
+                && topics.get(&topic).is_none_or(|line| line.bytes < short_bytes)
         })
     }
 
@@ -118,7 +85,7 @@ impl Lines {
 
     /// Hands the next turn's requests to `take`.
     pub fn serve(&mut self, mut take: impl FnMut(Unchecked)) {
-        let turn = |line: &mut Line| {
+        let turn = |_, line: &mut Line| {
             let until = line.bytes.saturating_sub(TURN_BYTES);
             while let Some(request) = line.requests.pop_front_if(|_| line.bytes > until) {
                 line.bytes -= request.bytes;
@@ -127,7 +94,7 @@ impl Lines {
             }
             !line.requests.is_empty()
         };
-        if !self.senders.serve(|topics| topics.serve(turn)) {
+        if !self.senders.serve(|_, topics| topics.serve(turn)) {
             self.senders = Rota::default();
         }
     }

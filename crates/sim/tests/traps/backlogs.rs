@@ -3,8 +3,8 @@
 use crate::overload::{counters, flood, neighbour, outcomes, unanswered};
 use crate::stage::*;
 use keelway_format::{Action, Change};
-use keelway_protocol::{Draft, Outcome};
-use keelway_sim::{Failure, ms};
+use keelway_protocol::{Draft, Id, Outcome};
+use keelway_sim::{Failure, Plan, ms};
 
 /// One batch of about `writes` small writes every 20 ms.
 fn slow_committee(writes: usize, tune: impl Fn(&mut keelway_core::Tuning)) -> Result<Stage, Failure> {
@@ -101,5 +101,52 @@ fn many_committees_do_not_flood_the_link_to_a_member_that_returns() {
         expect(sent.windows(9).all(|second| second[8] - second[0] < 2 * WINDOW_BYTES), BOUNDED)?;
         apps.push(stage.app.clone());
         stage.judge(&apps).map(drop)
+    });
+}
+
+/// The committee takes about 200 writes a second, and a gateway has credit for four.
+fn trickling() -> Plan {
+    let mut plan = plan();
+    (plan.tuning.first_credit_bytes, plan.tuning.requests_per_job) = (4 * 512, 8);
+    (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
+    plan
+}
+
+fn flood_steadily(stage: &mut Stage, user: usize, count: usize) -> Result<Vec<Id>, Failure> {
+    let mut writes = Vec::new();
+    while writes.len() < count {
+        writes.extend(flood(stage, user, 4));
+        stage.run_for(ms(1))?;
+    }
+    Ok(writes)
+}
+
+#[test]
+fn a_bid_passes_another_connections_backlog_in_its_own_namespace() {
+    needs("core.herds_are_checked_late", "the bid passes", || {
+        let mut stage = Stage::with(trickling())?;
+        let user = stage.via(D);
+        let flooded = flood_steadily(&mut stage, user, 400)?;
+        expect(stage.bid(D, "honest")? < 150, "the bid passes")?;
+        outcomes(&mut stage, flooded)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_client_keeps_the_backlog_that_its_node_has_no_room_for() {
+    needs("client-brakes-for-a-full-node", "a write is sent about once", || {
+        let mut plan = trickling();
+        plan.tuning.session_bytes = 32 * 512;
+        let mut stage = Stage::with(plan)?;
+        let user = stage.via(D);
+        let flooded = flood_steadily(&mut stage, user, 1000)?;
+        let change = Draft::new(stage.app.ns, &stage.app.owner, Action::change(Change::SetOpen(true)));
+        let change = stage.send(user, change, ms(500));
+        expect(matches!(stage.await_outcome(change)?, Outcome::Saved(..200)), "a change of policy passes")?;
+        let saved = outcomes(&mut stage, flooded)?.into_iter().filter(|one| matches!(one, Outcome::Saved(_)));
+        expect(saved.count() == 1000, "all are saved")?;
+        expect(counters(&stage, D).requests < 1400, "a write is sent about once")?;
+        stage.end()
     });
 }

@@ -1,0 +1,113 @@
+/**
+ * Keeps a backlog in the client while a node says that it is full.
+ *
+ * A refusal puts a brake on its namespace. Its writes then wait here, and each answer lets out one and a little more.
+ * That surplus doubles in every round trip without a refusal, and the brake goes with the backlog.
+ * Namespaces that were not refused pass, unless many of their committee were. Other committees always do.
+ */
+
+/** Whether a node's hint comes with a full queue. Other hints concern one write or its key. */
+export const isFullHint = (ms: number): boolean => ms >= 50 && ms <= 100;
+
+const SURPLUS = { first: 1 / 8, most: 4 };
+/** With so many of its namespaces refused, a committee is braked as a whole. */
+const MANY_NAMESPACES = 16;
+/** So many writes go when none has gone for a while, and so many on a new connection. */
+const WRITES = { probe: 4, first: 1024 };
+const PROBE_EVERY_MS = 100;
+/** An empty brake stays for this long after a refusal, by when the refused write is back. */
+const LINGER_MS = 250;
+
+/** One namespace's writes. Those that have been sent before are the oldest, and go first. */
+interface Line<T> {
+  again: T[];
+  fresh: T[];
+  /** The next to go, in reverse. */
+  due: T[];
+}
+
+class Brake<T> {
+  readonly refused = new Set<string>();
+  refusedAt = 0;
+  /** In the order of their turns. */
+  readonly lines = new Map<string, Line<T>>();
+  allowance = 0;
+  surplus = SURPLUS.first;
+  /** The write whose answer ends the round trip. */
+  marker: T | undefined;
+  probeAt = 0;
+
+  covers(ns: string): boolean {
+    return this.refused.size >= MANY_NAMESPACES || this.refused.has(ns);
+  }
+}
+
+export class Brakes<T extends { ns: string }> {
+  private readonly brakes = new Map<string, Brake<T>>();
+
+  /** `send` says whether the write was still open. */
+  constructor(
+    private readonly committeeOf: (ns: string) => string,
+    private readonly send: (write: T) => boolean,
+  ) {}
+
+  refused({ ns }: T): void {
+    const brake = this.brakes.get(this.committeeOf(ns)) ?? new Brake<T>();
+    this.brakes.set(this.committeeOf(ns), brake);
+    if (!brake.covers(ns)) brake.refused.add(ns);
+    [brake.surplus, brake.marker, brake.refusedAt] = [SURPLUS.first, undefined, performance.now()];
+    brake.probeAt = brake.refusedAt + PROBE_EVERY_MS;
+  }
+
+  /** A write that was sent has been answered or given up, which leaves its place to another. */
+  closed(write: T): void {
+    const brake = this.on(write);
+    if (!brake) return;
+    if (brake.marker === write)
+      [brake.surplus, brake.marker] = [Math.min(SURPLUS.most, 2 * brake.surplus), undefined];
+    brake.allowance += 1 + brake.surplus;
+  }
+
+  /** Takes a write that is due to be sent, if it must wait for `release`. */
+  holds(write: T, wasSent: boolean): boolean {
+    const lines = this.on(write)?.lines;
+    if (!lines) return false;
+    const line = lines.get(write.ns) ?? { again: [], fresh: [], due: [] };
+    lines.set(write.ns, line);
+    (wasSent ? line.again : line.fresh).push(write);
+    return true;
+  }
+
+  /** Lets out what may go. */
+  release(): void {
+    for (const [committee, brake] of this.brakes) {
+      const now = performance.now();
+      if (brake.probeAt <= now)
+        [brake.allowance, brake.marker] = [Math.max(brake.allowance, WRITES.probe), undefined];
+      for (const [ns, line] of brake.lines) {
+        if (brake.allowance < 1) break;
+        if (line.due.length === 0) line.due = line.fresh.splice(0).reverse();
+        while (line.again.length > 0) line.due.push(line.again.pop()!);
+        const write = line.due.pop()!;
+        brake.lines.delete(ns);
+        if (line.due.length + line.fresh.length > 0) brake.lines.set(ns, line);
+        if (!this.send(write)) continue;
+        brake.allowance--;
+        brake.probeAt = now + PROBE_EVERY_MS;
+        brake.marker ??= write;
+      }
+      if (brake.lines.size === 0 && brake.refusedAt + LINGER_MS <= now) this.brakes.delete(committee);
+    }
+  }
+
+  /** The connection is gone, and with it the answers that would have let writes out. */
+  rewind(): void {
+    for (const brake of this.brakes.values())
+      [brake.allowance, brake.surplus, brake.marker] = [WRITES.first, 1, undefined];
+  }
+
+  private on({ ns }: T): Brake<T> | undefined {
+    const brake = this.brakes.size > 0 ? this.brakes.get(this.committeeOf(ns)) : undefined;
+    return brake?.covers(ns) ? brake : undefined;
+  }
+}
