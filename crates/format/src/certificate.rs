@@ -99,6 +99,12 @@ pub struct Certificate {
 impl Certificate {
     /// Checks that a majority of `charter` has signed. The caller must know it to be the statement's own.
     pub fn verify(&self, charter: &Charter, network: NsId) -> Result<(), ProofError> {
+        let holds = !verify_each(&self.claims(charter, network)?).contains(&false);
+        if holds { Ok(()) } else { Err(ProofError::NoMajority) }
+    }
+
+    /// The signatures that [`Certificate::verify`] checks, if their signers are a majority.
+    pub fn claims(&self, charter: &Charter, network: NsId) -> Result<Vec<Claim>, ProofError> {
         let (signatures, digest) = (&self.signatures, self.statement.digest(network));
         let claim = |&(number, signature): &(u32, _)| {
             let member = charter.everyone().find(|member| member.number == number)?;
@@ -107,9 +113,8 @@ impl Certificate {
         let claims: Vec<Claim> =
             signatures.iter().map(claim).collect::<Option<_>>().ok_or(ProofError::NoMajority)?;
         let holds = signatures.is_sorted_by(|a, b| a.0 < b.0)
-            && charter.is_majority(|member| signatures.iter().any(|signed| signed.0 == member.number))
-            && !verify_each(&claims).contains(&false);
-        if holds { Ok(()) } else { Err(ProofError::NoMajority) }
+            && charter.is_majority(|member| signatures.iter().any(|signed| signed.0 == member.number));
+        if holds { Ok(claims) } else { Err(ProofError::NoMajority) }
     }
 
     /// Checks that `items`, at their ascending positions, are under this certificate's root.

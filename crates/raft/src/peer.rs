@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelway_marks::{mark, rule};
 
 use crate::log::Log;
-use crate::timing::{COMMIT_LULL, backoff};
+use crate::timing::{COMMIT_LULL, STEADY_COMMITS, STEADY_LULL, backoff};
 use crate::{Entry, Gate, Index, Member, Standing, Term, Timing};
 
 /// After this many unanswered questions in a row, a member counts as silent.
@@ -51,6 +51,8 @@ pub(crate) struct Peer<M> {
     settled: Index,
     commit_sent: Index,
     commit_known: Index,
+    /// The latest commit index, when it came, and how many came closely before it.
+    last_commit: (Index, Duration, u8),
     due: Due,
     silences: u8,
     resend_at: Option<Duration>,
@@ -75,6 +77,7 @@ impl<M: Member> Peer<M> {
             settled: sent,
             commit_sent: 0,
             commit_known: 0,
+            last_commit: (0, now, 0),
             due: Due::Empty,
             silences: 0,
             resend_at: None,
@@ -237,8 +240,13 @@ impl<M: Member> Peer<M> {
         } else {
             self.resend_at = None;
         }
+        let (last, at, run) = self.last_commit;
+        if last < commit {
+            self.last_commit = (commit, now, if now < at + STEADY_LULL { run.saturating_add(1) } else { 0 });
+        }
         if !self.probing && self.commit_sent < commit {
-            self.notice_at.get_or_insert(now + COMMIT_LULL);
+            let lull = if self.last_commit.2 < STEADY_COMMITS { COMMIT_LULL } else { STEADY_LULL };
+            self.notice_at.get_or_insert(now + lull);
         }
     }
 }

@@ -8,6 +8,9 @@ use keelway_marks::rule;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a commit index waits for an append to ride on.
 pub(crate) const COMMIT_LULL: Duration = Duration::from_millis(5);
+/// It waits this long instead after so many commits in a row that each came within that time of the last.
+pub(crate) const STEADY_LULL: Duration = Duration::from_millis(60);
+pub(crate) const STEADY_COMMITS: u8 = 16;
 /// A member that has voted leaves the next campaign to the candidates for this many waits.
 pub(crate) const VOTER_WAITS: u32 = 4;
 /// A leader whose quorum answers, but holds nothing more, goes on for this many times `step_down`.

@@ -6,9 +6,9 @@
 
 use crate::batch::{Batch, Op, Section};
 use crate::host::Host;
-use crate::job::Work;
+use crate::member::checks::{self, Unchecked};
 use crate::spaces::{Tip, WARM_WRITES};
-use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt, Verdict, check_writes};
+use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt, Verdict};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
@@ -21,12 +21,11 @@ pub(crate) struct Part {
     pub of: usize,
 }
 
-/// The worker's part. None if any of it is invalid.
-pub(crate) fn verify(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
+/// The worker's part, with its signatures unchecked. None if it is malformed.
+pub(crate) fn decode(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
     let share = batch.write_count().div_ceil(part.of);
     let writes = batch.decode_pieces(part.number * share..(part.number + 1) * share).ok()?;
-    let writes: Vec<Hashed> = writes.into_iter().map(Hashed::new).collect();
-    check_writes(writes.iter()).iter().all(Result::is_ok).then_some(writes)
+    Some(writes.into_iter().map(Hashed::new).collect())
 }
 
 pub(crate) struct Candidate {
@@ -83,11 +82,8 @@ impl Candidate {
             let of = self.batch.write_count().div_ceil(host.tuning.signatures_per_job).min(ways);
             let token = host.out.token();
             for number in 0..of {
-                host.out.job(Work::CheckBatch {
-                    committee,
-                    batch: self.batch.clone(),
-                    part: Part { token, number, of },
-                });
+                let (batch, part) = (self.batch.clone(), Part { token, number, of });
+                checks::start(Unchecked { committee, batch, part }, &mut host.out);
             }
             self.stage = match of {
                 0 => Stage::Verified(Vec::new()),

@@ -12,7 +12,9 @@ use crate::frontend::CERTIFICATE_WAIT;
 use crate::host::Host;
 use crate::job::Work;
 use foldhash::HashMap;
-use keelway_format::{Certificate, Certified, Charter, Head, ItemTree, NsId, Prefix, Seq, Statement, Time};
+use keelway_format::{
+    Certificate, Certified, Charter, Claim, Head, ItemTree, NsId, Prefix, Seq, Statement, Time, verify_each,
+};
 use keelway_marks::{mark, rule};
 use keelway_raft::Index;
 use std::collections::btree_map::{BTreeMap, Entry};
@@ -46,24 +48,50 @@ pub(crate) struct Signed {
     unchecked: Option<NsId>,
 }
 
-/// The longest head of each namespace whose certificate is good. The others' signatures are never checked.
-pub(crate) fn prove(batches: Vec<Signed>) -> Vec<Certified<Head>> {
-    let (mut proven, mut sizes) = (Vec::new(), BTreeMap::<NsId, Seq>::new());
-    for Signed { stated: Stated { signers, tree, mut heads, .. }, certificate, unchecked } in
-        batches.into_iter().rev()
-    {
-        heads.retain(|(_, head)| sizes.get(&head.ns).is_none_or(|size| *size < head.size));
-        let is_false = |network| certificate.verify(&signers, network).is_err();
-        if heads.is_empty() || (unchecked.is_some_and(is_false) && rule("core.stored_heads_are_checked")) {
-            continue;
-        }
-        for (position, item) in heads {
-            sizes.insert(item.ns, item.size);
-            let (proof, certificate) = (tree.prove([position]), certificate.clone());
-            proven.push(Certified { item, position, proof, certificate });
+impl Signed {
+    /// The signatures that are still to be checked. None if they could not be a majority.
+    fn claims(&self) -> Option<Vec<Claim>> {
+        let network = self.unchecked.filter(|_| rule("core.stored_heads_are_checked"));
+        network
+            .map_or(Some(Vec::new()), |network| self.certificate.claims(&self.stated.signers, network).ok())
+    }
+}
+
+fn are_good<'a>(batches: impl IntoIterator<Item = &'a Signed>) -> bool {
+    let claims: Option<Vec<_>> = batches.into_iter().map(Signed::claims).collect();
+    claims.is_some_and(|claims| !verify_each(&claims.concat()).contains(&false))
+}
+
+/// The longest head of each namespace, with its batch. Those of one batch are neighbours.
+fn longest(batches: &[Signed]) -> Vec<(&Signed, u32, Head)> {
+    let (mut longest, mut sizes) = (Vec::new(), HashMap::<NsId, Seq>::default());
+    for batch in batches.iter().rev() {
+        for &(position, head) in &batch.stated.heads {
+            let size = sizes.entry(head.ns).or_default();
+            if *size < head.size {
+                *size = head.size;
+                longest.push((batch, position, head));
+            }
         }
     }
-    proven
+    longest
+}
+
+/// The longest head of each namespace whose certificate is good. Their signatures are checked together, and the
+/// others' only if one of those is false.
+pub(crate) fn prove(mut batches: Vec<Signed>) -> Vec<Certified<Head>> {
+    let mut heads = longest(&batches);
+    if !are_good(heads.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).map(|heads| heads[0].0)) {
+        batches.retain(|batch| are_good([batch]));
+        heads = longest(&batches);
+    }
+    let certify = |(Signed { stated, certificate, .. }, position, item): (&Signed, _, _)| Certified {
+        item,
+        position,
+        proof: stated.tree.prove([position]),
+        certificate: certificate.clone(),
+    };
+    heads.into_iter().map(certify).collect()
 }
 
 /// A search of the index for entries that no certified head covers.

@@ -5,6 +5,7 @@ pub(crate) mod approval;
 pub(crate) mod backlog;
 pub(crate) mod bodies;
 pub(crate) mod candidate;
+pub(crate) mod checks;
 pub(crate) mod clocks;
 pub(crate) mod committees;
 pub(crate) mod doubts;

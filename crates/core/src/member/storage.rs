@@ -12,6 +12,7 @@ use crate::member::heads::Signed;
 use crate::record::{Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
+use foldhash::HashMap;
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
 use keelway_marks::rule;
 use keelway_raft::{Index, Term};
@@ -19,8 +20,13 @@ use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// An update this large goes out at once, so that none takes long.
+/// An update of this many entries, or of this many namespaces, goes out at once, so that none takes long.
 const UPDATE_ENTRIES: usize = 16_384;
+const UPDATE_NAMESPACES: usize = 4096;
+/// A namespace costs an update three rows however often it grew. So an update of this many waits up to
+/// [`SCATTERED_WAITS`] times as long as usual, while entries keep coming.
+const SCATTERED_NAMESPACES: usize = 256;
+const SCATTERED_WAITS: u32 = 8;
 /// A namespace that waits for the index counts as this many more entries, since it must stay in memory.
 const ENTRIES_PER_NAMESPACE: usize = 32;
 const UNFLUSHED_BYTES: usize = 64 << 20;
@@ -72,6 +78,11 @@ pub(crate) struct Storage {
     next: Update,
     next_heads: Vec<Signed>,
     next_entries: usize,
+    /// The namespaces that it grows, as it leaves them, and the place of each among those.
+    next_grown: Vec<Grown>,
+    places: HashMap<NsId, usize>,
+    /// How many entries it had when it was last seen to have grown, and when that was.
+    last_growth: (usize, Duration),
     dirty_since: Option<Duration>,
     dirty: bool,
     hurried: bool,
@@ -114,6 +125,9 @@ impl Storage {
             next: empty_update(epoch + 1),
             next_heads: Vec::new(),
             next_entries: 0,
+            next_grown: Vec::new(),
+            places: HashMap::default(),
+            last_growth: Default::default(),
             dirty_since: None,
             // A restart calls for a checkpoint. Without one, a resting node reads the same segments at every start.
             dirty: epoch > 0,
@@ -205,8 +219,13 @@ impl Storage {
         extent.crc = crc32fast::hash(&batch[extent.at.0 as usize..][..extent.len as usize]);
         extent.at.0 += at.0;
         self.bodies.note_filed(extent);
-        let is_another = self.next.growths.last().is_some_and(|last| last.ns != growth.ns);
-        self.next_entries += extent.count as usize + usize::from(is_another) * ENTRIES_PER_NAMESPACE;
+        self.next_entries += extent.count as usize;
+        let grown = (growth.ns, growth.tree.size(), extent.time);
+        let place = *self.places.entry(growth.ns).or_insert(self.next_grown.len());
+        match self.next_grown.get_mut(place) {
+            Some(earlier) => *earlier = grown,
+            None => self.next_grown.push(grown),
+        }
         self.next.growths.push(growth);
         self.touch();
     }
@@ -287,9 +306,13 @@ impl Storage {
         self.synced < self.sync_asked
     }
 
+    fn next_weight(&self) -> usize {
+        self.next_entries + self.next_grown.len().saturating_sub(1) * ENTRIES_PER_NAMESPACE
+    }
+
     /// Whether the disk has fallen so far behind that no more should be taken on.
     pub fn is_backlogged(&self, tuning: &Tuning) -> bool {
-        self.next_entries > tuning.index_backlog_entries
+        self.next_weight() > tuning.index_backlog_entries
             || self.unflushed_bytes > UNFLUSHED_BYTES
             || self.awaits_room
     }
@@ -304,7 +327,12 @@ impl Storage {
         if self.dirty {
             self.dirty_since.get_or_insert(now);
         }
-        let large = self.next_entries >= UPDATE_ENTRIES.min(tuning.index_backlog_entries);
+        if self.last_growth.0 != self.next_entries {
+            self.last_growth = (self.next_entries, now);
+        }
+        let large = self.next_entries >= UPDATE_ENTRIES
+            || self.next_grown.len() >= UPDATE_NAMESPACES
+            || self.next_weight() >= tuning.index_backlog_entries;
         self.deadline(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
     }
 
@@ -319,11 +347,8 @@ impl Storage {
         if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
             (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);
         }
-        let mut grown: Vec<Grown> = Vec::new();
-        for growth in &update.growths {
-            grown.pop_if(|last| last.0 == growth.ns);
-            grown.push((growth.ns, growth.tree.size(), growth.extent.time));
-        }
+        let mut grown = std::mem::take(&mut self.next_grown);
+        self.places = HashMap::default();
         let whole = update.remains.iter().filter(|part| part.next.is_none());
         grown.extend(whole.map(|part| (part.ns, part.tree.size(), part.time)));
         let pinned = pinned.unwrap_or(update.replay_from);
@@ -387,7 +412,11 @@ impl Storage {
     }
 
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
-        let update_at = self.dirty_since.map(|since| since + tuning.index_every);
+        let (every, is_scattered) = (tuning.index_every, self.next_grown.len() >= SCATTERED_NAMESPACES);
+        let update_at = self.dirty_since.map(|since| match is_scattered {
+            true => (since + SCATTERED_WAITS * every).min(self.last_growth.1 + every),
+            false => since + every,
+        });
         update_at.into_iter().chain(self.checkpoint_at).min().filter(|_| self.updating.is_none())
     }
 }
