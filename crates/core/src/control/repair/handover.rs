@@ -20,6 +20,8 @@ const HUNG_FLUSH: Duration = Duration::from_millis(500);
 const HUNG_FLUSH_FLIGHTS: u32 = 4;
 /// A leader in trouble looks for an heir this soon, and then after twice as long each time, up to a review's period.
 const FIRST_LOOK: Duration = Duration::from_millis(1);
+/// A node that is stopping waits this long to hear from all its possible heirs.
+const HEIRS_WAIT: Duration = Duration::from_millis(100);
 /// However many committees it leads, it asks one node no more often than this.
 const ASK_GAP: Duration = Duration::from_millis(20);
 /// The wait after a first handover that leaves this member in the lead. It grows fourfold with each, up to 256 times this.
@@ -146,7 +148,12 @@ impl Care {
             let leads = report(voter)?.leads(replica.committee);
             Some((troubles, Reverse(progress.matched), leads, Reverse(progress.heard_at), voter))
         });
-        let heir = heirs.min().map(|(.., voter)| voter);
+        // Otherwise the first member to answer would inherit every namespace's own committee.
+        let awaits_others = own.is_stopping
+            && !super::is_shared(replica.committee)
+            && unfit_for < HEIRS_WAIT
+            && others().any(|voter| report(voter).is_none());
+        let heir = heirs.min().map(|(.., voter)| voter).filter(|_| !awaits_others);
         let wait = unfit_for.clamp(FIRST_LOOK, host.tuning.repair.review_every);
         for voter in others() {
             host.control.reports.ask(
