@@ -14,9 +14,13 @@ def draft(net: Network, steward: str, *flags: str | Path) -> int:
 
 
 def decree(net: Network, steward: str, *flags: str | Path) -> int:
-    era, env = draft(net, steward, *flags), {"KEELWAY_HOME": str(net.home / steward)}
-    for step in ("sign", "plan", "--key", steward), ("recover", "apply", "plan"), ("ns", "resume", "orders"):
-        net.ok(*step, "--timeout", "20s", env=env)
+    era, homes = draft(net, steward, *flags), {name: {"KEELWAY_HOME": str(net.home / name)} for name in stewards}
+    env, (other, other_env) = homes.pop(steward), homes.popitem()
+    net.ok("sign", "plan", "--key", steward, env=env)
+    if net.text("recover", "apply", "plan", "--timeout", "20s", env=env)[0]:
+        net.ok("sign", "plan", "--key", other, env=other_env)
+        net.ok("recover", "apply", "plan", "--timeout", "20s", env=env)
+    net.ok("ns", "resume", "orders", "--timeout", "20s", env=env)
     return era
 
 

@@ -8,9 +8,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
 | [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
-| [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
-| [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
-| [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
 | [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
@@ -30,6 +27,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
+| [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
+| [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
 | [A repeated `recover apply` says to plan again over its own half-loaded seed](repeated-apply-says-plan-again.md) | `repeated-apply-says-plan-again` |
 | [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |

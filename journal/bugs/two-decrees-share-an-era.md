@@ -7,10 +7,8 @@ A steward refuses to sign an era twice. But with a threshold of one in two, the 
 
 | Option | Verdict |
 |---|---|
-| A decree needs a majority, whatever the threshold | A low threshold is chosen so that keys can be lost. Such a network could then never be recovered |
 | Eras from the clock, or at random | Eras have 20 bits, so that generations fit JavaScript's numbers. It would also be only likely |
-| **Where signers need not overlap, eras go to the stewards in turn** | Chosen. Era N needs steward N modulo their count, and `plan` picks the next era of its `--key`. No format changes, and a majority threshold sees nothing new |
+| Eras go to the stewards in turn | Built first, since a low threshold is chosen so that keys can be lost. But eras then no longer rose with time, and [that lost writes](lost-node-brings-higher-era.md) |
+| **A decree needs a majority, whatever the threshold** | Chosen. Stewards who have lost most of their keys and the roster at once can only export their data |
 
-A second decree that knows nothing of the first may have the lower era. Clients that saw the first then refuse it, until the stewards decree again.
-
-The test is `stewards_who_can_each_sign_alone_never_share_an_era`.
+The test is `a_decree_needs_most_stewards_whatever_their_threshold`.

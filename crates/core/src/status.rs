@@ -163,6 +163,9 @@ pub struct ReplicaStatus {
     /// Whether it is gated on data that is a copy.
     #[serde(default)]
     pub copied: bool,
+    /// Whether it is gated on data that has been moved here, and so takes no vouch.
+    #[serde(default)]
+    pub arrived: bool,
     pub catching_up: bool,
     /// Whether it lacks committed entries, and has no room for them on its disk.
     #[serde(default)]

@@ -93,6 +93,8 @@ pub struct Seat {
     pub is_gated: bool,
     /// Whether it is gated, and its data is known to have been copied.
     pub is_copy: bool,
+    /// Whether it is gated, and its data has been moved. It then counts only if every member is back.
+    pub has_arrived: bool,
     pub has_leader: bool,
     /// Whether it leads, and has committed an entry as the leader.
     pub leads: bool,

@@ -52,6 +52,9 @@ pub struct Seat {
     pub gated: bool,
     /// Whether it is gated on data that is a copy.
     pub copied: bool,
+    /// The same for data that has been moved here.
+    #[serde(default)]
+    pub arrived: bool,
     /// The latest charter that it knows, if its log ends before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unreached: Option<Charted>,
@@ -100,6 +103,7 @@ impl Seats {
                 leads: replica.leads,
                 gated: replica.gated,
                 copied: replica.copied,
+                arrived: replica.arrived,
                 waits_for: replica.waits_for,
                 awaits: replica.awaits,
                 last_index: replica.last_index,

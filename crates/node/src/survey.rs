@@ -39,6 +39,8 @@ pub struct Committee {
     present: BTreeMap<PublicKey, bool>,
     /// Those among them whose data is a copy.
     copied: BTreeSet<PublicKey>,
+    /// Those, and the ones whose data has been moved.
+    unvouchable: BTreeSet<PublicKey>,
     /// And those whose logs end before a charter that they know.
     outrun: BTreeSet<PublicKey>,
     /// The members whose answers another member lacks.
@@ -221,10 +223,11 @@ impl Survey {
         }
         // An empty replica does not know that it is a voter.
         for Seats { node, seats, .. } in nodes.iter().filter_map(|node| node.seats.as_ref()) {
-            for seat in seats.iter().filter(|seat| seat.copied) {
+            for seat in seats.iter().filter(|seat| seat.copied || seat.arrived) {
                 let committee = committees.get_mut(&seat.committee);
                 if let Some(committee) = committee.filter(|one| one.everyone().any(|member| member == node)) {
-                    committee.copied.insert(*node);
+                    committee.unvouchable.insert(*node);
+                    committee.copied.extend(seat.copied.then_some(*node));
                 }
             }
         }
@@ -355,7 +358,8 @@ impl Survey {
             };
             let has_quorum = |if_vouched: bool| {
                 committee.has_quorum(|member| {
-                    state(member).map(|gated| gated && (!if_vouched || committee.copied.contains(member)))
+                    state(member)
+                        .map(|gated| gated && (!if_vouched || committee.unvouchable.contains(member)))
                 })
             };
             let names = |wanted: Option<bool>| {
@@ -372,8 +376,9 @@ impl Survey {
                 || committee.outrun.iter().filter(|_| is_outrun).map(|member| self.name(member)).collect();
             let vouch = || {
                 if !is_outrun && has_quorum(true) && !needs_no_vouch && copied().is_empty() {
-                    let is_copy = |name: &String| committee.copied.iter().any(|one| self.name(one) == *name);
-                    names(Some(true)).into_iter().filter(|name| !is_copy(name)).collect()
+                    let refuses =
+                        |name: &String| committee.unvouchable.iter().any(|one| self.name(one) == *name);
+                    names(Some(true)).into_iter().filter(|name| !refuses(name)).collect()
                 } else {
                     Vec::new()
                 }

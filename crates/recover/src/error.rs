@@ -73,16 +73,7 @@ pub enum Error {
     #[error(
         "{needed} of the stewards must sign the plan, and it has {signed}: they run `keelway sign` on it"
     )]
-    Unsigned { signed: usize, needed: u8 },
-    #[error(
-        "the plan was made for steward {}, who must sign it. Or plan again, with another steward's --key", .0.printed()
-    )]
-    UnsignedBy(PublicKey),
-    #[error(
-        "the stewards' threshold is no majority of them, so each has eras of its own: \
-         name a steward who will sign the plan, with --key"
-    )]
-    NoSigner,
+    Unsigned { signed: usize, needed: usize },
     #[error("the plan is out of date, because {0}: plan again")]
     PlanAgain(String),
     #[error(

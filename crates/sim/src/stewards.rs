@@ -69,7 +69,6 @@ pub trait Scene {
     {
         let world = self.world();
         let options = Options {
-            signer: None,
             founding: world.founding.clone(),
             courier: world.new_key(),
             lost: inputs.lost.iter().map(|node| world.key_of(*node).to_string()).collect(),

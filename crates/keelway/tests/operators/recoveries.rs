@@ -352,7 +352,7 @@ fn the_page_is_short() {
 }
 
 #[test]
-fn stewards_who_can_each_sign_alone_never_share_an_era() {
+fn a_decree_needs_most_stewards_whatever_their_threshold() {
     let shell = Shell::with_network(3);
     let network = text(&shell.json(0, "keelway dev status")["network"]);
     shell.ok(&format!("{CREATE}; keelway key new other"));
@@ -363,13 +363,11 @@ fn stewards_who_can_each_sign_alone_never_share_an_era() {
     shell.ok("kill -KILL $(cat home/dev/node[23]/node.pid)");
     eventually(&shell, "keelway status >/dev/null; test $? = 4");
     shell.ok(&on("node1", "--replace"));
-    let plan = |key: &str| {
-        format!("keelway recover plan node1.kwb --lost-silent --timeout 2s --key {key} --out {key}")
-    };
-    shell.fails(2, &plan("dev"), "name a steward who will sign");
-    assert_ne!(shell.json(0, &plan("steward"))["era"], shell.json(0, &plan("other"))["era"]);
-    shell.fails(5, "keelway sign steward --key other >&2; keelway recover apply steward", "who must sign it");
-    shell.ok("keelway sign steward --key steward; keelway recover apply steward");
+    shell.ok(
+        "keelway recover plan node1.kwb --lost-silent --timeout 2s --out plan; keelway sign plan --key other",
+    );
+    shell.fails(5, "keelway recover apply plan", "2 of the stewards must sign");
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan");
 }
 
 #[test]

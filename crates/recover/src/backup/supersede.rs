@@ -10,9 +10,11 @@ use std::io::{Read, Seek};
 pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> Result<bool, BackupError> {
     let ((mut old, then), (mut new, now)) =
         (Reader::open_alone(old, network)?, Reader::open_alone(new, network)?);
+    let node = new.origin.node;
     let has_moved = |ns| {
         let (former, present) = (then.owner(ns), now.owner(ns));
         former != present
+            && present.everyone().all(|member| member.node != node)
             && former.era() == present.era()
             && now.charter(&former.committee, former.generation).is_some()
     };

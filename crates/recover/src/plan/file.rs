@@ -116,10 +116,10 @@ impl Plan {
         self.writes[0].signatures().map(|(key, _)| key)
     }
 
-    /// The steward who must sign this era, whoever else does, and has not yet.
-    pub fn awaited_signer(&self) -> Option<PublicKey> {
-        let keeper = super::eras::keeper(self.decree.era, &self.head.stewards);
-        keeper.filter(|keeper| self.signers().all(|signer| signer != *keeper))
+    /// How many stewards must sign: their threshold, and at least a majority. So any two decrees have a signer in common,
+    /// who sees to it that the later has the higher era.
+    pub fn needed(&self) -> usize {
+        usize::from(self.head.stewards.threshold).max(self.head.stewards.keys.len() / 2 + 1)
     }
 
     /// Adds a steward's signature. Returns false, and changes nothing, for any other key.
@@ -151,9 +151,8 @@ impl Plan {
     }
 
     pub(crate) fn check_signed(&self) -> Result<(), Error> {
-        let unsigned =
-            Error::Unsigned { signed: self.signers().count(), needed: self.head.stewards.threshold };
-        self.proof().check(&self.head.founding).or(Err(unsigned))?;
-        self.awaited_signer().map_or(Ok(()), |keeper| Err(Error::UnsignedBy(keeper)))
+        let (signed, needed) = (self.signers().count(), self.needed());
+        let is_signed = signed >= needed && self.proof().check(&self.head.founding).is_ok();
+        if is_signed { Ok(()) } else { Err(Error::Unsigned { signed, needed }) }
     }
 }

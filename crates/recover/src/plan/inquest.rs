@@ -102,7 +102,11 @@ impl Inquest {
             };
             let last = certified.get(&(charter.committee, charter.era())).copied().unwrap_or(0);
             let reaches = |seat: &&Seat| seat.last_index >= last && seat.generation >= charter.generation;
-            charter.is_majority(|member| sound(member).is_some())
+            let is_seated = |member: &Member| {
+                seats.get(&(charter.committee, member.node)).is_some_and(|seat| seat.member == *member)
+            };
+            let is_whole = charter.everyone().all(is_seated);
+            charter.is_majority(|member| sound(member).is_some_and(|seat| is_whole || !seat.has_arrived))
                 && charter.everyone().filter_map(sound).any(reaches)
         };
         directory.charters().filter(|charter| !starts(charter)).map(|charter| charter.committee).collect()

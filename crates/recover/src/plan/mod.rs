@@ -5,7 +5,6 @@
 //! or be named lost, and must hold nothing there that no backup does.
 
 mod decree;
-mod eras;
 mod file;
 mod inquest;
 mod merge;
@@ -48,8 +47,6 @@ pub struct Options<'a> {
     pub replace: Vec<Prefix>,
     /// Every decree that a steward has signed for this network, whether or not it was applied.
     pub earlier: Vec<Arc<DecreeProof>>,
-    /// A steward who will sign. It is needed only if the stewards' threshold is no majority of them.
-    pub signer: Option<PublicKey>,
     pub spread: Spread<'a>,
 }
 
@@ -110,7 +107,6 @@ pub fn plan(
         (live.ok_or(Error::RosterSilent)?, Vec::new())
     };
     succession::check(&roster, &inquest, &directory)?;
-    decree.era = eras::first_for(options.signer, era, &roster.stewards)?;
 
     let mut concerned = decree::ever_seated(&decree, &directory);
     concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));

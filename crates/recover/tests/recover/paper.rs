@@ -140,17 +140,7 @@ pub struct Planned {
 pub fn options() -> Options<'static> {
     let (lost, urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
-    Options {
-        founding,
-        courier: key(77),
-        lost,
-        lost_silent: false,
-        urls,
-        replace,
-        earlier,
-        signer: None,
-        spread: &in_turn,
-    }
+    Options { founding, courier: key(77), lost, lost_silent: false, urls, replace, earlier, spread: &in_turn }
 }
 
 impl Nodes {
@@ -176,6 +166,7 @@ impl Nodes {
             generation: 0,
             last_index: 9,
             unsettled_entries: 3,
+            has_arrived: false,
             is_gated,
             is_copy,
             has_leader,

@@ -657,6 +657,7 @@ impl Replica {
             leads: self.raft.is_leader(),
             gated: self.raft.gated(),
             copied: self.raft.gated() && self.raft.is_copy(),
+            arrived: self.raft.gated() && self.raft.has_arrived(),
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned && (coming_aim.is_none() || !rule("core.coming_aims_show_no_pin")),

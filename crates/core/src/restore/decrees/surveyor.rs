@@ -52,6 +52,7 @@ impl Surveyor {
                 unsettled_entries: status.unsettled_entries,
                 is_gated: status.gated,
                 is_copy: status.copied,
+                has_arrived: status.arrived,
                 has_leader,
                 leads: has_leader
                     && status.leads

@@ -74,8 +74,7 @@ pub fn describe(plan: &Plan) -> Value {
     });
     json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
            "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
-           "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.stewards().threshold,
-           "must_sign": plan.awaited_signer()})
+           "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.needed()})
 }
 
 /// No signature covers the nodes' names, so each comes with its key.
@@ -93,12 +92,9 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
     plan.signers().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
-    plan.awaited_signer()
-        .iter()
-        .try_for_each(|key| out.text(format_args!("{} must sign it", key.printed())))?;
     out.text(format_args!(
         "It has {} of the {} signatures that it needs",
         plan.signers().count(),
-        plan.stewards().threshold
+        plan.needed()
     ))
 }

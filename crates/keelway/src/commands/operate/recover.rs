@@ -106,7 +106,6 @@ impl PlanArgs {
             urls: [self.at, recovery::contacts(known, context.global.timeout).await].concat(),
             replace: self.give_up,
             earlier,
-            signer: context.signer().ok().map(|signer| signer.key.public()),
             spread: &backup::in_parallel,
         };
         let (mut sockets, to) =
@@ -254,14 +253,12 @@ fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
-        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) | Error::NoSigner => Exit::Usage,
+        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
-        Error::NeedsBackups(_)
-        | Error::NoMembers
-        | Error::FormerStewards(_)
-        | Error::Unsigned { .. }
-        | Error::UnsignedBy(_) => Exit::NotYet,
+        Error::NeedsBackups(_) | Error::NoMembers | Error::FormerStewards(_) | Error::Unsigned { .. } => {
+            Exit::NotYet
+        }
         Error::Certifies(_)
         | Error::NothingLost
         | Error::RosterRefuses(_)
