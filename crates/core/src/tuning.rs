@@ -63,6 +63,8 @@ pub struct Tuning {
     pub busy_writes: Rate,
     /// The longest that a gateway or a follower holds a request back in order to send it with others.
     pub senders_pace: Duration,
+    /// The longest that a node's leaders wait between their rounds of batches.
+    pub longest_beat: Duration,
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
@@ -152,8 +154,8 @@ impl Default for Tuning {
             head_start: Duration::from_secs(10),
             listen: Duration::from_secs(3),
             workers: 4,
-            signatures_per_job: 16,
-            requests_per_job: 128,
+            signatures_per_job: 64,
+            requests_per_job: 256,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
@@ -172,7 +174,8 @@ impl Default for Tuning {
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,
             busy_writes: Rate::new(2000, 256),
-            senders_pace: Duration::from_millis(2),
+            senders_pace: Duration::from_millis(3),
+            longest_beat: Duration::from_millis(6),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),

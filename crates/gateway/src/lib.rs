@@ -122,6 +122,11 @@ impl Gateway {
         self.sessions.len()
     }
 
+    /// The pace of the last busy committee that was sent a request, and when that was.
+    pub fn last_pace(&self) -> Option<(Duration, Duration)> {
+        self.out.last_pace
+    }
+
     pub fn counters(&self) -> Counters {
         self.out.counters
     }

@@ -17,6 +17,8 @@ pub(crate) struct Outbox {
     pub random: ChaCha8Rng,
     /// By committee and member, each with its pace.
     bundles: BTreeMap<(Prefix, PublicKey), (Bundle<Forwarded>, Duration)>,
+    /// The pace of the last busy committee that was sent a request, and when that was.
+    pub last_pace: Option<(Duration, Duration)>,
     session_mask: u64,
 }
 
@@ -30,6 +32,7 @@ impl Outbox {
             counters: Counters::default(),
             random,
             bundles: BTreeMap::new(),
+            last_pace: None,
             session_mask,
         }
     }
@@ -71,6 +74,9 @@ impl Outbox {
         }
         let (bundle, gap) = self.bundles.entry((committee, member)).or_default();
         *gap = pace;
+        if !pace.is_zero() {
+            self.last_pace = Some((pace, now));
+        }
         if bundle.push(Forwarded { session, request: ask.request() }, ask.bytes)
             && let Some(requests) = bundle.take(now, pace)
         {

@@ -1,5 +1,6 @@
 //! The links to other nodes: which peers are down, and what may leave for each now.
 
+pub(crate) mod beat;
 pub(crate) mod favours;
 pub(crate) mod liveness;
 pub(crate) mod strain;
@@ -9,6 +10,8 @@ pub(crate) mod windows;
 
 #[derive(Default)]
 pub(crate) struct Link {
+    pub beat: beat::Beat,
+    pub tick: beat::Tick,
     pub liveness: liveness::Liveness,
     pub strain: strain::Strain,
     pub watchdog: watchdog::Watchdog,

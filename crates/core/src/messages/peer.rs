@@ -28,6 +28,15 @@ const SHORT_CHAIN: usize = 8;
 pub struct PeerMessage(pub(crate) Message);
 
 impl PeerMessage {
+    /// Whether it may wait for [`crate::Node::tick`]. None if it says nothing about what its link is used for.
+    pub fn can_wait(&self) -> Option<bool> {
+        match &self.0 {
+            Message::ToMember(ToMember::Ask { .. }) => Some(true),
+            Message::Member(..) | Message::Gateway(_) => Some(false),
+            _ => None,
+        }
+    }
+
     /// Whether it is large and unhurried, and needs no order with other messages.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

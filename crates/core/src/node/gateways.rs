@@ -55,7 +55,10 @@ impl Node {
     pub(super) fn on_gateway_message(&mut self, gateway: PublicKey, message: ToMember) {
         let Self { host, committees, .. } = self;
         match message {
-            ToMember::Ask { committee, requests } => self.on_ask(gateway, committee, requests),
+            ToMember::Ask { committee, requests } => {
+                host.link.tick.request(host.now.elapsed);
+                self.on_ask(gateway, committee, requests)
+            }
             ToMember::Who(committee) => {
                 host.out.notify(gateway, Notice::Chain(committee));
                 let Some(replica) = committees.touch(&committee) else { return };

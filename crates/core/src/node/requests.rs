@@ -37,6 +37,7 @@ impl Node {
             mark("core.client_dismissed");
             return host.out.outputs.push(Output::Dismiss(session));
         }
+        host.link.tick.request(host.now.elapsed);
         edge.gateway.greet(session);
         match request {
             Request::Ping => {
@@ -84,7 +85,10 @@ impl Node {
             Some(_) if !committee.covers(ask.ns()) => {
                 host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
             }
-            Some(lead) => lead.ask(ask, host),
+            Some(lead) => {
+                host.link.beat.asked(ask.asker.gateway);
+                lead.ask(ask, host)
+            }
             // The follower that forwarded it will learn that the term is over, and tell its gateways.
             None if ask.asker.via.is_some() => {}
             None => {

@@ -86,7 +86,7 @@ impl Server {
             let clear_text = insecure.unwrap_or(&server.router).clone();
             let account = server.driver.sessions.budget.open_account();
             let admitted = Admitted { stream, account, lookout: Lookout::new(SILENCE), _pass: pass };
-            tokio::spawn(contain(server.clone().open(admitted, clear_text)));
+            server.driver.threads.spawn(contain(server.clone().open(admitted, clear_text)));
         }
     }
 

@@ -32,7 +32,7 @@ pub async fn upgrade(
     })?;
     let accept = keelway_client::accept_for(key);
     let upgraded = hyper::upgrade::on(&mut request);
-    tokio::spawn(crate::contain(async move {
+    driver.threads.clone().spawn(crate::contain(async move {
         if let Ok(stream) = upgraded.await {
             converse(OpenSession::new(driver, account.clone()), account, stream).await;
         }

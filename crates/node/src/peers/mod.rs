@@ -164,7 +164,7 @@ impl Peers {
         let way = link.way(channel);
         if !way.claimed.load(Relaxed) && !way.dialled.swap(true, Relaxed) {
             let not_before = self.table.lock().backoffs.get(&link.peer).map(|backoff| backoff.1);
-            driver.runtime.spawn(connection::dial(driver.clone(), link, channel, not_before));
+            driver.threads.spawn(connection::dial(driver.clone(), link, channel, not_before));
         }
     }
 

@@ -265,6 +265,7 @@ impl Frontend {
             return;
         }
         (self.throttle, self.challenge) = (throttle, challenge.or(self.challenge));
+        host.link.tick.hear_pace(throttle.pace(), host.now.elapsed);
         self.latest = latest.map(|latest| (index, latest)).or(self.latest);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;
         match self.manifests.back_mut() {

@@ -231,7 +231,7 @@ impl Lead {
             host.counters.writes_accepted += u64::from(growth.extent.count);
         }
         host.counters.batches += 1;
-        self.pacing.proposed(batch.write_count(), &host.tuning, host.now.elapsed);
+        self.pacing.proposed(&batch, replica.raft.config().members().count(), host);
         if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
             let (wait, service) =
                 (Duration::from_micros(wait_us), self.pacing.flight_time + draft.rechecked_for);

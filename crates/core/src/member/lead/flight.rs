@@ -78,7 +78,7 @@ impl Lead {
         let assemblers: Vec<Envelope> =
             followers.iter().filter(waits).map(|member| replica.envelope(*member)).collect();
         let numbers: Vec<u32> = assemblers.iter().map(|envelope| envelope.to.number).collect();
-        let pace_us = self.pacing.senders_pace_us(self.care.quickest, &host.tuning, host.now.elapsed);
+        let pace_us = self.pacing.senders_pace_us(self.care.quickest, host);
         let credit_bytes = u32::try_from(self.pool.credit(host.tuning.credit())).unwrap_or(u32::MAX);
         let throttle = Throttle { pace_us, credit_bytes };
         let challenge =
@@ -131,7 +131,7 @@ impl Lead {
         self.give_up(|flight| flight.index < index);
         let Some(flight) = self.flights.pop_front_if(|flight| flight.index == index) else { return };
         let (took, sections) = (now - flight.proposed_at, &awaited.batch.header.sections);
-        self.pacing.landed(took);
+        self.pacing.landed(flight.proposed_at, host);
         self.care.certified(sections, took, flight.gateway, host);
         host.hottest.certified(sections, took, now, &host.spaces);
         self.unsent.extend(flight.assemblers.into_iter().map(|envelope| (envelope, certificate.clone())));

@@ -273,7 +273,7 @@ impl Lead {
             && replica.raft.can_propose()
             && (self.queues.has_ready() || !self.ops.is_empty())
         {
-            let due = if self.flights.is_empty() { now } else { self.pacing.next_batch_at(&host.tuning) };
+            let due = self.pacing.next_batch_at(!self.flights.is_empty(), host);
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {
                 replica.wake_by(now + HELD_UP_WAIT);
