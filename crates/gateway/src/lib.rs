@@ -18,6 +18,7 @@ mod canaries;
 mod credit;
 mod digest;
 mod follows;
+mod goodwill;
 mod outbox;
 mod pages;
 mod passes;
@@ -88,6 +89,7 @@ pub struct Gateway {
     /// For checking members' pages.
     checks: Budget,
     barred: Barred,
+    goodwill: goodwill::Goodwill,
     /// The nodes from which long messages are coming, and when a part last came.
     senders: BTreeMap<PublicKey, Duration>,
     /// The members that have been seen to drop a request since the last poll.
@@ -111,6 +113,7 @@ impl Gateway {
             witnesses,
             checks,
             barred,
+            goodwill: Default::default(),
             senders: BTreeMap::new(),
             droppers: BTreeSet::new(),
             out: Outbox::new(me, random),
@@ -163,11 +166,20 @@ impl Gateway {
     pub fn close(&mut self, session: Session) {
         self.sessions.calls_of(session).into_iter().for_each(|call| self.remove(call, true));
         self.sessions.close(session);
+        self.goodwill.close(session);
     }
 
     /// Whether to go on with a write, whose signature need not be checked yet.
     pub fn admits(&mut self, write: &Write, now: Duration) -> bool {
         self.barred.admits(write, now)
+    }
+
+    /// Whether to leave this write's signature to the leader. If so, that is charged to its connection.
+    pub fn spares_check(&mut self, session: Session, write: &Write, cx: Context<'_>) -> bool {
+        let route = || self.routes.get(cx.directory.owner(write.body.ns).committee);
+        write.payload().is_some()
+            && route().is_some_and(|route| route.pace.is_some() && route.leader != Some(self.out.me))
+            && self.goodwill.spend(session, cx.now)
     }
 
     /// Takes on a client's request. It replaces any that is open under the same tag.
@@ -460,8 +472,13 @@ impl Gateway {
             Reply::Page { tag, page } => {
                 self.settle(from, (session, *tag), Answer::Page(page.head.item.size), cx)
             }
-            // A leader finds fault only with what this node has passed, so one of the two is broken.
-            Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. } => false,
+            // The client is told only what this node has found itself, as it will when the write comes again.
+            Reply::Declined { tag, why: Decline::Invalid(Refusal::BadSignature) } => {
+                self.goodwill.hear_of_forgery(cx.now);
+                let again = Reply::Declined { tag: *tag, why: Decline::Busy { retry_ms: 0 } };
+                let was_spared = self.sessions.get((session, *tag)).is_some_and(|open| !open.ask.is_checked);
+                return was_spared && self.on_answer(from, session, again, cx);
+            }
             Reply::Declined { tag, why } => self.settle(from, (session, *tag), Answer::Declined(*why), cx),
             Reply::Policy { tag, .. } | Reply::Located { tag, .. } => {
                 self.settle(from, (session, *tag), Answer::Other, cx)
@@ -511,6 +528,9 @@ impl Gateway {
             return true;
         }
         if let What::Write(write) = &open.ask.what {
+            if route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_))) {
+                self.goodwill.earn(call.0);
+            }
             let write = is_sure.then_some(&write.write);
             let is_new_stranger = match answer {
                 Answer::Verdict(verdict) => self.barred.judged(write, verdict, cx.now),

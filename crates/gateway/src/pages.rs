@@ -22,6 +22,7 @@ impl Gateway {
                 self.out.counters.crowd_queries += 1;
                 let what = What::Query(Arc::new(Question { ns, token: None, query: Query::Follow }));
                 let ask = Ask {
+                    is_checked: true,
                     asker: Asker::direct(self.out.me, SCOUT),
                     tag,
                     bytes: OVERHEAD_BYTES,

@@ -257,7 +257,14 @@ mod tests {
         let what = What::Query(Arc::new(Question { ns: NsId([0; 32]), token: None, query }));
         let open = |tag| {
             Open::new(
-                Ask { asker, tag, bytes: OVERHEAD_BYTES, came_at: Duration::ZERO, what: what.clone() },
+                Ask {
+                    asker,
+                    tag,
+                    bytes: OVERHEAD_BYTES,
+                    came_at: Duration::ZERO,
+                    is_checked: true,
+                    what: what.clone(),
+                },
                 tag,
                 "00/0".parse().unwrap(),
             )

@@ -47,6 +47,8 @@ pub struct Ask {
     pub bytes: usize,
     /// When it came to this node, or left its gateway for a leader on the same node.
     pub came_at: Duration,
+    /// False if its gateway has left its signature to the leader.
+    pub is_checked: bool,
     pub what: What,
 }
 

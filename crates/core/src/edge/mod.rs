@@ -36,7 +36,7 @@ pub(crate) struct View<'a> {
 
 /// What the edge wants of this node's member, or of its links.
 pub(crate) enum Call {
-    /// A request that is checked already, and need not be checked again if this node leads.
+    /// If it is checked already and this node leads, it need not be checked again.
     Ask(Prefix, Ask),
     Member(ToMember),
     Watch(PublicKey),
@@ -140,7 +140,9 @@ impl Edge {
             self.recounted_at = cx.now;
         }
         due.into_iter().for_each(|ns| self.restock(ns, view, cx));
-        self.intake.dispatch(cx.tuning, cx.out);
+        self.intake.dispatch(cx.tuning, cx.out, |session, write| {
+            self.gateway.spares_check(session, write, view.network)
+        });
     }
 
     fn restock(&mut self, ns: NsId, view: &View, cx: &mut intake::Context) {

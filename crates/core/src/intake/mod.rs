@@ -9,7 +9,7 @@ mod queue;
 use crate::outbox::Outbox;
 use crate::{Counters, Tuning};
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, check_writes, verify_each};
+use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
 use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
 use quarantine::Quarantine;
 use queue::Queue;
@@ -34,7 +34,7 @@ pub(crate) struct Context<'a> {
     pub counters: &'a mut Counters,
 }
 
-/// A client of this node, or another node, which should have checked what it forwards.
+/// A client of this node, or another node.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Sender {
     Client(Session),
@@ -57,11 +57,13 @@ pub(crate) struct Unchecked {
     pub request: Request,
     pub bytes: usize,
     pub came_at: Duration,
+    /// Whether only its form is checked here.
+    pub is_spared: bool,
 }
 
 impl Unchecked {
     pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
-        Self { asker, committee, bytes: request_bytes(&request), request, came_at }
+        Self { asker, committee, bytes: request_bytes(&request), request, came_at, is_spared: false }
     }
 }
 
@@ -129,8 +131,17 @@ impl Intake {
         Some(all)
     }
 
-    pub fn dispatch(&mut self, tuning: &Tuning, out: &mut Outbox) {
-        self.queue.dispatch(self.side, tuning, out);
+    /// `spares` picks the writes whose signatures are left to their leaders.
+    pub fn dispatch(
+        &mut self,
+        tuning: &Tuning,
+        out: &mut Outbox,
+        mut spares: impl FnMut(Session, &Write) -> bool,
+    ) {
+        self.queue.dispatch(self.side, tuning, out, |one| {
+            one.is_spared =
+                matches!(&one.request, Request::Write { write, .. } if spares(one.asker.session, write));
+        });
         self.quarantine.dispatch(self.side, out);
     }
 }
@@ -145,7 +156,7 @@ fn decline(asker: Asker, committee: Option<Prefix>, tag: Tag, why: Decline, out:
 
 /// The worker's part.
 pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
-    let hash = |Unchecked { asker, committee, request, bytes, came_at }| {
+    let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared }| {
         let (tag, what) = match request {
             Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
             Request::Query { tag, ns, token, query } => {
@@ -154,7 +165,11 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
             Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => return None,
         };
-        Some(Checked::Ask { ask: Ask { asker, tag, bytes, came_at, what }, committee, validity: Ok(()) })
+        Some(Checked::Ask {
+            ask: Ask { asker, tag, bytes, came_at, is_checked: !is_spared, what },
+            committee,
+            validity: Ok(()),
+        })
     };
     let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
 
@@ -163,6 +178,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
         let Checked::Ask { ask, validity, .. } = request else { continue };
         match &ask.what {
             What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
+            What::Write(write) if !ask.is_checked => *validity = write.check_form(),
             What::Write(write) => writes.push((&**write, validity)),
             What::Query(asked) => tokens.extend(asked.token.map(|token| (token.claim(asked.ns), validity))),
         }

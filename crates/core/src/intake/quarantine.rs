@@ -2,6 +2,9 @@
 //!
 //! One bad signature makes a whole batch be checked again singly. So for a while its sender's requests
 //! wait in a line of their own, which has one worker and a small budget, and holds up no other.
+//!
+//! A gateway passes some writes on unchecked until it hears of a forgery. So at first a leader blames only the connection
+//! that the forgery came from, and it blames the gateway if forgeries go on.
 
 use super::{Checked, Sender, Side, Unchecked};
 use crate::job::Work;
@@ -10,18 +13,25 @@ use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::PublicKey;
 use keelway_marks::{mark, rule};
-use keelway_peer::Asker;
+use keelway_peer::{Asker, Session};
 use std::time::Duration;
 
 /// How long after its last bad signature a sender is kept apart.
 const TERM: Duration = Duration::from_secs(30);
+/// How long after its first forgery a gateway has to begin checking everything.
+const GRACE: Duration = Duration::from_secs(3);
 const EACH: Rate = Rate::new(50, 64);
 /// About a tenth of a core.
 const ALL: Rate = Rate::new(2000, 512);
 const WAITING_BYTES: usize = 4 << 20;
 
+/// A sender, or one of a gateway's connections.
+type Culprit = (Sender, Option<Session>);
+
 #[derive(Default)]
 struct Suspect {
+    since: Duration,
+    is_held: bool,
     until: Duration,
     budget: Budget,
 }
@@ -30,7 +40,7 @@ struct Suspect {
 pub(crate) struct Quarantine {
     /// The sum of a bit for each suspect, so that most other senders cost no look-up.
     sieve: u128,
-    suspects: HashMap<Sender, Suspect>,
+    suspects: HashMap<Culprit, Suspect>,
     budget: Budget,
     waiting: Vec<Unchecked>,
     bytes: usize,
@@ -48,25 +58,36 @@ fn bit(sender: Sender) -> u128 {
 impl Quarantine {
     pub fn accuse(&mut self, asker: Asker, me: PublicKey, now: Duration) {
         mark("core.sender_quarantined");
-        if self.suspects.len() == self.suspects.capacity() {
+        if self.suspects.len() + 2 > self.suspects.capacity() {
             self.suspects.retain(|_, suspect| now < suspect.until);
-            self.sieve = self.suspects.keys().fold(0, |sieve, sender| sieve | bit(*sender));
+            self.suspects.reserve(self.suspects.len() + 2);
+            self.sieve = self.suspects.keys().fold(0, |sieve, (sender, _)| sieve | bit(*sender));
         }
         let sender = Sender::of(asker, me);
         self.sieve |= bit(sender);
-        self.suspects.entry(sender).or_default().until = now + TERM;
+        for (session, grace) in [(Some(asker.session), Duration::ZERO), (None, GRACE)] {
+            let suspect = self.suspects.entry((sender, session)).or_default();
+            if suspect.until <= now {
+                suspect.since = now;
+            }
+            (suspect.is_held, suspect.until) = (suspect.since + grace <= now, now + TERM);
+        }
+    }
+
+    fn culprit(&self, asker: Asker, me: PublicKey, now: Duration) -> Option<Culprit> {
+        let sender = Some(Sender::of(asker, me)).filter(|sender| self.sieve & bit(*sender) != 0)?;
+        let is_held =
+            |culprit: &Culprit| self.suspects.get(culprit).is_some_and(|one| one.is_held && now < one.until);
+        [(sender, None), (sender, Some(asker.session))].into_iter().find(is_held)
     }
 
     pub fn holds(&mut self, asker: Asker, me: PublicKey, now: Duration) -> bool {
-        let sender = Sender::of(asker, me);
-        self.sieve & bit(sender) != 0
-            && self.suspects.get(&sender).is_some_and(|suspect| now < suspect.until)
-            && rule("core.forgers_are_kept_apart")
+        self.culprit(asker, me, now).is_some() && rule("core.forgers_are_kept_apart")
     }
 
     /// Whether a suspect may have one more request checked.
     pub fn has_room(&mut self, asker: Asker, me: PublicKey, now: Duration) -> bool {
-        let suspect = self.suspects.get_mut(&Sender::of(asker, me));
+        let suspect = self.culprit(asker, me, now).and_then(|culprit| self.suspects.get_mut(&culprit));
         self.bytes < WAITING_BYTES
             && suspect.is_some_and(|suspect| suspect.budget.take(EACH, now))
             && self.budget.take(ALL, now)
@@ -87,5 +108,24 @@ impl Quarantine {
     pub fn done(&mut self, checked: Vec<Checked>) {
         self.is_checking = false;
         self.checked.extend(checked);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forgery_is_blamed_on_its_connection_and_on_its_gateway_only_if_more_follow() {
+        let (mut quarantine, me) = (Quarantine::default(), PublicKey([1; 32]));
+        let asker = |session| Asker::direct(PublicKey([2; 32]), Session(session));
+        let mut held_after = |forger, now| {
+            quarantine.accuse(asker(forger), me, now);
+            [forger, 0].map(|session| quarantine.holds(asker(session), me, now))
+        };
+        assert_eq!(held_after(1, TERM), [true, false]);
+        assert_eq!(held_after(2, TERM + GRACE / 2), [true, false]);
+        assert_eq!(held_after(3, TERM + GRACE), [true, true]);
+        assert_eq!(held_after(4, 3 * TERM), [true, false]);
     }
 }

@@ -71,7 +71,13 @@ impl Queue {
         self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
     }
 
-    pub fn dispatch(&mut self, side: Side, tuning: &Tuning, out: &mut Outbox) {
+    pub fn dispatch(
+        &mut self,
+        side: Side,
+        tuning: &Tuning,
+        out: &mut Outbox,
+        mut prepare: impl FnMut(&mut Unchecked),
+    ) {
         while self.running < tuning.workers {
             let waiting = self.next.len() + self.lines.len();
             let is_free = self.running < tuning.workers.div_ceil(2);
@@ -93,6 +99,7 @@ impl Queue {
                 requests.push(request);
             }
             (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
+            requests.iter_mut().for_each(&mut prepare);
             out.job(Work::CheckRequests {
                 side,
                 ticket: self.first_ticket + self.jobs.len() as u64,

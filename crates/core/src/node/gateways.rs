@@ -40,7 +40,7 @@ impl Node {
     fn on_local_ask(&mut self, committee: Prefix, ask: Ask) {
         let me = self.host.out.me;
         match self.committees.touch(&committee) {
-            Some(replica) if replica.raft.is_leader() => {
+            Some(replica) if replica.raft.is_leader() && ask.is_checked => {
                 replica.admit(me, &mut self.host);
                 self.lead(committee, ask);
             }

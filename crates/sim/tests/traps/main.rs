@@ -30,6 +30,7 @@ mod floods;
 mod floors;
 mod found;
 mod full;
+mod goodwill;
 mod half_served;
 mod idle;
 mod invitations;
