@@ -134,12 +134,14 @@ impl Claim {
 }
 
 /// Below this a batch costs more than its signatures do singly.
-const MIN_BATCH: usize = 8;
+fn least_batch() -> usize {
+    if uses_ifma() { 8 } else { 2 }
+}
 
 /// Judges each claim, as one batch when all hold. A failed batch is retried singly, which costs
 /// less than bisecting it.
 pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
-    if claims.len() >= MIN_BATCH
+    if claims.len() >= least_batch()
         && claims.iter().all(|claim| claim.key.is_usable())
         && !claims.iter().all(Claim::is_known)
     {
