@@ -2,9 +2,10 @@
 //!
 //! Whatever it holds, a batch costs each member a flush and a signature, and each gateway a message. So after a round of
 //! batches, the leaders here wait for as long as that round takes of one processor. Then all of them go in one turn, and
-//! share its flush and its packets. A write that comes after a pause never waits.
+//! share its flush and its packets. Leaders that have few writes between them never wait.
 
 use crate::Tuning;
+use keelway_flow::Budget;
 use keelway_format::PublicKey;
 use std::time::Duration;
 
@@ -17,8 +18,29 @@ const FEW_WRITES: usize = 3;
 /// A leader's pace holds for this many times its length.
 const PACES_HELD: u32 = 8;
 
+/// Whether there are more writes than [`Tuning::busy_writes`].
+#[derive(Default)]
+pub(crate) struct Load {
+    /// It is busy from when this is spent until it is whole again.
+    writes: Budget,
+    is_busy: bool,
+}
+
+impl Load {
+    pub fn add(&mut self, writes: usize, tuning: &Tuning, now: Duration) {
+        let was_busy = self.is_busy(now);
+        self.writes.spend_many(u32::try_from(writes).unwrap_or(u32::MAX), tuning.busy_writes, now);
+        self.is_busy = was_busy || self.writes.is_spent(tuning.busy_writes, now);
+    }
+
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.is_busy && !self.writes.is_whole(now)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Beat {
+    load: Load,
     round: Round,
     /// Of the last whole round.
     length: Duration,
@@ -40,6 +62,7 @@ impl Beat {
     }
 
     pub fn proposed(&mut self, writes: usize, members: usize, tuning: &Tuning, now: Duration) {
+        self.load.add(writes, tuning, now);
         if self.round.at != now {
             self.length = std::mem::replace(&mut self.round, Round { at: now, ..Round::default() }).cost;
         }
@@ -57,7 +80,11 @@ impl Beat {
 
     /// When a leader here may next make a batch.
     pub fn next_at(&self, now: Duration) -> Duration {
-        if self.round.at == now { now } else { now.max(self.round.at + self.round.cost) }
+        if self.round.at == now || !self.load.is_busy(now) {
+            now
+        } else {
+            now.max(self.round.at + self.round.cost)
+        }
     }
 
     pub fn length(&self) -> Duration {
@@ -92,7 +119,9 @@ impl Tick {
         let fresh = |(pace, at)| (now < at + PACES_HELD * pace).then_some(pace);
         // A beat is two paces. A gateway's tick is a little longer, so that the next receipts end it.
         let length = self.pace.and_then(fresh).or(sent.and_then(fresh).map(|pace: Duration| pace * 5 / 2));
-        length.filter(|length| self.gap < *length).unwrap_or_default()
+        length
+            .filter(|length| self.gap < *length && now < self.last_request_at + PACES_HELD * *length)
+            .unwrap_or_default()
     }
 }
 
@@ -104,8 +133,9 @@ mod tests {
 
     #[test]
     fn the_wait_follows_what_a_round_costs_and_a_lone_writer_has_none() {
-        let wait = |committees: usize, gateways: u8| {
+        let wait_after = |earlier_writes, committees: usize, gateways: u8| {
             let mut beat = Beat::default();
+            beat.load.add(earlier_writes, &Tuning::default(), MS);
             (0..gateways).for_each(|gateway| beat.asked(PublicKey([gateway; 32])));
             for _ in 0..committees {
                 assert_eq!(beat.next_at(MS), MS);
@@ -114,7 +144,8 @@ mod tests {
             beat.certified(MS);
             beat.next_at(MS + MS / 2) - (MS + MS / 2)
         };
-        assert!(wait(1, 1).is_zero());
+        let wait = |committees, gateways| wait_after(1000, committees, gateways);
+        assert!(wait(1, 1).is_zero() && wait_after(0, 4, 4).is_zero());
         assert!(!wait(1, 4).is_zero() && wait(1, 4) < wait(1, 20) && wait(1, 4) < wait(4, 4));
         assert_eq!(wait(100, 100), Tuning::default().longest_beat - MS / 2);
     }

@@ -32,9 +32,10 @@ fn a_lone_write_to_a_quiet_committee_costs_no_more_messages_than_a_star() {
 }
 
 /// What the leader sends and receives for 2,000 bids in half a second, if so many gateways write and read.
-fn leaders_messages(gateways: usize) -> Result<usize, Failure> {
+fn leaders_messages(gateways: usize, has_beat: bool) -> Result<usize, Failure> {
     let nodes = D..D + gateways;
-    let plan = Plan { sites: 1, link_delay: ms(5), ..Plan::calm(nodes.end, &[&[A, B, C]]) };
+    let mut plan = Plan { sites: 1, link_delay: ms(5), ..Plan::calm(nodes.end, &[&[A, B, C]]) };
+    plan.tuning.longest_beat *= u32::from(has_beat);
     let (mut stage, readers) = audience(busy(plan), nodes.clone())?;
     let (users, mut bids) = (Vec::from_iter(nodes.map(|node| stage.via(node))), Vec::new());
     keep_bidding(&mut stage, ms(200))?;
@@ -55,8 +56,11 @@ fn leaders_messages(gateways: usize) -> Result<usize, Failure> {
 #[test]
 fn the_leaders_messages_do_not_grow_with_gateways_that_write_and_read() {
     needs("gateway.busy_writes_use_a_member", "no more for 75", || {
-        let (few, many) = (leaders_messages(15)?, leaders_messages(75)?);
-        expect(many <= few + few / 10, "the leader has no more for 75 gateways than for 15")
+        // The beat grows with the gateways, which would hide messages that do so too.
+        [false, true].into_iter().try_for_each(|has_beat| {
+            let (few, many) = (leaders_messages(15, has_beat)?, leaders_messages(75, has_beat)?);
+            expect(many <= few + few / 10, "the leader has no more for 75 gateways than for 15")
+        })
     });
 }
 

@@ -5,7 +5,7 @@
 
 use crate::batch::Batch;
 use crate::host::Host;
-use keelway_flow::Budget;
+use crate::link::beat::Load;
 use std::time::Duration;
 
 /// After a batch of the largest size over this, the next does not wait for the beat, which would limit the committee's rate.
@@ -21,9 +21,7 @@ pub(super) struct Pacing {
     was_large: bool,
     /// A running mean of the time from a batch to its certificate.
     pub flight_time: Duration,
-    /// The committee is busy from when this is spent until it is whole again.
-    writes: Budget,
-    is_busy: bool,
+    load: Load,
 }
 
 impl Pacing {
@@ -31,9 +29,8 @@ impl Pacing {
         let (writes, tuning, now) = (batch.write_count(), &host.tuning, host.now.elapsed);
         host.link.beat.proposed(writes, members, tuning, now);
         self.was_large = batch.data.len() >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
-        let was_busy = self.is_busy(now);
-        self.writes.spend_many(u32::try_from(writes).unwrap_or(u32::MAX), tuning.busy_writes, now);
-        (self.is_busy, self.last_batch_at) = (was_busy || self.writes.is_spent(tuning.busy_writes, now), now);
+        self.load.add(writes, tuning, now);
+        self.last_batch_at = now;
     }
 
     pub fn landed(&mut self, proposed_at: Duration, host: &mut Host) {
@@ -43,7 +40,7 @@ impl Pacing {
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.is_busy && !self.writes.is_whole(now)
+        self.load.is_busy(now)
     }
 
     /// When the next batch may be made. While others are in flight over a long distance the batches are spread out,
