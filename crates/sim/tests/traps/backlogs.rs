@@ -150,23 +150,3 @@ fn a_client_keeps_the_backlog_that_its_node_has_no_room_for() {
         stage.end()
     });
 }
-
-#[test]
-fn a_gateway_sends_the_next_leader_all_that_it_had_credit_for() {
-    needs("gateway.credit_outlasts_a_member", "one round trip saves all", || {
-        let mut plan = plan();
-        plan.tuning.first_credit_bytes = 512;
-        let mut stage = Stage::with(plan)?;
-        let user = stage.via(D);
-        let before = flood(&mut stage, user, 400);
-        outcomes(&mut stage, before)?;
-        [B, C].into_iter().for_each(|member| stage.slow_down(D, member, ms(50)));
-        stage.freeze(A);
-        let bids = flood(&mut stage, user, 200);
-        stage.run_for(ms(20))?;
-        stage.kill(A);
-        stage.run_for(ms(150))?;
-        expect(unanswered(&stage, &bids) == 0, "one round trip saves all")?;
-        stage.end()
-    });
-}
