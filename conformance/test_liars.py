@@ -24,7 +24,7 @@ def u64(number: int) -> bytes:
     return number.to_bytes(8, "little")
 
 
-@pytest.mark.parametrize("language", ["rust", "typescript"])
+@pytest.mark.parametrize("language", ["rust", "python", "typescript"])
 def test_a_revocation_is_not_passed_off_as_data(network: Network, any_client: Connect, language: str) -> None:
     # A change, which revokes one key and lets its grants stand.
     revocation = b"\2\1\1\0\0\0\0" + bytes.fromhex(ALICE.public) + b"\0"

@@ -38,6 +38,7 @@ class Adapter:
         self.writer: keelway.Writer | None = None
         self.pending: list[keelway.Pending | None] = []
         self.readers: dict[str, keelway.Reader] = {}
+        self.failed: list[keelway.ReadError] = []
 
     def url(self) -> Json:
         return {"url": self.client.url}
@@ -93,6 +94,47 @@ class Adapter:
 
     def open(self, ns: str, **options: Any) -> Json:
         self.readers[ns] = self.client.read(ns, **options)
+        return {}
+
+    def policy(self, key: keelway.Key, ns: str) -> Json:
+        return {"kinds": [entry.kind for entry in self.client.policy(ns, key=key).entries]}
+
+    def dated_write(self, key: keelway.Key, ns: str, data: str) -> Json:
+        saved = self.client.write(ns, bytes.fromhex(data), key=key)
+        return {"receipt": self.client.receipt(saved, key=key).hex()}
+
+    def read_app(self, ns: str, **options: Any) -> Json:
+        self.source = self.client.read_app(ns, on_error=self.failed.append, **options)
+        return {}
+
+    def join(self, ns: str, lease_ms: int, places: list[str] | None = None, **options: Any) -> Json:
+        own = None if places is None else lambda _: places
+        self.source = self.client.join(
+            app=ns, lease=lease_ms / 1000, places=own, on_error=self.failed.append, **options
+        )
+        return {}
+
+    def batches(self, count: int) -> Json:
+        entries: list[str] = []
+        cursors: dict[str, str] = {}
+        claim = None
+        while len(entries) < count and (batch := next(self.source, None)):
+            entries += [f"{entry.ns}:{entry.seq}" for entry in batch.entries]
+            cursors |= batch.cursors
+            claim = batch.claim._asdict()
+        failed = [error.ns for error in self.failed]
+        self.failed.clear()
+        return {"entries": entries, "cursors": [*cursors.values()], "claim": claim, "failed": failed}
+
+    def leave(self) -> Json:
+        self.source.close()
+        return {}
+
+    def lag(self, key: keelway.Key, ns: str, group: str) -> Json:
+        return {"lag": self.client.lag(group, app=ns, key=key).total}
+
+    def seek(self, key: keelway.Key, ns: str, group: str, places: list[str]) -> Json:
+        self.client.seek(group, "\n".join(places), app=ns, key=key)
         return {}
 
     def take(self, ns: str, count: int) -> Json:

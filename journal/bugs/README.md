@@ -6,8 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
-| [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
 | [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
@@ -243,6 +241,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
+| [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
+| [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
 | [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |

@@ -1,5 +1,7 @@
 //! The Rust client behind the line protocol of `conformance/README.md`.
 
+mod apps;
+
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use hex::FromHex;
@@ -86,12 +88,18 @@ enum Op {
     Take {
         count: usize,
     },
+    DatedWrite {
+        data: String,
+    },
+    #[serde(untagged)]
+    App(apps::Op),
 }
 
 struct Adapter {
     client: Client,
     writer: Option<(Writer, Vec<Pending>)>,
     readers: HashMap<NsId, Reader>,
+    batches: Option<apps::Batches>,
 }
 
 #[tokio::main]
@@ -99,8 +107,12 @@ async fn main() -> Result<()> {
     let mut lines = std::io::stdin().lines();
     let Connect { urls, network, timeout_ms } = serde_json::from_str(&lines.next().context("no input")??)?;
     let options = Options { timeout: Duration::from_millis(timeout_ms), ..Options::new(urls, network) };
-    let mut adapter =
-        Adapter { client: Client::connect_with(options).await?, writer: None, readers: HashMap::new() };
+    let mut adapter = Adapter {
+        client: Client::connect_with(options).await?,
+        writer: None,
+        readers: HashMap::new(),
+        batches: None,
+    };
     println!("{{}}");
     for line in lines {
         let answer = adapter.call(serde_json::from_str(&line?)?).await;
@@ -115,6 +127,11 @@ impl Adapter {
         let given = seed.map(FromHex::from_hex).transpose()?.map(SecretKey::from_seed);
         let key = || given.as_ref().context("this needs a seed");
         Ok(match op {
+            Op::App(op) => op.run(client, ns, key(), &mut self.batches).await?,
+            Op::DatedWrite { data } => {
+                let written = client.write(ns, key()?, hex::decode(data)?).await;
+                json!({"receipt": client.dated_receipt(&written, key()?.into()).await.map(hex::encode)})
+            }
             Op::Url => json!({"url": client.url()}),
             Op::Resume { open } => {
                 let written = client.resume(ns, key()?, open).await?;

@@ -360,7 +360,12 @@ impl Client {
         Ok(*location)
     }
 
-    async fn ask(&self, ns: NsId, access: Access, question: Question) -> Result<Answer, ReadError> {
+    pub(crate) async fn ask(
+        &self,
+        ns: NsId,
+        access: Access,
+        question: Question,
+    ) -> Result<Answer, ReadError> {
         let (caller, answer) = oneshot::channel();
         let command = Command::Ask { ns, access, question, timeout: self.timeout };
         self.command(self.id(), command, Some(Listener::Answer(caller)));

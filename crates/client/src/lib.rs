@@ -36,6 +36,7 @@ mod identity;
 mod line;
 mod metered;
 mod options;
+mod proofs;
 mod reader;
 mod roster;
 mod socket;
@@ -56,13 +57,14 @@ pub use group::{Claim, Group, GroupError, Lag, Shares, Worker};
 #[doc(hidden)]
 pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
-pub use keelway_log::{ClosingState, PolicyTrail, audit};
+pub use keelway_log::{ClosingState, MayWrite, PolicyTrail, audit};
 pub use keelway_protocol::{
     Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Read, ReadError,
     Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
 pub use options::{ConnectError, Options};
+pub use proofs::{Export, ExportError};
 pub use reader::Reader;
 pub use socket::network_of;
 #[doc(hidden)]

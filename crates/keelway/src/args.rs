@@ -68,7 +68,7 @@ pub enum Node {
 }
 
 // The IDs differ from the long names so that a command can have a KEY or a NODE of its own.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Everywhere", next_display_order = 100)]
 pub struct Global {
     /// Print results as JSON, one a line

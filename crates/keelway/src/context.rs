@@ -55,6 +55,18 @@ impl Context {
         })
     }
 
+    /// The same connection, as if `--key` had named this key.
+    pub fn signing_as(&self, key: Label) -> Result<Self> {
+        Ok(Self {
+            home: Home::new(self.global.home.clone())?,
+            global: Global { key: Some(key), ..self.global.clone() },
+            profile: self.profile.clone(),
+            is_operating: self.is_operating,
+            client: self.client()?.clone().into(),
+            founding_was_cached: OnceLock::new(),
+        })
+    }
+
     fn profile(&self) -> Option<&Profile> {
         self.profile.as_ref().map(|(_, profile)| profile)
     }

@@ -2,7 +2,7 @@
 
 use crate::print::Unprinted;
 use keelway_bench::Ending;
-use keelway_client::{ConnectError, GroupError, Outcome, ReadError};
+use keelway_client::{ConnectError, ExportError, GroupError, Outcome, ReadError};
 use std::{fmt, io};
 
 /// Ordered so that the greatest of several is the one that most needs attention.
@@ -66,6 +66,13 @@ impl Exit {
                 GroupError::Write(outcome) => (*outcome).into(),
                 GroupError::Trimmed => Self::NotYet,
                 GroupError::Usage(_) => Self::Usage,
+            }
+        } else if let Some(error) = error.downcast_ref::<ExportError>() {
+            match error {
+                ExportError::Read(error) => error.into(),
+                ExportError::Empty { .. } => Self::NotYet,
+                ExportError::TwoPolicies => Self::Broken,
+                ExportError::Unsettled(_) => Self::Unknown,
             }
         } else if let Some(error) = error.downcast_ref::<ConnectError>() {
             error.into()

@@ -27,6 +27,10 @@ pub struct KeyList {
 /// A key's text, and its file and line if it has them.
 struct Given<'a>(&'a str, Option<(&'a Path, usize)>);
 
+pub fn public_keys(home: &Home, texts: &[String]) -> Result<Vec<PublicKey>> {
+    resolve(home, &Vec::from_iter(texts.iter().map(|text| Given(text, None))))
+}
+
 impl KeyList {
     /// Each key once, in order. One bad line fails the whole list. A person is told how many a file has.
     pub fn read(&self, home: &Home, out: &Out) -> Result<Vec<PublicKey>> {

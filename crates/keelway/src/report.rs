@@ -3,18 +3,21 @@
 use crate::{exit::Exit, home::Label, print, print::Out};
 use anyhow::Result;
 use keelway_client::{Outcome, Written};
-use keelway_format::{Change, NotYet, NsId, Refusal, Seq, WriteId};
+use keelway_format::{Change, NotYet, NsId, Refusal, WriteId};
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, utoipa::ToSchema)]
+#[schema(as = Written)]
 pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
     pub ns: Option<NsId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// `saved`, `refused`, `not_yet` or `unknown`.
     outcome: &'static str,
-    pub seq: Option<Seq>,
+    pub seq: Option<u64>,
     /// One word, for programs.
     reason: Option<&'static str>,
     /// The cause and its cure, for people.
@@ -25,6 +28,9 @@ pub struct Report {
     /// How many keys a grant or a revocation names.
     #[serde(skip_serializing_if = "Option::is_none")]
     keys: Option<usize>,
+    /// A file for `verify`, in Base64, if the proxy was asked for one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
     #[serde(skip)]
     pub exit: Exit,
     /// Whether the command has `--id`. Those that do not are simply repeated.
@@ -55,6 +61,7 @@ impl Report {
                 .or(written.id().map(|id| id.to_string())),
             takes_id: true,
             keys: None,
+            receipt: None,
             exit: written.outcome.into(),
         }
     }

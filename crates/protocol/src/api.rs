@@ -190,6 +190,8 @@ pub enum Command {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Question {
+    /// A head that needs no right to read. It may be an old one.
+    AnyHead,
     Head,
     Policy,
     Locate,

@@ -215,6 +215,7 @@ impl Client {
             Command::Ask { ns, access, question, timeout } => {
                 let open = match question {
                     Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
+                    Question::AnyHead => Open::new(Asker::Caller(id), ns, Query::TIME, Access::Public),
                     Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
                     Question::Locate => Open::new(Asker::Caller(id), ns, Query::Locate, access),
                     Question::Time => Open::fresh_time(Asker::Caller(id), ns, HEAD, link),
@@ -428,10 +429,16 @@ impl Client {
 
     fn policy_page(&mut self, tag: Tag, page: &PolicyPage) -> Result<(), Fault> {
         let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
-        if let Asker::Clock(committee) = open.asker {
-            // An old head may be replayed, which only leaves the tokens too early.
+        if open.query == Query::TIME {
             page.head.check_inclusion().map_err(Fault::lie)?;
-            self.link.clock.certify(self.link.now, committee, page.head.item.time);
+            match open.asker {
+                // An old head may be replayed, which only leaves the tokens too early.
+                Asker::Clock(committee) => {
+                    self.link.clock.certify(self.link.now, committee, page.head.item.time)
+                }
+                Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Head(page.head.clone())))),
+                _ => {}
+            }
             self.reads.queries.calls.remove(tag);
             return Ok(());
         }

@@ -1,15 +1,18 @@
 //! One connection. Namespaces are IDs here; Python resolves names.
 
+use crate::apps::{self, GroupName, Lag, Origin, Turns, group_error};
+use crate::closing::{self, Watch};
 use crate::errors::{Raised, Subject, connect_error, parse};
 use crate::key::{Key, seconds, time};
 use crate::outcome::{Failure, Saved};
+use crate::proofs::{self, Policy, export_error};
 use crate::reader::{Feed, Places, Source};
 use crate::session::Session;
 use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
-use keelway_client::{Access, Changes, Draft, Options, Read, Start, Written};
+use keelway_client::{Access, Changes, Cursor, Draft, Group, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -247,6 +250,117 @@ impl Connection {
             let head = head.map_err(|error| subject.error(error, client.trust()))?.item;
             let (ns, root) = (head.ns.to_string(), head.root.to_string());
             Ok::<_, Raised>(Head { ns, size: head.size, root, time: seconds(head.time) })
+        })
+    }
+
+    fn policy(&self, subject: Subject, key: Option<&Key>, token: Option<&str>) -> PyResult<Task> {
+        let access = access(key, token)?;
+        self.0.ask(|client| async move {
+            let failed = |error| subject.error(error, client.trust());
+            let trail = client.policy_trail(subject.ns, access.clone()).await.map_err(failed)?;
+            let head = trail.head().expect("the namespace exists");
+            let closing = client.closing_at(trail.entries(), &head, access).await.map_err(failed)?;
+            Ok::<_, Raised>(Policy(trail, closing.state()))
+        })
+    }
+
+    fn export(
+        &self,
+        subject: Subject,
+        path: std::path::PathBuf,
+        key: Option<&Key>,
+        range: (Option<u64>, Option<u64>),
+    ) -> PyResult<Task> {
+        let access = access(key, None)?;
+        self.0.ask(|client| async move {
+            let failed = |error| export_error(error, &subject, client.trust());
+            proofs::save(
+                client.export(subject.ns, access, range.0, range.1).await.map_err(failed)?,
+                &path,
+                failed,
+            )
+            .await
+        })
+    }
+
+    fn receipt(&self, saved: &Saved, key: Option<&Key>) -> PyResult<Task> {
+        let (written, access) = (saved.written.clone(), access(key, None)?);
+        self.0.ask(|client| async move { PyResult::Ok(client.dated_receipt(&written, access).await) })
+    }
+
+    fn rotate(
+        &self,
+        ns: &str,
+        key: &Key,
+        owners: Vec<String>,
+        threshold: u8,
+        id: Option<String>,
+    ) -> PyResult<Task> {
+        let owners = keelway_client::format::Owners::new(threshold, key.public_keys(&owners)?);
+        self.change_all(ns, key, Changes::new(vec![Change::SetOwners(owners)]), id)
+    }
+
+    fn closing(&self, subject: Subject, key: Option<&Key>, token: Option<&str>) -> PyResult<Task> {
+        let (access, session) = (access(key, token)?, self.0.clone());
+        self.0.ask(|client| async move {
+            let watch = client
+                .closing(subject.ns, access)
+                .await
+                .map_err(|error| subject.error(error, client.trust()))?;
+            let state = closing::state(watch.state());
+            Ok::<_, Raised>((Watch::new(watch, subject, session), state))
+        })
+    }
+
+    fn locate(&self, subject: Subject) -> PyResult<Task> {
+        self.0.ask(|client| async move {
+            let mut location =
+                client.locate(subject.ns).await.map_err(|error| subject.error(error, client.trust()))?;
+            location.members.sort_by_key(|member| member.key != location.leader);
+            Ok::<_, Raised>(Vec::from_iter(
+                location.members.into_iter().map(|member| (member.name, member.url)),
+            ))
+        })
+    }
+
+    fn read_app(
+        &self,
+        app: Subject,
+        key: Option<&Key>,
+        places: Option<&Places>,
+        start: Place,
+        follow: bool,
+    ) -> PyResult<Task> {
+        let read = Read { access: access(key, None)?, from: start.try_into()?, follow, ..Read::new(app.ns) };
+        let (places, session) = (places.map(Places::all).unwrap_or_default(), self.0.clone());
+        self.0.ask(|client| async move {
+            let reader =
+                client.read_app(read, places).await.map_err(|error| app.error(error, client.trust()))?;
+            Ok::<_, Raised>(Turns::new(Origin::App(reader.into()), app, session))
+        })
+    }
+
+    fn join(&self, group: GroupName, follow: bool, lease: f64, own_places: bool) -> PyResult<Task> {
+        let ((group, source), session) = (group.split(), self.0.clone());
+        self.0.ask(|client| async move {
+            let worker = client.join(Group { follow, lease: apps::lease(lease), own_places, ..group }).await;
+            let worker = worker.map_err(|error| group_error(error, &source, client.trust()))?;
+            Ok::<_, Raised>(Turns::new(Origin::Group(worker), source, session))
+        })
+    }
+
+    fn lag(&self, group: GroupName) -> PyResult<Task> {
+        let (group, source) = group.split();
+        self.0.ask(|client| async move {
+            let lag = client.lag(&group).await.map_err(|error| group_error(error, &source, client.trust()));
+            lag.map(|lag| Lag::new(group.id(&client), lag))
+        })
+    }
+
+    fn seek(&self, group: GroupName, places: &Places) -> PyResult<Task> {
+        let ((group, source), places): (_, Vec<Cursor>) = (group.split(), places.all());
+        self.0.ask(|client| async move {
+            client.seek(&group, &places).await.map_err(|error| group_error(error, &source, client.trust()))
         })
     }
 

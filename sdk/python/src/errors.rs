@@ -1,6 +1,6 @@
 //! The client's errors as the exceptions of `keelway._errors`.
 
-use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NsId};
+use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NotYet, format::NsId};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{fmt::Display, str::FromStr};
 
@@ -18,6 +18,14 @@ pub fn closed() -> PyErr {
     python::Closed::new_err("the client is closed")
 }
 
+pub fn proof_failed(why: impl Display) -> PyErr {
+    python::ProofFailed::new_err((why.to_string(), None::<Vec<u8>>))
+}
+
+pub fn read_timeout(why: String) -> PyErr {
+    python::ReadTimeout::new_err(why)
+}
+
 pub fn connect_error(error: ConnectError) -> PyErr {
     match error {
         ConnectError::NoUrls | ConnectError::BadUrl(_) => PyValueError::new_err(error.to_string()),
@@ -31,6 +39,9 @@ pub fn write_error(outcome: Outcome, id: Option<String>) -> PyErr {
     let text = outcome.to_string();
     match outcome {
         Outcome::Refused(why) => python::Refused::new_err((text, why.code(), id)),
+        Outcome::NotYet(why @ NotYet::OverRate { retry_ms }) => {
+            python::NotYet::new_err((text, why.code(), id, retry_ms as f64 / 1000.0))
+        }
         Outcome::NotYet(why) => python::NotYet::new_err((text, why.code(), id)),
         Outcome::Unknown(why) => python::Unknown::new_err((text, why.code(), id)),
         Outcome::Saved(_) => unreachable!("a saved write is no error"),
@@ -51,6 +62,10 @@ fn ns_id(text: &Bound<PyAny>) -> PyResult<NsId> {
 }
 
 impl Subject {
+    pub fn of(ns: NsId) -> Self {
+        Self { ns, given: ns.to_string() }
+    }
+
     pub fn error(&self, error: ReadError, trust: &Trust) -> Raised {
         let error = read_error(format!("{:?}: {error}", self.given), error, trust);
         Raised { error, ns: Some(self.ns) }
@@ -67,6 +82,23 @@ pub struct Raised {
 impl From<PyErr> for Raised {
     fn from(error: PyErr) -> Self {
         Self { error, ns: None }
+    }
+}
+
+impl From<std::io::Error> for Raised {
+    fn from(error: std::io::Error) -> Self {
+        PyErr::from(error).into()
+    }
+}
+
+/// The exception as a value, for a failure that ends nothing.
+impl<'py> IntoPyObject<'py> for Raised {
+    type Target = pyo3::exceptions::PyBaseException;
+    type Output = Bound<'py, Self::Target>;
+    type Error = std::convert::Infallible;
+
+    fn into_pyobject(self, py: Python<'py>) -> Result<Self::Output, Self::Error> {
+        PyErr::from(self).into_pyobject(py)
     }
 }
 
@@ -93,9 +125,7 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::Fork(fork) => {
             python::ProofFailed::new_err((text, trust.directory().map(|directory| fork.to_file(&directory))))
         }
-        ReadError::Diverged { .. } | ReadError::Behind { .. } | ReadError::BadPolicy(_) => {
-            python::ProofFailed::new_err((text, None::<Vec<u8>>))
-        }
+        ReadError::Diverged { .. } | ReadError::Behind { .. } | ReadError::BadPolicy(_) => proof_failed(text),
         ReadError::Stopped => closed(),
     }
 }

@@ -4,11 +4,14 @@
 //! Python objects are made on Python's own threads. So a busy interpreter cannot make the client miss
 //! a ping, and nothing calls into one that is shutting down.
 
+mod apps;
 mod client;
+mod closing;
 mod errors;
 mod exit;
 mod key;
 mod outcome;
+mod proofs;
 mod reader;
 mod session;
 mod settings;
@@ -22,10 +25,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        apps::{Lag, Turns, share_of},
         client::{Connection, Head, namespace_id},
+        closing::Watch,
         exit::has_untold_failure,
         key::{Key, parse_key, print_key},
         outcome::Saved,
+        proofs::{Policy, verify},
         reader::{Entry, Feed, Places},
         session::settle,
         task::{Bell, Task},

@@ -14,7 +14,7 @@ pub struct Saved {
     #[pyo3(get)]
     seq: u64,
     name: Option<String>,
-    written: Written,
+    pub written: Written,
     trust: Trust,
 }
 

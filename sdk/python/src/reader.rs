@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 
 /// A write that has a number.
 #[pyclass(frozen, module = "keelway")]
-pub struct Entry(format::Entry);
+pub struct Entry(pub format::Entry);
 
 #[pymethods]
 impl Entry {
@@ -218,6 +218,10 @@ impl Feed {
 pub struct Places(HashMap<NsId, Cursor>);
 
 impl Places {
+    pub fn all(&self) -> Vec<Cursor> {
+        self.0.values().copied().collect()
+    }
+
     pub fn get(&self, ns: NsId) -> Option<Cursor> {
         self.0.get(&ns).copied()
     }

@@ -2,7 +2,7 @@
 
 use crate::errors::parse;
 use crate::key::time;
-use keelway_client::format::Setting;
+use keelway_client::format::{Rate, Setting};
 use pyo3::{exceptions::PyValueError, prelude::*};
 
 pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
@@ -19,8 +19,19 @@ pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
         "own_committee" => Setting::OwnCommittee(value.extract()?),
         "members" => Setting::Members(value.extract()?),
         "sites" => Setting::Sites(value.extract()?),
+        "max_payload" => Setting::MaxPayload(value.extract()?),
+        "writes_per_key" => Setting::WritesPerKey(rate(value)?),
+        "bytes_per_key" => Setting::BytesPerKey(rate(value)?),
+        "extend" => Setting::Extend(seconds()?.map(age_ms).transpose()?),
+        "close_by" => Setting::CloseBy(seconds()?.map(time).transpose()?),
         _ => return Err(PyValueError::new_err(format!("there is no setting {name}"))),
     })
+}
+
+/// So many in so many seconds.
+fn rate(value: &Bound<PyAny>) -> PyResult<Option<Rate>> {
+    let rate = |(amount, seconds)| Ok(Rate { amount, per_ms: age_ms(seconds)? });
+    value.extract::<Option<(u64, f64)>>()?.map(rate).transpose()
 }
 
 fn age_ms(seconds: f64) -> PyResult<u64> {

@@ -20,6 +20,7 @@ import { ReadError, saved, type Written } from "./outcome.js";
 import { fetchPolicy, type Policy, resumesOf } from "./policy.js";
 import type { Access } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
+import { datedReceipt } from "./receipt.js";
 import { recover, type Recovered } from "./recovery.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
@@ -214,6 +215,14 @@ export class Client {
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
     const { writes, parts } = this.session;
     return (split(write).length > 1 ? parts : writes).submit(write, this.timeout(options));
+  }
+
+  /**
+   * As the outcome's own `receipt()`, with a proof of the entry's time. Without the right to read that entry, it proves
+   * only that the entry is no later than this call. If no node answers, it proves no time.
+   */
+  receipt(written: Written, options: AccessOptions = {}): Promise<Uint8Array | undefined> {
+    return datedReceipt(this.session.queries, written, this.access(options), this.timeout(options));
   }
 
   /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */

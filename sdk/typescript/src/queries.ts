@@ -38,7 +38,7 @@ const FOLLOWS_ASKED = 2048;
 /** How long a follow waits before it asks again whether its namespace is still frozen. */
 const THAW_POLL_MS = 1000;
 /** Asks for a head and no entries, and needs no token. */
-const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
+export const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 /** Asks for the head of a namespace that does not exist, or if the committee is unsure of the time, the latest that it may be. */
 const DOUBT = { kind: "read", from: Number.MAX_SAFE_INTEGER, limit: 0 } as const;
 

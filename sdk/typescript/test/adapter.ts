@@ -2,7 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
-import type { Role, Settings, Writer, Written } from "keelway";
+import type { AppBatch, Claim, Role, Settings, Writer, Written } from "keelway";
 
 interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   op: string;
@@ -25,6 +25,9 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   count: number;
   accept_era?: number;
   open: boolean;
+  group: string;
+  lease_ms?: number;
+  places?: string[];
 }
 
 const READ_ERRORS: Partial<Record<ReadError["code"], string>> = {
@@ -54,6 +57,9 @@ const client = await connect({ ...first, timeoutMs: first.timeout_ms });
 const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
 const pending: Promise<Written>[] = [];
 let writer: Writer | undefined;
+let batches: AsyncIterator<AppBatch & { claim?: Claim }>;
+const failed: string[] = [];
+const onError = ({ ns }: ReadError) => void failed.push(ns);
 
 const ops: Record<string, (call: Call) => unknown> = {
   url: () => ({ url: client.url ?? null }),
@@ -99,6 +105,42 @@ const ops: Record<string, (call: Call) => unknown> = {
     readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });
     return {};
   },
+  async dated_write({ ns, data, key }: Call) {
+    const written = await client.write(ns, Buffer.from(data, "hex"), { key });
+    return { receipt: hex((await client.receipt(written, { key }))!) };
+  },
+  async read_app({ ns, key, follow, resume }: Call) {
+    batches = (await client.readApp(ns, { key, follow, resume, onError }))[Symbol.asyncIterator]();
+    return {};
+  },
+  async join({ ns: app, group, key, follow, lease_ms: leaseMs, places }: Call) {
+    const worker = await client.join(group, {
+      app,
+      key,
+      follow,
+      leaseMs,
+      onError,
+      places: places && (() => places),
+    });
+    batches = worker[Symbol.asyncIterator]();
+    return {};
+  },
+  async batches({ count }: Call) {
+    const [entries, cursors] = [[] as string[], new Map<string, string>()];
+    let claim;
+    for (let next; entries.length < count && !(next = await batches.next()).done;) {
+      entries.push(...next.value.entries.map(({ ns, seq }) => `${ns}:${seq}`));
+      for (const [ns, cursor] of next.value.cursors) cursors.set(ns, cursor);
+      claim = next.value.claim;
+    }
+    return { entries, cursors: [...cursors.values()], claim, failed: failed.splice(0) };
+  },
+  leave: async () => (await batches.return!(), {}),
+  lag: async ({ ns: app, group, key }: Call) => ({ lag: (await client.lag(group, { app, key })).total }),
+  seek: async ({ ns: app, group, key, places }: Call) => (
+    await client.seek(group, places!.join("\n"), { app, key }),
+    {}
+  ),
   async take({ ns, count }: Call) {
     const { reader, entries } = readers.get(ns)!;
     const taken = [];

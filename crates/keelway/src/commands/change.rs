@@ -92,7 +92,7 @@ impl Delivery {
         if written.saved().is_err() && changes.list().len() > 1 {
             print::note(SOME_MAY_STAND);
         }
-        proof::save_receipt(context, &written, receipt_file)?;
+        proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
     }
 }

@@ -132,8 +132,12 @@ impl Feed {
         }
     }
 
-    pub fn worker(&mut self) -> Option<&mut Worker> {
-        if let Origin::Group(worker) = &mut self.origin { Some(worker) } else { None }
+    /// Saves the place after the last batch, and asks for no other.
+    pub async fn commit(&mut self) -> Result<()> {
+        if let Origin::Group(worker) = &mut self.origin {
+            worker.commit().await?;
+        }
+        self.save()
     }
 
     /// Ends without saving the place after the last batch.

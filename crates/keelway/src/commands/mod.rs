@@ -5,6 +5,7 @@ mod catalog;
 mod change;
 mod closing;
 mod create;
+mod export;
 mod fate;
 mod feed;
 mod key;
@@ -65,15 +66,15 @@ pub enum UserCommand {
     Sign(proposal::Sign),
     /// Send a proposed change that enough owners have signed
     Submit(proposal::Submit),
-    /// Save a namespace with its proofs
-    Export(proof::Export),
+    /// Save a namespace, or a range of it, with its proofs
+    Export(export::Args),
     /// Check an export, a receipt, a backup or evidence of a fork, offline
     Verify(proof::Verify),
     /// Say whether a key may write at a number, from the policy entries alone
     MayWrite(proof::MayWrite),
     /// Say what became of a write, from its ID
     Fate(fate::Args),
-    /// Serve plain HTTP on loopback, signing for curl and the like
+    /// Serve a whole client over plain HTTP on loopback, for any language
     Proxy(proxy::Args),
     /// Choose which network, nodes and key to use
     #[command(subcommand)]

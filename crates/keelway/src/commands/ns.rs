@@ -228,7 +228,9 @@ impl Command {
             Self::Closing { ns, follow } => {
                 return closing::show(context, out, context.ns(&ns)?, follow).await;
             }
-            Self::Show { ns } => return show(context, out, context.ns(&ns)?).await,
+            Self::Show { ns } => {
+                return out.fields(&location(context, context.ns(&ns)?).await?).map(|()| Exit::Done);
+            }
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {
                 return set(context, out, context.ns(&ns)?, settings, delivery).await;
@@ -264,7 +266,7 @@ async fn set(
     delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
 }
 
-async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {
+pub async fn location(context: &Context, ns: NsId) -> Result<serde_json::Value> {
     let location = context.client()?.locate(ns).await?;
     ensure!(location.size > 0, ReadError::NotFound);
     let directory = context.directory()?;
@@ -284,13 +286,12 @@ async fn show(context: &Context, out: &mut Out, ns: NsId) -> Result<Exit> {
     if charter.era() > 0 {
         fields["era"] = charter.era().into();
     }
-    out.fields(&fields)?;
-    Ok(Exit::Done)
+    Ok(fields)
 }
 
 async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> Result<Exit> {
     let trail = context.trail(ns).await?;
-    let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
+    let policy = trail.policy().ok_or(ReadError::NotFound)?;
     if list_keys {
         for key in policy.holders() {
             let holder = policy.holder(key);
@@ -304,14 +305,20 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
         }
         return Ok(Exit::Done);
     }
-    let mut summary = json!(policy.summary(&head, closing::state(context, &trail).await?));
-    // A retention raises the floor with no policy entry.
-    if policy.deleted_at().is_none() {
-        summary["first_seq"] = (context.trimmed(ns).await? + 1).into();
-    }
+    let mut summary = summary(context, &trail).await?;
     if !out.json {
         summary["owners"] = policy.owners().keys.iter().map(|key| key.printed().to_string()).collect();
     }
     out.fields(&summary)?;
     Ok(Exit::Done)
+}
+
+pub async fn summary(context: &Context, trail: &keelway_log::PolicyTrail) -> Result<serde_json::Value> {
+    let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
+    let mut summary = json!(policy.summary(&head, closing::state(context, trail).await?));
+    // A retention raises the floor with no policy entry.
+    if policy.deleted_at().is_none() {
+        summary["first_seq"] = (context.trimmed(head.ns).await? + 1).into();
+    }
+    Ok(summary)
 }

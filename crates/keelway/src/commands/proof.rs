@@ -1,20 +1,17 @@
-//! Receipts, `keelway export`, `verify` and `may-write`.
+//! Receipts, `keelway verify` and `may-write`.
 
 use super::operate::backup;
-use crate::{context::Context, exit::Exit, files::Output, print, print::Escaped, print::Out};
-use anyhow::{Context as _, Result, ensure};
-use keelway_client::{Access, Client, Read, ReadError, Reader, Start, Written};
-use keelway_format::{
-    Era, Hash, NsId, PolicyPage, Receipt, Seq, Verdict, Write, json::EntryJson, next_policy_hash,
-};
-use keelway_log::audit::{self, AuditError, Chunk, ExportWriter, Report, Summary};
+use crate::{context::Context, exit::Exit, files, files::Output, print, print::Escaped, print::Out};
+use anyhow::Result;
+use keelway_client::{Outcome, ReadError, Written};
+use keelway_format::{NsId, Seq, Signers, Verdict};
+use keelway_log::audit::{self, AuditError, Chunk, Progress, Report, Stamp, Summary};
 use rayon::prelude::*;
-use serde_json::json;
-use std::fs::File;
-use std::io::{BufReader, BufWriter, Write as _};
-use std::path::PathBuf;
+use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
 
-const BAR: &str = "{wide_bar} {human_pos} of {human_len} entries, {eta} left";
+pub const BAR: &str = "{wide_bar} {human_pos} of {human_len} entries, {eta} left";
 
 #[derive(clap::Args)]
 pub struct ReceiptFile {
@@ -32,9 +29,9 @@ impl ReceiptFile {
     }
 }
 
-pub fn save_receipt(context: &Context, written: &Written, output: Option<Output>) -> Result<()> {
+pub async fn save_receipt(context: &Context, written: &Written, output: Option<Output>) -> Result<()> {
     let Some(mut output) = output else { return Ok(()) };
-    let Some(receipt) = context.client()?.receipt_file(written) else {
+    let Some(receipt) = context.client()?.dated_receipt(written, context.access()?).await else {
         let path = output.path.display();
         print::note(format_args!("No committee has certified this outcome, so {path} is not written."));
         return Ok(());
@@ -48,111 +45,7 @@ pub fn save_receipt(context: &Context, written: &Written, output: Option<Output>
     })
 }
 
-#[derive(clap::Args)]
-pub struct Export {
-    /// A namespace's name or ID
-    ns: String,
-    /// Where to save it
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-    /// Replace that file if it exists
-    #[arg(long)]
-    replace: bool,
-    /// Take it from a file that `node backup` saved, and ask no node
-    #[arg(long, value_name = "FILE")]
-    backup: Option<PathBuf>,
-}
-
-impl Export {
-    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (ns, network) = (context.ns(&self.ns)?, context.network()?);
-        let output = Output::open(&self.out, self.replace)?;
-        let (first, last) = match &self.backup {
-            Some(file) => {
-                backup::export(network, file, ns, &output).map(|saved| (saved.first, saved.last))?
-            }
-            None => Self::fetch(context, ns, &output).await?,
-        };
-        output.finish()?;
-        let text = format!("saved {} in {}", span(first, last), self.out.display());
-        out.result(&json!({"ns": ns, "network": network, "first_seq": first, "last_seq": last}), text)?;
-        Ok(Exit::Done)
-    }
-
-    /// Returns the numbers of the first entry and the last.
-    async fn fetch(context: &Context, ns: NsId, output: &Output) -> Result<(Seq, Seq)> {
-        let (client, access) = (context.client()?, context.access()?);
-        let file = BufWriter::new(output.file.as_file());
-        let (fetched, first, mut reader) = begin(client, ns, access).await?;
-        let (head, last) = (&fetched.head, fetched.head.item.size);
-        let mut directory = context.directory()?;
-        let mut export = ExportWriter::new(file, &directory, head, first, &fetched.entries)?;
-        let bar = print::progress(last + 1 - first, BAR)?;
-        while let Some(reader) = &mut reader
-            && let Some(batch) = reader.next_batch().await.transpose()?
-        {
-            let signers = batch.page.head.certificate.statement;
-            if directory.charter(&signers.committee, signers.generation).is_none() {
-                directory = context.directory()?;
-            }
-            export.page(&batch.page, &directory)?;
-            bar.inc(batch.entries.len() as u64);
-        }
-        bar.finish_and_clear();
-        export.finish()?.flush()?;
-        Ok((first, last))
-    }
-}
-
-/// A head with its policy entries, the first entry that is kept, and a reader from there to the head, if that is any.
-///
-/// The read is opened first. Its head then has every trim that moved its start, however long the policy takes.
-async fn begin(client: &Client, ns: NsId, access: Access) -> Result<(PolicyPage, Seq, Option<Reader>)> {
-    let mut reader = open_at_floor(client, ns, &access).await?;
-    let mut fetched = client.policy(ns, access).await?;
-    if let Some(reader) = &reader {
-        fetched.head = reader.head().clone();
-        fetched.entries.retain(|entry| entry.seq <= fetched.head.item.size);
-    }
-    let head = &fetched.head.item;
-    let first = reader.as_mut().map_or(head.size, |reader| reader.cursor().seq.min(head.size)) + 1;
-    let hash =
-        fetched.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
-    ensure!(hash == head.policy_hash, Exit::Broken.because("the committee certified two different policies"));
-    let log = keelway_log::Log::restore(client.network(), ns, Default::default(), fetched.entries.clone());
-    ensure!(
-        log.policy().ok_or(ReadError::NotFound)?.may_start_at(first),
-        Exit::Unknown.because("the node names a floor that the policy does not show: use another node")
-    );
-    Ok((fetched, first, reader))
-}
-
-async fn has_max_age(client: &Client, ns: NsId, access: &Access) -> Result<bool> {
-    let entries = client.policy(ns, access.clone()).await?.entries;
-    let log = keelway_log::Log::restore(client.network(), ns, Default::default(), entries);
-    Ok(log.policy().is_some_and(|policy| policy.retention().max_age_ms.is_some()))
-}
-
-/// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` keeps the head from
-/// before it has found the floor, so it is used only where a limit on age explains any floor.
-async fn open_at_floor(client: &Client, ns: NsId, access: &Access) -> Result<Option<Reader>> {
-    /// Each is lost only to a trim that lands within its one round trip.
-    const TRIES: usize = 64;
-    let mut first = 1;
-    for tries in 0..TRIES {
-        let ages_out = tries == 2 && has_max_age(client, ns, access).await?;
-        let from = if ages_out { Start::Earliest } else { Start::At(first) };
-        match client.read(Read { access: access.clone(), from, ..Read::new(ns) }).await {
-            Err(ReadError::Trimmed { floor }) if floor > first => first = floor,
-            Err(ReadError::Deleted { .. }) => return Ok(None),
-            opened => return Ok(Some(opened?)),
-        }
-    }
-    Err(Exit::Unknown
-        .because("the node names a higher floor at each try: pause the trims, or use a nearer node"))
-}
-
-fn span(first: Seq, last: Seq) -> String {
+pub fn span(first: Seq, last: Seq) -> String {
     match first {
         ..=1 => format!("entries 1 to {last}"),
         _ if first > last => format!("the policy entries up to {last}"),
@@ -168,96 +61,105 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let network =
-            context.network().or(Err(Exit::Usage.because("say which network you trust: --network ID")))?;
-        if crate::files::starts_as(&self.file, keelway_recover::backup::is_backup) {
+        let network = trusted_network(context)?;
+        if files::starts_as(&self.file, keelway_recover::backup::is_backup) {
             return backup::verify(network, &self.file, out);
         }
-        let file = File::open(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
-        let bar = print::progress(0, BAR)?;
-        let check_all = |chunks: Vec<Chunk>| chunks.into_par_iter().map(Chunk::check).collect();
-        let checked = audit::verify(network, BufReader::new(file), check_all, |progress| {
-            bar.set_length(progress.total);
-            bar.set_position(progress.done);
-        });
-        bar.finish_and_clear();
-        match checked {
-            Ok(Report::Export(summary)) => show_export(out, &summary)?,
-            Ok(Report::Receipt { receipt, write, era }) => show_receipt(out, receipt, write, era)?,
-            Ok(Report::Fork(conflict)) => {
-                let json = json!({"valid": true, "kind": "fork", "conflict": conflict.to_string()});
-                out.result(&json, format_args!("verified evidence of a fork: {conflict}"))?;
-            }
-            Err(error @ AuditError::Io(_)) => return Err(error.into()),
+        match check_with_bar(network, files::open(&self.file)?)? {
+            Ok(report) => out.result(&report.json(), describe(&report)).map(|()| Exit::Done),
             Err(error) => {
                 if out.json {
                     out.json(&json!({"valid": false, "first_bad_entry": error.first_bad_entry(), "message": error.to_string()}))?;
                 }
-                return Err(Exit::Broken.because(format!("{}: {error}", self.file.display())));
+                Err(unsound(&self.file, error))
             }
         }
-        Ok(Exit::Done)
     }
 }
 
-fn show_export(out: &mut Out, Summary { head, first, era, resumed, .. }: &Summary) -> Result<()> {
-    let mut json = json!({"valid": true, "kind": "export", "ns": head.ns, "first_seq": first, "last_seq": head.size,
-                          "root": head.root, "time": head.time.0});
-    let mut text = format!("verified {} of {}, as of {}", span(*first, head.size), head.ns, head.time);
-    if *era > 0 {
-        json["era"] = json!(era);
-        json["resumed"] = resumed.iter().map(|(era, seq)| json!({"era": era, "seq": seq})).collect();
-        text += &format!(", in era {era}");
-        text.extend(
-            resumed.iter().map(|(era, seq)| format!("; its owners resumed era {era} at entry {seq}")),
-        );
-    }
-    out.result(&json, text)
+pub fn trusted_network(context: &Context) -> Result<NsId> {
+    context.network().or(Err(Exit::Usage.because("say which network you trust: --network ID")))
 }
 
-fn show_receipt(out: &mut Out, receipt: Receipt, write: Option<Box<Write>>, era: Era) -> Result<()> {
-    let outcome = keelway_client::Outcome::from(receipt.verdict);
-    let (word, seq, reason) = match receipt.verdict {
-        Verdict::Saved(seq) => ("saved", Some(seq), None),
-        Verdict::Refused(why) => ("refused", None, Some(why.code())),
+/// Checks a file on all cores.
+pub fn check(network: NsId, file: impl Read, progress: impl FnMut(Progress)) -> Result<Report, AuditError> {
+    audit::verify(network, file, |chunks| chunks.into_par_iter().map(Chunk::check).collect(), progress)
+}
+
+/// The outer error is one of this machine, and the inner one the file's.
+pub fn check_with_bar(network: NsId, file: impl Read) -> Result<Result<Report, AuditError>> {
+    let bar = print::progress(0, BAR)?;
+    let show = |progress: Progress| {
+        bar.set_length(progress.total);
+        bar.set_position(progress.done);
     };
-    let mut json = json!({"valid": true, "kind": "receipt", "ns": receipt.ns, "outcome": word, "seq": seq, "reason": reason});
-    let mut text = format!("verified a receipt from {}: {outcome}", receipt.ns);
-    if era > 0 {
-        (json["era"], text) = (era.into(), format!("{text}, in era {era}"));
+    match check(network, file, show) {
+        Err(error @ AuditError::Io(_)) => Err(error.into()),
+        checked => Ok(checked),
     }
-    // A repeated creation is answered "saved at 1", and the entry may be another owner's.
-    if seq == Some(1) {
-        text = format!("{text}; the namespace exists");
-    } else if let Some(write) = write {
-        let entry = keelway_format::Entry { seq: 0, time: Default::default(), write: *write };
-        let EntryJson { signer, signers, data, data_b64, kind, .. } = EntryJson::new(&entry);
-        // Any set of the owners gets the same number, so the receipt does not show which of them signed the entry.
-        let signer = signer.filter(|_| signers.is_empty());
-        let who = signer.map_or("the owners".into(), |key| key.printed().to_string());
-        let what = entry
-            .write
-            .payload()
-            .map_or(entry.write.body.action.to_string(), |bytes| Escaped(bytes).to_string());
-        text = format!("{text}; signed by {who}: {what}");
-        json["write"] = json!({"kind": kind, "signer": signer, "data": data, "data_b64": data_b64});
+}
+
+pub fn unsound(path: &Path, error: AuditError) -> anyhow::Error {
+    Exit::Broken.because(format_args!("{}: {error}", path.display()))
+}
+
+fn describe(report: &Report) -> String {
+    let in_era = |era| if era > 0 { format!(", in era {era}") } else { String::new() };
+    match report {
+        Report::Export(Summary { head, first, last, era, resumed, .. }) => {
+            let rest =
+                if *last < head.size { format!(", which had {} entries", head.size) } else { String::new() };
+            let resumed =
+                resumed.iter().map(|(era, seq)| format!("; its owners resumed era {era} at entry {seq}"));
+            let (span, era, resumed) = (span(*first, *last), in_era(*era), String::from_iter(resumed));
+            format!("verified {span} of {}{rest}, as of {}{era}{resumed}", head.ns, head.time)
+        }
+        Report::Receipt { receipt, write, era, stamp } => {
+            let stamp = match stamp {
+                Some(Stamp::At(time)) => format!(", stamped {time}"),
+                Some(Stamp::NoLaterThan(time)) => format!(", stamped no later than {time}"),
+                None => String::new(),
+            };
+            let write = match write {
+                _ if receipt.verdict == Verdict::Saved(1) => "; the namespace exists".into(),
+                Some(write) => {
+                    let who = if let Signers::Key(key, _) = write.signers {
+                        key.printed().to_string()
+                    } else {
+                        "the owners".into()
+                    };
+                    let what = write
+                        .payload()
+                        .map_or(write.body.action.to_string(), |bytes| Escaped(bytes).to_string());
+                    format!("; signed by {who}: {what}")
+                }
+                None => String::new(),
+            };
+            let (ns, outcome) = (receipt.ns, Outcome::from(receipt.verdict));
+            format!("verified a receipt from {ns}{stamp}: {outcome}{}{write}", in_era(*era))
+        }
+        Report::Fork(conflict) => format!("verified evidence of a fork: {conflict}"),
     }
-    out.result(&json, text)
 }
 
 #[derive(clap::Args)]
 pub struct MayWrite {
     /// A namespace's name or ID
-    ns: String,
+    pub ns: String,
     /// A public key, or a local key's name
-    key: String,
+    pub key: String,
     /// An entry's number [default: the next]
     #[arg(long, value_name = "N")]
-    at: Option<Seq>,
+    pub at: Option<Seq>,
 }
 
 impl MayWrite {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        let (exit, answer) = self.ask(context).await?;
+        out.result(&answer, answer["message"].as_str().unwrap_or_default()).map(|()| exit)
+    }
+
+    pub async fn ask(self, context: &Context) -> Result<(Exit, Value)> {
         use keelway_log::MayWrite::*;
         let key = context.home.public_key(&self.key)?;
         let trail = context.trail(context.ns(&self.ns)?).await?;
@@ -294,7 +196,9 @@ impl MayWrite {
                 (Exit::Refused, Some("deleted"), format!("no: the namespace was deleted at {at}"))
             }
         };
-        out.result(&json!({"may_write": exit == Exit::Done, "key": key, "at": at, "reason": reason, "message": text}), &text)?;
-        Ok(exit)
+        Ok((
+            exit,
+            json!({"may_write": exit == Exit::Done, "key": key, "at": at, "reason": reason, "message": text}),
+        ))
     }
 }

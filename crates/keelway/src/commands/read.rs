@@ -11,12 +11,13 @@ use std::path::PathBuf;
 
 /// What to read, and where to keep the place.
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("origin").required(true))]
 pub struct Source {
     /// A namespace's name or ID
-    #[arg(required_unless_present = "app")]
+    #[arg(group = "origin")]
     ns: Option<String>,
     /// In place of NS: every namespace that this app's catalog lists, and with --follow later ones too
-    #[arg(long, conflicts_with = "ns")]
+    #[arg(long, group = "origin")]
     pub app: Option<String>,
     /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
     #[arg(long, value_name = "N", default_value = "earliest", value_parser = start)]
@@ -40,6 +41,9 @@ pub struct Args {
     /// The last entry
     #[arg(long, value_name = "N")]
     to: Option<Seq>,
+    /// In place of NS: a file that `keelway export` saved. It is checked first, and no node is asked
+    #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor"])]
+    export: Option<PathBuf>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,
@@ -81,6 +85,11 @@ impl Source {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+        if let Some(path) = &self.export {
+            return super::export::read(context, path, self.source.from, self.to, |entries| {
+                self.print(out, entries)
+            });
+        }
         let mut feed = self.source.open(context, self.to).await?;
         let has_cursor = self.source.cursor.is_some();
         loop {

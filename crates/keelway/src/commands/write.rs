@@ -61,7 +61,7 @@ impl Args {
         let written =
             context.client()?.send(Draft { id: self.id.clone(), expect_seq: self.expect_seq, ..draft }).await;
         let exit = Report::new(&written, self.id.as_deref(), Some(&signer.name)).show(out)?;
-        proof::save_receipt(context, &written, receipt_file)?;
+        proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
     }
 }

@@ -31,3 +31,35 @@ fn an_export_outruns_a_trim_that_lands_after_each_fetch_of_the_policy() {
     );
     assert!(exported["first_seq"].as_u64() <= Some(floor) && exported["last_seq"].as_u64() > Some(100));
 }
+
+#[test]
+fn a_range_and_a_receipt_show_their_times_offline() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway key new bob; keelway grant lot bob; seq -f 'bid %g' 3 20 | keelway write lot --lines");
+    shell.ok("keelway write lot mine --receipt mine; keelway write lot sealed --key bob --receipt bobs; keelway ns close lot");
+    shell.ok("keelway export lot --out whole; keelway export lot --from 5 --to 9 --out part");
+    shell.ok("keelway export lot --from 21 --to 99 --out end; keelway export lot --to 3 --out start");
+    shell.fails(5, "keelway export lot --from 24 --out none", "ends at 23");
+    shell.fails(5, "keelway export lot --from 9 --to 5 --out none", "no entry");
+    let (log, network) =
+        (shell.json_lines(0, "keelway read lot"), shell.json(0, "keelway dev status")["network"].clone());
+    shell.ok("keelway dev stop; test ! -e none");
+
+    let stranger = |command: &str| {
+        shell.json_lines(0, &format!("keelway {command} --home elsewhere --network {network}"))
+    };
+    for (file, first, last) in
+        [("whole", 1, 23), ("part", 5, 9), ("end", 21, 23), ("start", 1, 3), ("part --from 6 --to 7", 6, 7)]
+    {
+        assert_eq!(stranger(&format!("read --export {file}")), log[first - 1..last]);
+    }
+    assert!(shell.ok("keelway verify part").contains("which had 23"));
+    assert_eq!(stranger("verify mine")[0]["time"], log[20]["time"]);
+    let by = stranger("verify bobs")[0]["no_later_than"].as_u64();
+    assert!(log[21]["time"].as_u64() <= by && by <= log[22]["time"].as_u64());
+
+    shell.fails(6, "sed 's/bid 9/bid 0/' part > forged; keelway read --export forged", "entry 9");
+    shell.fails(5, "keelway read --export part --from 4", "starts at entry 5");
+    shell.fails(2, "keelway read --export mine", "not an export");
+    shell.fails(2, "keelway read --export part --home elsewhere", "--network");
+}

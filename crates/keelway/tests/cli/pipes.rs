@@ -38,3 +38,17 @@ fn a_pipe_follows_and_takes_a_command_that_reads_only_a_part() {
     shell.ok("keelway write bids live");
     assert_eq!(follower.next().unwrap()["data"], "live");
 }
+
+#[test]
+fn a_command_is_never_empty_and_gets_its_whole_batch_though_the_pipe_is_stopped() {
+    let shell = with_bids();
+    shell.fails(2, "keelway pipe bids --cursor place --exec ' '", "empty");
+    shell.ok("head -c 900000 /dev/zero | keelway write bids");
+    let last = shell.ok("keelway read bids --from last --json");
+    let pipe =
+        |command: &str| format!("keelway pipe bids --from last --cursor place --exec '{command}'; exit $?");
+    for (signal, code) in [("KILL", 137), ("TERM", 143)] {
+        assert!(shell.exits(code, &pipe(&format!("kill -{signal} $PPID; cat"))).stdout.trim_end() == last);
+    }
+    assert_eq!(shell.ok(&pipe("echo again")), "");
+}

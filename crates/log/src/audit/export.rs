@@ -4,12 +4,51 @@ use super::file::{FileWriter, Record, small_file};
 use keelway_format::{
     Certified, Directory, Entry, Era, Head, Page, Receipt, Seq, Write, limits, wire::Query,
 };
-use std::{io, sync::Arc};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 /// A write's receipt as a file. With the write in it, the file also shows who wrote what.
 pub fn receipt_file(directory: &Directory, receipt: &Certified<Receipt>, write: Option<&Write>) -> Vec<u8> {
-    let record = Record::Receipt { receipt: receipt.clone(), write: write.cloned().map(Box::new) };
-    small_file(directory, &[&receipt.certificate], &record)
+    small_file(directory, &[&receipt.certificate], &[receipt_record(receipt, write)])
+}
+
+fn receipt_record(receipt: &Certified<Receipt>, write: Option<&Write>) -> Record {
+    Record::Receipt { receipt: receipt.clone(), write: write.cloned().map(Box::new) }
+}
+
+/// What shows the time of a saved write.
+#[derive(Clone, Debug)]
+pub enum Dating {
+    /// A page that holds its entry.
+    Page(Arc<Page>),
+    /// A head that has reached it. A writer that may not read can get this.
+    Head(Box<Certified<Head>>),
+}
+
+impl Dating {
+    pub fn head(&self) -> &Certified<Head> {
+        match self {
+            Self::Page(page) => &page.head,
+            Self::Head(head) => head,
+        }
+    }
+}
+
+/// As [`receipt_file`], for a receipt that also shows its time.
+pub fn dated_receipt_file(
+    directory: &Directory,
+    receipt: &Certified<Receipt>,
+    write: Option<&Write>,
+    dating: &Dating,
+) -> Vec<u8> {
+    let record = match dating {
+        Dating::Page(page) => Record::Page(page.clone()),
+        Dating::Head(_) => Record::Reached(dating.head().clone()),
+    };
+    small_file(
+        directory,
+        &[&receipt.certificate, &dating.head().certificate],
+        &[receipt_record(receipt, write), record],
+    )
 }
 
 /// Streams one namespace, up to one head, into a file.
@@ -18,6 +57,8 @@ pub struct ExportWriter<W> {
     next: Seq,
     size: Seq,
     era: Era,
+    /// The policy entries after a range.
+    later: Vec<Entry>,
 }
 
 impl<W: io::Write> ExportWriter<W> {
@@ -32,24 +73,64 @@ impl<W: io::Write> ExportWriter<W> {
         first: Seq,
         policy_entries: &[Entry],
     ) -> io::Result<Self> {
-        let size = head.item.size;
-        let first = first.clamp(1, size.saturating_add(1));
-        let mut file = FileWriter::new(out, directory)?;
+        let first = first.clamp(1, head.item.size.saturating_add(1));
+        let subject = Record::Export { head: head.clone(), first };
+        Self::start(out, directory, head, &subject, first..=head.item.size, policy_entries)
+    }
+
+    /// Starts an export of just these entries, which are at least one and within the head. The file gets all the
+    /// policy entries outside them, so that it still shows who could write.
+    pub fn of_range(
+        out: W,
+        directory: &Directory,
+        head: &Certified<Head>,
+        range: RangeInclusive<Seq>,
+        policy_entries: &[Entry],
+    ) -> io::Result<Self> {
+        let subject = Record::Range { head: head.clone(), first: *range.start(), last: *range.end() };
+        Self::start(out, directory, head, &subject, range, policy_entries)
+    }
+
+    fn start(
+        out: W,
+        directory: &Directory,
+        head: &Certified<Head>,
+        subject: &Record,
+        range: RangeInclusive<Seq>,
+        policy_entries: &[Entry],
+    ) -> io::Result<Self> {
+        let (mut file, (first, last)) = (FileWriter::new(out, directory)?, range.into_inner());
         file.introduce(&head.certificate, directory)?;
-        file.put(&Record::Export { head: head.clone(), first })?;
+        file.put(subject)?;
         if let Some(last) = policy_entries.iter().rfind(|entry| entry.write.is_old_use()) {
             file.put(&Record::OldThrough(last.seq))?;
         }
-        let mut below = policy_entries.iter().take_while(|entry| entry.seq < first).peekable();
-        while below.peek().is_some() {
+        let later = policy_entries
+            .iter()
+            .filter(|entry| last < entry.seq && entry.seq <= head.item.size)
+            .cloned()
+            .collect();
+        let mut export = Self { file, next: first, size: last, era: head.certificate.statement.era(), later };
+        export.put_policy(policy_entries.iter().take_while(|entry| entry.seq < first).cloned())?;
+        Ok(export)
+    }
+
+    fn put_policy(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
+        let mut rest = entries.peekable();
+        while rest.peek().is_some() {
             let (mut entries, mut bytes) = (Vec::new(), 0);
-            while let Some(entry) = below.next_if(|_| bytes < limits::PAGE_BYTES) {
+            while let Some(entry) = rest.next_if(|_| bytes < limits::PAGE_BYTES) {
                 bytes += entry.write.encoded_len();
-                entries.push(entry.clone());
+                entries.push(entry);
             }
-            file.put(&Record::Policy(entries))?;
+            self.file.put(&Record::Policy(entries))?;
         }
-        Ok(Self { file, next: first, size, era: head.certificate.statement.era() })
+        Ok(())
+    }
+
+    /// What it writes to.
+    pub fn out(&mut self) -> &mut W {
+        &mut self.file.out
     }
 
     /// The read that yields the next page, or None when the export is whole.
@@ -78,6 +159,8 @@ impl<W: io::Write> ExportWriter<W> {
         if self.query().is_some() {
             return Err(io::Error::other(format!("the export lacks entries {} to {}", self.next, self.size)));
         }
+        let later = std::mem::take(&mut self.later);
+        self.put_policy(later.into_iter())?;
         self.file.out.flush().map(|()| self.file.out)
     }
 }

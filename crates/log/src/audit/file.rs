@@ -14,7 +14,7 @@ pub const MAGIC: [u8; 8] = *b"keelway\0";
 pub const VERSION: u16 = 1;
 
 /// The founding policy comes first, and each decree and handover before the first certificate that needs it.
-/// A file has one subject: an `Export`, a `Receipt` or a `Fork`.
+/// A file has one subject: an `Export`, a `Range`, a `Receipt` or a `Fork`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     Founding(Arc<FirstPolicy>),
@@ -26,6 +26,7 @@ pub enum Record {
         first: Seq,
     },
     Policy(Vec<Entry>),
+    /// After a `Receipt`, one that holds its entry, and so its time.
     Page(Arc<Page>),
     Receipt {
         receipt: Certified<Receipt>,
@@ -35,6 +36,14 @@ pub enum Record {
     /// In an export, before its entries: the number of the last [old use](keelway_format::Expiry) of an invitation.
     OldThrough(Seq),
     Decree(Arc<DecreeProof>),
+    /// As `Export`, but the pages end at `last`, and `Policy` records follow them with every later policy entry.
+    Range {
+        head: Certified<Head>,
+        first: Seq,
+        last: Seq,
+    },
+    /// After a `Receipt`, in place of a page: a head that has reached its entry, which is therefore no later.
+    Reached(Certified<Head>),
 }
 
 pub(super) struct FileWriter<W> {
@@ -73,12 +82,16 @@ impl<W: io::Write> FileWriter<W> {
     }
 }
 
-/// A whole file with one record as its subject.
-pub(super) fn small_file(directory: &Directory, certificates: &[&Certificate], subject: &Record) -> Vec<u8> {
+/// A whole file with these records, of which the first is its subject.
+pub(super) fn small_file(
+    directory: &Directory,
+    certificates: &[&Certificate],
+    records: &[Record],
+) -> Vec<u8> {
     let write = || {
         let mut file = FileWriter::new(Vec::new(), directory)?;
         certificates.iter().try_for_each(|certificate| file.introduce(certificate, directory))?;
-        file.put(subject).map(|()| file.out)
+        records.iter().try_for_each(|record| file.put(record)).map(|()| file.out)
     };
     write().expect("memory takes every write")
 }

@@ -98,7 +98,7 @@ impl Fork {
     /// The evidence as a file, with the handovers that it needs.
     pub fn to_file(&self, directory: &Directory) -> Vec<u8> {
         let certificates = [self.0.certificate(), self.1.certificate()];
-        small_file(directory, &certificates, &Record::Fork(Box::new(self.clone())))
+        small_file(directory, &certificates, &[Record::Fork(Box::new(self.clone()))])
     }
 }
 

@@ -8,10 +8,11 @@ mod copy;
 mod export;
 mod file;
 mod fork;
+mod json;
 mod verify;
 
 pub use copy::{CopyAudit, CopyError, Mark, Signed};
-pub use export::{ExportWriter, receipt_file};
+pub use export::{Dating, ExportWriter, dated_receipt_file, receipt_file};
 pub use file::{MAGIC, Record, VERSION};
 pub use fork::{Conflict, Evidence, Fork, History};
-pub use verify::{AuditError, Checked, Chunk, Progress, Report, Summary, verify};
+pub use verify::{AuditError, Checked, Chunk, Progress, Report, Stamp, Summary, pages, verify};

@@ -12,7 +12,7 @@ use crate::replay::{BadEntry, Fault, Prepared, Replay, prepare};
 use borsh::BorshDeserialize;
 use keelway_format::{
     Action, Certified, Change, Directory, Entry, Era, Frontier, Head, NotYet, NsId, Page, ProofError,
-    Receipt, Seq, Write, decode,
+    Receipt, Seq, Time, Verdict, Write, decode,
 };
 use std::io::{self, Read};
 
@@ -72,8 +72,16 @@ pub enum Report {
         write: Option<Box<Write>>,
         /// A later recovery may have lost the write.
         era: Era,
+        stamp: Option<Stamp>,
     },
     Fork(Conflict),
+}
+
+/// What a receipt proves of its entry's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stamp {
+    At(Time),
+    NoLaterThan(Time),
 }
 
 #[derive(Clone, Debug)]
@@ -83,8 +91,10 @@ pub struct Summary {
     pub era: Era,
     /// Each era in which the owners resumed the namespace, with the number of its first `Resume`.
     pub resumed: Vec<(Era, Seq)>,
-    /// Every entry from here to the head's size was checked. Below it, only policy entries were.
+    /// Every entry from here to `last` was checked. Outside those, only policy entries were.
     pub first: Seq,
+    /// The head's size, unless the export is of a range.
+    pub last: Seq,
     /// The policy after the head. None if the namespace does not exist.
     pub policy: Option<Box<Policy>>,
     /// How many entries say `after` a write that could not be confirmed, because it may lie below
@@ -173,7 +183,7 @@ pub fn verify(
         for Checked(part) in check_all(chunks) {
             verifier.apply(part)?;
             if let Subject::Export(export) = &verifier.subject {
-                let (done, total) = (export.next - export.first, export.head.size - (export.first - 1));
+                let (done, total) = (export.next - export.first, export.last - (export.first - 1));
                 progress(Progress { done, total });
             }
         }
@@ -181,6 +191,20 @@ pub fn verify(
             return verifier.finish();
         }
     }
+}
+
+/// The entries of a file that [`verify`] has passed, a page at a time.
+pub fn pages(
+    network: NsId,
+    mut file: impl Read,
+) -> Result<impl Iterator<Item = Result<Vec<Entry>, AuditError>>, AuditError> {
+    read_start(network, &mut file)?;
+    let open = |record: io::Result<Vec<u8>>| match decode(&record?) {
+        Ok(Record::Page(page)) => Ok(page.open()?.0),
+        Ok(_) => Ok(Vec::new()),
+        Err(_) => Err(AuditError::Damaged { next: None }),
+    };
+    Ok(std::iter::from_fn(move || read_record(&mut file).transpose()).map(open))
 }
 
 fn read_start(network: NsId, file: &mut impl Read) -> Result<Directory, AuditError> {
@@ -236,6 +260,9 @@ struct Export {
     era: Era,
     resumed: Vec<(Era, Seq)>,
     first: Seq,
+    last: Seq,
+    /// Whether the file says that it leaves entries out by choice.
+    is_range: bool,
     next: Seq,
     /// After the last page.
     tree: Option<Frontier>,
@@ -251,24 +278,21 @@ impl Verifier {
             (Part::Other(Record::Export { head, first }), Subject::Awaited)
                 if head.item.size < Seq::MAX && (1..=head.item.size + 1).contains(&first) =>
             {
-                directory.verify_past_item(&head)?;
-                let (era, resumed) = (head.certificate.statement.era(), Vec::new());
-                let (head, replay) = (head.item, Replay::new(directory.network(), head.item.ns));
-                self.subject = Subject::Export(Box::new(Export {
-                    head,
-                    era,
-                    resumed,
-                    first,
-                    next: first,
-                    tree: None,
-                    replay,
-                }));
+                self.subject = Subject::Export(Box::new(Export::new(directory, &head, first)?));
+            }
+            (Part::Other(Record::Range { head, first, last }), Subject::Awaited)
+                if head.item.size < Seq::MAX && 1 <= first && first <= last && last <= head.item.size =>
+            {
+                let range = Export { last, is_range: true, ..Export::new(directory, &head, first)? };
+                self.subject = Subject::Export(Box::new(range));
             }
             (Part::Other(Record::OldThrough(seq)), Subject::Export(export)) => {
                 export.replay.old_through = seq
             }
             (Part::Policy(entries), Subject::Export(export)) => {
-                entries.iter().try_for_each(|entry| export.replay.step_policy(entry, export.first - 1))?;
+                let last_allowed =
+                    if export.next > export.last { export.head.size } else { export.first - 1 };
+                entries.iter().try_for_each(|entry| export.replay.step_policy(entry, last_allowed))?;
                 entries.iter().try_for_each(|entry| export.note_resume(entry))?;
             }
             (Part::Page(page), Subject::Export(export)) => export.apply(*page, directory)?,
@@ -276,7 +300,24 @@ impl Verifier {
                 check_receipt(directory, &receipt, write.as_deref())?;
                 let write = write.filter(|write| write.proves_its_kind());
                 let era = receipt.certificate.statement.era();
-                self.subject = Subject::Proved(Report::Receipt { receipt: receipt.item, write, era });
+                self.subject =
+                    Subject::Proved(Report::Receipt { receipt: receipt.item, write, era, stamp: None });
+            }
+            (
+                Part::Page(page),
+                Subject::Proved(Report::Receipt { receipt, era, stamp: stamp @ None, .. }),
+            ) => {
+                let seq = reached(directory, &page.head, receipt, *era)?;
+                let entry =
+                    page.entries.iter().find(|entry| entry.seq == seq && page.is_whole && page.fits_head);
+                *stamp = Some(Stamp::At(entry.ok_or(ProofError::BadEntries)?.time));
+            }
+            (
+                Part::Other(Record::Reached(head)),
+                Subject::Proved(Report::Receipt { receipt, era, stamp: stamp @ None, .. }),
+            ) => {
+                reached(directory, &head, receipt, *era)?;
+                *stamp = Some(Stamp::NoLaterThan(head.item.time));
             }
             (Part::Other(Record::Fork(fork)), Subject::Awaited) => {
                 let [a, b] = [&fork.0, &fork.1].map(|evidence| evidence.certificate().statement.era());
@@ -291,19 +332,49 @@ impl Verifier {
 
     fn damaged(&self) -> AuditError {
         let Subject::Export(export) = &self.subject else { return AuditError::Damaged { next: None } };
-        AuditError::Damaged { next: Some(export.next).filter(|next| *next <= export.head.size) }
+        AuditError::Damaged { next: Some(export.next).filter(|next| *next <= export.last) }
     }
 
     fn finish(self) -> Result<Report, AuditError> {
         match self.subject {
             Subject::Proved(report) => Ok(report),
-            Subject::Export(export) if export.next > export.head.size => export.finish(),
+            Subject::Export(export) if export.next > export.last => export.finish(),
             _ => Err(self.damaged()),
         }
     }
 }
 
+/// Checks that a head is of the log that a receipt's entry is in, and has that entry. Returns its number.
+fn reached(
+    directory: &Directory,
+    head: &Certified<Head>,
+    receipt: &Receipt,
+    era: Era,
+) -> Result<Seq, ProofError> {
+    directory.verify_past_item(head)?;
+    let is_same_log = head.item.ns == receipt.ns && head.certificate.statement.era() == era;
+    match receipt.verdict {
+        Verdict::Saved(seq) if is_same_log && seq <= head.item.size => Ok(seq),
+        _ => Err(ProofError::BadEntries),
+    }
+}
+
 impl Export {
+    fn new(directory: &Directory, head: &Certified<Head>, first: Seq) -> Result<Self, ProofError> {
+        directory.verify_past_item(head)?;
+        Ok(Self {
+            head: head.item,
+            era: head.certificate.statement.era(),
+            resumed: Vec::new(),
+            first,
+            last: head.item.size,
+            is_range: false,
+            next: first,
+            tree: None,
+            replay: Replay::new(directory.network(), head.item.ns),
+        })
+    }
+
     fn apply(&mut self, page: OpenPage, directory: &Directory) -> Result<(), AuditError> {
         let (first, last) = (self.next, page.tree.size());
         if page.left.size() + 1 != first {
@@ -322,7 +393,10 @@ impl Export {
         let unproved = |why| AuditError::Entries { first, last, why };
         directory.verify_past_item(&page.head).map_err(unproved)?;
         let follows = self.tree.as_ref().is_none_or(|tree| *tree == page.left);
-        if !(follows && page.fits_head && page.head.item.ns == self.head.ns && last <= self.head.size) {
+        // No root ties a range to the head, so its pages must be of the same era.
+        let is_same_log = page.head.item.ns == self.head.ns
+            && (!self.is_range || page.head.certificate.statement.era() == self.era);
+        if !(follows && page.fits_head && is_same_log && last <= self.last) {
             return Err(unproved(ProofError::BadEntries));
         }
         (self.next, self.tree) = (last + 1, Some(page.tree));
@@ -344,16 +418,16 @@ impl Export {
     }
 
     fn finish(self) -> Result<Report, AuditError> {
-        let Self { head, era, resumed, first, tree, replay, .. } = self;
+        let Self { head, era, resumed, first, last, is_range, tree, replay, .. } = self;
         // An export by 0.2.0 does not say that its invitations are old uses.
         let has_policy = [replay.policy_hash, replay.old_policy_hash].contains(&head.policy_hash);
-        if tree.is_some_and(|tree| tree.root() != head.root) || !has_policy {
+        if tree.is_some_and(|tree| last == head.size && tree.root() != head.root) || !has_policy {
             return Err(AuditError::Entries { first: 1, last: head.size, why: ProofError::BadEntries });
         }
         let Replay { policy, unseen_predecessors, .. } = replay;
-        if let Some(policy) = policy.as_ref().filter(|policy| !policy.may_start_at(first)) {
+        if let Some(policy) = policy.as_ref().filter(|policy| !is_range && !policy.may_start_at(first)) {
             return Err(AuditError::LeftOut { floor: policy.floor(), first });
         }
-        Ok(Report::Export(Summary { head, era, resumed, first, policy, unseen_predecessors }))
+        Ok(Report::Export(Summary { head, era, resumed, first, last, policy, unseen_predecessors }))
     }
 }

@@ -212,7 +212,9 @@ fn a_receipt_is_a_small_file_that_holds_only_for_its_write() {
     let receipt = room.receipt(4, write, Verdict::Saved(4));
     let file = audit::receipt_file(&room.directory, &receipt, Some(write));
     assert!(file.len() < 2048);
-    let Ok(Report::Receipt { receipt: proved, write: shown, era: 0 }) = verify(room.network(), &file) else {
+    let Ok(Report::Receipt { receipt: proved, write: shown, era: 0, stamp: None }) =
+        verify(room.network(), &file)
+    else {
         panic!("no receipt")
     };
     assert_eq!((proved, shown.as_deref()), (receipt.item, Some(write)));
@@ -235,4 +237,81 @@ fn other_files_are_told_apart_from_damaged_ones() {
         verify(network, b"keelway\0\x01\0\xff\xff\xff\xff"),
         Err(AuditError::Damaged { next: None })
     ));
+}
+
+fn range(room: &Room, first: Seq, last: Seq) -> Vec<u8> {
+    let policy = room.policy_entries();
+    let mut writer =
+        ExportWriter::of_range(Vec::new(), &room.directory, &room.head(), first..=last, &policy).unwrap();
+    for from in (first..=last).step_by(4) {
+        writer.page(&room.page(from, last.min(from + 3)), &room.directory).unwrap();
+    }
+    writer.finish().unwrap()
+}
+
+#[test]
+fn any_range_proves_just_its_entries_and_none_can_be_cut_or_passed_off_as_whole() {
+    let mut room = auction();
+    room.must(&[8], room.invited(OWNER, 8, false));
+    room.must(&[8], bid());
+    room.must(&[OWNER], Action::change(Change::Close));
+    for (first, last) in [(1, 1), (1, 33), (2, 3), (3, 12), (9, 9), (20, 31), (32, 32), (33, 33)] {
+        let file = range(&room, first, last);
+        let Summary { first: from, last: to, head, .. } = summary(&room, &file);
+        assert_eq!((from, to, head.size), (first, last, 33));
+        let shown = audit::pages(room.network(), &file[..]).unwrap().flat_map(Result::unwrap);
+        assert_eq!(Vec::from_iter(shown), room.entries[first as usize - 1..last as usize]);
+        let mut count = 0;
+        edited(&file, |records| count = records.len());
+        for at in 0..count {
+            let lacking = edited(&file, |records| drop(records.remove(at)));
+            assert!(verify(room.network(), &lacking).is_err(), "{first} to {last} without record {at}");
+        }
+        let as_whole = edited(&file, |records| records[1] = Record::Export { head: room.head(), first });
+        assert_eq!(verify(room.network(), &as_whole).is_ok(), (first, last) == (1, 33));
+    }
+}
+
+#[test]
+fn a_range_is_judged_by_the_policy_before_it() {
+    let mut room = auction();
+    let revoked = room.write(&[7], bid());
+    let seq = room.force(&revoked);
+    assert_eq!(first_bad(&room, &range(&room, seq - 1, seq)), Some(seq));
+}
+
+#[test]
+fn a_receipt_takes_its_time_only_from_a_page_or_a_head_that_has_its_entry() {
+    use audit::{Dating, Stamp};
+    let mut room = auction();
+    let (early, stamped) = (room.head(), room.time.plus_ms(5));
+    room.time = stamped;
+    let seq = room.must(&[6], bid());
+    room.time = room.time.plus_ms(70);
+    let write = &room.entries[seq as usize - 1].write;
+    let stamp = |verdict, dating| {
+        let file = audit::dated_receipt_file(
+            &room.directory,
+            &room.receipt(4, write, verdict),
+            Some(write),
+            &dating,
+        );
+        let Report::Receipt { stamp, .. } = verify(room.network(), &file).ok()? else { panic!("no receipt") };
+        Some(stamp.unwrap())
+    };
+    let saved = Verdict::Saved(seq);
+    assert_eq!(stamp(saved, Dating::Page(room.page(seq - 1, seq))), Some(Stamp::At(stamped)));
+    assert_eq!(stamp(saved, Dating::Head(room.head().into())), Some(Stamp::NoLaterThan(room.time)));
+
+    let (mut page, mut head) = (room.page(seq, seq), room.head());
+    (Arc::make_mut(&mut page).runs[0].time, head.item.time) = (early.item.time, early.item.time);
+    for dating in [
+        Dating::Page(page),
+        Dating::Page(room.page(4, 4)),
+        Dating::Head(head.into()),
+        Dating::Head(early.into()),
+    ] {
+        assert_eq!(stamp(saved, dating), None);
+    }
+    assert_eq!(stamp(Verdict::Refused(Refusal::Malformed), Dating::Head(room.head().into())), None);
 }

@@ -7,7 +7,9 @@ with keelway.connect(urls, network, key=keelway.Key.load("alice.key")) as client
         print(entry.seq, entry.data)
 """
 
+from ._apps import Batch, Batches, Claim
 from ._client import AsyncClient, Client, connect, connect_async
+from ._closing import Closing
 from ._errors import (
     Closed,
     ConnectFailed,
@@ -27,14 +29,30 @@ from ._errors import (
     Unknown,
     WriteError,
 )
-from ._native import Entry, Head, Key, Saved, namespace_id, parse_key, print_key
+from ._native import (
+    Entry,
+    Head,
+    Key,
+    Lag,
+    Policy,
+    Saved,
+    namespace_id,
+    parse_key,
+    print_key,
+    share_of,
+    verify,
+)
 from ._streams import AsyncWriter, Pending, Reader, Writer, merge
 
 __all__ = [
     "AsyncClient",
     "AsyncWriter",
+    "Batch",
+    "Batches",
+    "Claim",
     "Client",
     "Closed",
+    "Closing",
     "ConnectFailed",
     "Decree",
     "Deleted",
@@ -44,10 +62,12 @@ __all__ = [
     "Head",
     "KeelwayError",
     "Key",
+    "Lag",
     "NotFound",
     "NotReader",
     "NotYet",
     "Pending",
+    "Policy",
     "ProofFailed",
     "ReadError",
     "ReadTimeout",
@@ -64,4 +84,6 @@ __all__ = [
     "namespace_id",
     "parse_key",
     "print_key",
+    "share_of",
+    "verify",
 ]

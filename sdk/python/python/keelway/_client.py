@@ -10,8 +10,10 @@ from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
+from ._apps import Batches, OwnPlaces
+from ._closing import Closing
 from ._exit import settle_when_worker_ends
-from ._native import Connection, Feed, Head, Key, Places, Saved, Task, namespace_id
+from ._native import Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
 from ._streams import AsyncWriter, OnError, Reader, Writer
 from ._tasks import awaiting, blocking, finish, taking
 
@@ -168,11 +170,16 @@ class _Operations:
         own_committee: bool | EllipsisType = ...,
         members: int | EllipsisType | None = ...,
         sites: list[str] | EllipsisType = ...,
+        max_payload: int | EllipsisType | None = ...,
+        writes_per_key: tuple[int, float] | EllipsisType | None = ...,
+        bytes_per_key: tuple[int, float] | EllipsisType | None = ...,
+        extend: float | EllipsisType | None = ...,
+        close_by: float | EllipsisType | None = ...,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
         """Sets the given fields of the policy in one entry, and leaves the others. Either all are set or
-        none is. None clears a field, and `max_age` is in seconds."""
+        none is. None clears a field. `max_age` and `extend` are seconds, and a rate is (amount, seconds)."""
         fields = {
             "public": public,
             "open": open,
@@ -183,6 +190,11 @@ class _Operations:
             "own_committee": own_committee,
             "members": members,
             "sites": sites,
+            "max_payload": max_payload,
+            "writes_per_key": writes_per_key,
+            "bytes_per_key": bytes_per_key,
+            "extend": extend,
+            "close_by": close_by,
         }
         given: dict[str, object] = {name: value for name, value in fields.items() if value is not ...}
         return self._connection.set(self._id(ns), self._signer(key), given, id)
@@ -221,6 +233,73 @@ class _Operations:
         """The namespace's present state. Its size is 0 if it does not exist."""
         return self._connection.head(self._subject(ns), key or self.key, token)
 
+    def _rotate(
+        self,
+        ns: str,
+        owners: str | Iterable[str],
+        threshold: int | None = None,
+        *,
+        key: Key | None = None,
+        id: str | None = None,
+    ) -> Task[Saved]:
+        """Hands the namespace to other public keys. With several, say how many must sign a change."""
+        if len(keys := _many(owners)) > 1 and threshold is None:
+            raise ValueError("say how many of the owners must sign: give `threshold`")
+        return self._connection.rotate(
+            self._id(ns), self._signer(key), keys, 1 if threshold is None else threshold, id
+        )
+
+    def _policy(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Policy]:
+        """Who may do what, from policy entries that are checked here."""
+        return self._connection.policy(self._subject(ns), key or self.key, token)
+
+    def _locate(self, ns: str) -> Task[list[tuple[str, str]]]:
+        """The name and URL of each node that orders the namespace, the leader first. It is a node's word."""
+        return self._connection.locate(self._subject(ns))
+
+    def _export(
+        self,
+        ns: str,
+        path: str | os.PathLike[str],
+        start: int | None = None,
+        to: int | None = None,
+        *,
+        key: Key | None = None,
+    ) -> Task[tuple[int, int]]:
+        """Saves the entries that are kept, or a range, in a new file for `verify`. Returns the first
+        number and the last."""
+        return self._connection.export(self._subject(ns), path, key or self.key, (start, to))
+
+    def _receipt(self, saved: Saved, *, key: Key | None = None) -> Task[bytes]:
+        """As `saved.receipt()`, with a proof of the entry's time. For a key that may not read, it proves
+        that the entry is no later than this call."""
+        return self._connection.receipt(saved, key or self.key)
+
+    def _group(
+        self, name: str, app: str | None, ns: str | None, key: Key | None
+    ) -> tuple[str, dict[str, str], bool, Key]:
+        if (source := app or ns) is None or (app and ns):
+            raise ValueError("a group reads either `app` or `ns`: give one")
+        return name, self._subject(source), bool(app), self._signer(key)
+
+    def _lag(
+        self, group: str, *, app: str | None = None, ns: str | None = None, key: Key | None = None
+    ) -> Task[Lag]:
+        """Compares a group's places with its namespaces' heads."""
+        return self._connection.lag(self._group(group, app, ns, key))
+
+    def _seek(
+        self,
+        group: str,
+        cursor: str,
+        *,
+        app: str | None = None,
+        ns: str | None = None,
+        key: Key | None = None,
+    ) -> Task[None]:
+        """Moves a group to a cursor's places, as it must after a trim or a recovery has passed one."""
+        return self._connection.seek(self._group(group, app, ns, key), Places(cursor.encode(), "the cursor"))
+
     def _read(
         self,
         ns: str | Iterable[str],
@@ -251,7 +330,14 @@ class Client(_Operations):
     close_at = blocking(_Operations._close_at)
     trim = blocking(_Operations._trim)
     delete = blocking(_Operations._delete)
+    rotate = blocking(_Operations._rotate)
     head = blocking(_Operations._head)
+    policy = blocking(_Operations._policy)
+    locate = blocking(_Operations._locate)
+    export = blocking(_Operations._export)
+    receipt = blocking(_Operations._receipt)
+    lag = blocking(_Operations._lag)
+    seek = blocking(_Operations._seek)
 
     def writer(self, ns: str, *, key: Key | None = None) -> Writer:
         return Writer(self._connection.writer(self._id(ns), self._signer(key)))
@@ -275,6 +361,44 @@ class Client(_Operations):
 
         Several namespaces are opened together and read as `merge` does, with its `on_error`."""
         return Reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait(), on_error)
+
+    def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
+        """When the namespace closes, with the extensions so far."""
+        return Closing(*self._connection.closing(self._subject(ns), key or self.key, token).wait())
+
+    def read_app(
+        self,
+        app: str,
+        start: Start = "earliest",
+        *,
+        follow: bool = False,
+        resume: Resume = None,
+        key: Key | None = None,
+        on_error: OnError = None,
+    ) -> Batches:
+        """Reads every namespace that an app's catalog lists, and with `follow` later ones too. One that
+        cannot be read goes to `on_error`, or else to the log, and stops no other."""
+        task = self._connection.read_app(
+            self._subject(app), key or self.key, self._places(resume), start, follow
+        )
+        return Batches(task.wait(), on_error)
+
+    def join(
+        self,
+        group: str,
+        *,
+        app: str | None = None,
+        ns: str | None = None,
+        follow: bool = False,
+        lease: float = 10,
+        places: OwnPlaces = None,
+        key: Key | None = None,
+        on_error: OnError = None,
+    ) -> Batches:
+        """Joins a group of workers, which share an `app` or take turns at one `ns`. The group keeps the
+        places, unless `places` gives, for each new claim, the cursors that you have kept."""
+        task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
+        return Batches(task.wait(), on_error, places)
 
     def close(self) -> None:
         """Ends all reads, and waits for the open writes. If a writer has failed and no call has raised
@@ -310,7 +434,14 @@ class AsyncClient(_Operations):
     close_at = taking(_Operations._close_at)
     trim = taking(_Operations._trim)
     delete = taking(_Operations._delete)
+    rotate = taking(_Operations._rotate)
     head = awaiting(_Operations._head)
+    policy = awaiting(_Operations._policy)
+    locate = awaiting(_Operations._locate)
+    export = awaiting(_Operations._export)
+    receipt = awaiting(_Operations._receipt)
+    lag = awaiting(_Operations._lag)
+    seek = awaiting(_Operations._seek)
 
     def writer(self, ns: str, *, key: Key | None = None) -> AsyncWriter:
         return AsyncWriter(self._connection.writer(self._id(ns), self._signer(key)))
@@ -330,6 +461,42 @@ class AsyncClient(_Operations):
     ) -> Reader:
         """See `Client.read`."""
         return Reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))), on_error)
+
+    async def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
+        """See `Client.closing`."""
+        return Closing(*await finish(self._connection.closing(self._subject(ns), key or self.key, token)))
+
+    async def read_app(
+        self,
+        app: str,
+        start: Start = "earliest",
+        *,
+        follow: bool = False,
+        resume: Resume = None,
+        key: Key | None = None,
+        on_error: OnError = None,
+    ) -> Batches:
+        """See `Client.read_app`."""
+        task = self._connection.read_app(
+            self._subject(app), key or self.key, self._places(resume), start, follow
+        )
+        return Batches(await finish(task), on_error)
+
+    async def join(
+        self,
+        group: str,
+        *,
+        app: str | None = None,
+        ns: str | None = None,
+        follow: bool = False,
+        lease: float = 10,
+        places: OwnPlaces = None,
+        key: Key | None = None,
+        on_error: OnError = None,
+    ) -> Batches:
+        """See `Client.join`."""
+        task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
+        return Batches(await finish(task), on_error, places)
 
     def close(self) -> None:
         """Ends all reads. The open writes go on, and the process waits for them before it exits."""

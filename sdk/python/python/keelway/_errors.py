@@ -34,7 +34,12 @@ class Refused(WriteError):
 
 
 class NotYet(WriteError):
-    """The write was turned away now. A copy could still land before its deadline."""
+    """The write was turned away now. A copy could still land before its deadline. If its key is over a rate,
+    `retry_after` is the seconds to wait."""
+
+    def __init__(self, message: str, reason: str, id: str | None, retry_after: float | None = None) -> None:
+        super().__init__(message, reason, id)
+        self.retry_after = retry_after
 
 
 class Unknown(WriteError):

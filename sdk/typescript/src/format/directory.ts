@@ -11,7 +11,17 @@ import { Domain, hashing } from "./hash.js";
 import { message, verify } from "./signature.js";
 import { climb, type Placed, ProofError } from "./tree.js";
 import { bitsOf, Certificate, certified, type Certified, Charter, FirstPolicy } from "./types.js";
-import { type Decree, DecreeProof, Handover, Head, NsId, type Proof, Receipt, Statement } from "./types.js";
+import {
+  type Decree,
+  DecreeProof,
+  Handover,
+  Head,
+  NsId,
+  Page,
+  type Proof,
+  Receipt,
+  Statement,
+} from "./types.js";
 import { namespaceId } from "./write.js";
 
 type Members = Charter["members"];
@@ -160,9 +170,29 @@ export class Directory {
 
   /** A receipt with all that proves it, as a file for `keelway verify`. */
   receiptFile(receipt: Certified<Receipt>, write: Uint8Array): Uint8Array {
+    const file = new Output().raw(toBytes("keelway\0")).put(u16, 1);
+    file.put(bytes, new Output().u8(0).raw(this.founding).drain());
+    return this.addRecord(
+      file,
+      receipt.certificate,
+      new Output().u8(5).put(certified(Receipt), receipt).u8(1).raw(write),
+    );
+  }
+
+  /** That file with a proof of the entry's time: a page that holds it, or a head that has reached it. */
+  datedFile(file: Uint8Array, dating: Page | Certified<Head>): Uint8Array {
+    const [{ certificate }, record] =
+      "runs" in dating
+        ? [dating.head, new Output().u8(4).put(Page, dating)]
+        : [dating, new Output().u8(10).put(certified(Head), dating)];
+    return this.addRecord(new Output().raw(file), certificate, record);
+  }
+
+  /** Ends a file with a record, after the decree and handovers that its certificate needs. */
+  private addRecord(file: Output, { statement }: Certificate, last: Output): Uint8Array {
     const chain: Handover[] = [];
-    let { committee, generation } = receipt.certificate.statement;
-    const era = eraOf(receipt.certificate.statement);
+    let { committee, generation } = statement;
+    const era = eraOf(statement);
     const decree = this.decrees.get(era);
     for (let handover; (handover = this.link(committee, generation)?.handover);) {
       chain.push(handover);
@@ -170,12 +200,10 @@ export class Directory {
       else ({ committee, generation } = handover.certificate.statement);
     }
     const records = [
-      new Output().u8(0).raw(this.founding),
       ...(decree ? [new Output().u8(8).put(DecreeProof, decree.proof)] : []),
       ...chain.reverse().map((handover) => new Output().u8(1).put(Handover, handover)),
-      new Output().u8(5).put(certified(Receipt), receipt).u8(1).raw(write),
+      last,
     ];
-    const file = new Output().raw(toBytes("keelway\0")).put(u16, 1);
     for (const record of records) file.put(bytes, record.drain());
     return file.drain();
   }

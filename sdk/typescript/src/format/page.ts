@@ -98,7 +98,7 @@ export class OpenPage {
   private readonly leaves: Hash[] = [];
   private walked: Frontier | undefined;
 
-  constructor(page: Page) {
+  constructor(readonly page: Page) {
     checkHead(page.head);
     const head = (this.head = page.head.item);
     this.era = eraOf(page.head.certificate.statement);

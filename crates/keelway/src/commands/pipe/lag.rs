@@ -3,14 +3,14 @@
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
 use keelway_client::{Group, Lag};
-use keelway_format::Seq;
 use serde::Serialize;
 
 /// How many namespaces the text lists.
 const SHOWN: usize = 20;
 
 /// How far a group is behind.
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
+#[schema(as = Lag)]
 pub struct LagJson {
     /// The namespace that holds the group's claims and places.
     group: String,
@@ -22,7 +22,8 @@ pub struct LagJson {
     behind: Vec<Behind>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
+#[schema(as = Worker)]
 struct WorkerJson {
     worker: String,
     fence: u64,
@@ -30,11 +31,11 @@ struct WorkerJson {
     shares: usize,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 struct Behind {
     ns: String,
     /// The last entry that the group has committed.
-    seq: Seq,
+    seq: u64,
     lag: Option<u64>,
     error: Option<String>,
 }

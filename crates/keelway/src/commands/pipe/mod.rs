@@ -4,6 +4,8 @@ mod lag;
 mod postgres;
 mod webhook;
 
+pub use lag::LagJson;
+
 use super::feed::{Feed, Line};
 use super::read::Source;
 use crate::{context::Context, exit::Exit, print::Out, signals};
@@ -11,10 +13,9 @@ use anyhow::{Context as _, Result, bail, ensure};
 use keelway_client::{AppBatch, Cursor, Group};
 use keelway_format::Seq;
 use postgres::Postgres;
-use std::io::ErrorKind;
-use std::process::{ExitStatus, Stdio};
+use rustix::fs::{MemfdFlags, memfd_create};
 use std::time::Duration;
-use tokio::io::AsyncWriteExt;
+use std::{fs::File, os::unix::fs::FileExt, process::ExitStatus};
 use tokio_util::sync::CancellationToken;
 use webhook::Webhook;
 
@@ -24,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     pub source: Source,
     /// A shell command, which gets each batch as the lines of `read --json`, and exits with 0 once it has dealt with them
-    #[arg(long, value_name = "CMD")]
+    #[arg(long, value_name = "CMD", value_parser = command)]
     exec: Option<String>,
     /// An http:// or https:// URL to post those lines to, or a postgres:// URL. A number is the last entry
     #[arg(long, value_name = "URL|N")]
@@ -81,14 +82,14 @@ impl Args {
             }
             _ => bail!(Exit::Usage.because("give either --exec CMD or --to URL")),
         };
-        let (mut feed, stop) = match group {
+        let mut feed = match group {
             Some(group) => {
                 let group = Group { own_places: matches!(sink, Sink::Postgres(_)), ..group };
-                (Feed::of_group(context.client()?.join(group).await?), signals::defer()?)
+                Feed::of_group(context.client()?.join(group).await?)
             }
-            None => (self.source.open(context, last).await?, CancellationToken::new()),
+            None => self.source.open(context, last).await?,
         };
-        match sink.drain(&mut feed, &stop, self.source.app.is_some()).await {
+        match sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some()).await {
             Ok(()) => feed.finish().await,
             Err(error) => {
                 feed.abandon().await;
@@ -127,10 +128,7 @@ impl Sink {
                 format!("the place has not moved past {entries}")
             })?;
         }
-        if let Some(worker) = feed.worker() {
-            worker.commit().await?;
-        }
-        Ok(())
+        feed.commit().await
     }
 
     async fn take(&self, batch: &AppBatch, with_ns: bool, stop: &CancellationToken) -> Result<()> {
@@ -149,15 +147,17 @@ impl Sink {
     }
 }
 
+/// The input is a file in memory, which is whole before the command starts. A pipe would end in mid-line if this
+/// process were killed.
 async fn run(command: &str, fence: Option<u64>, input: &[u8]) -> std::io::Result<ExitStatus> {
+    let lines = File::from(memfd_create("entries", MemfdFlags::CLOEXEC)?);
+    lines.write_all_at(input, 0)?;
     let mut shell = tokio::process::Command::new("sh");
     shell.args(["-c", command]).envs(fence.map(|fence| ("KEELWAY_FENCE", fence.to_string())));
-    let mut child = shell.stdin(Stdio::piped()).spawn()?;
-    let mut stdin = child.stdin.take().expect("it was asked for");
-    match stdin.write_all(input).await {
-        // A command may stop reading early. Only its exit says what it has taken.
-        Err(error) if error.kind() != ErrorKind::BrokenPipe => return Err(error),
-        _ => drop(stdin),
-    }
-    child.wait().await
+    shell.stdin(lines).status().await
+}
+
+/// The shell takes an empty command for one that has succeeded.
+fn command(text: &str) -> Result<String, &'static str> {
+    (!text.trim().is_empty()).then(|| text.into()).ok_or("the command is empty, and would take no entry")
 }

@@ -1,0 +1,93 @@
+//! The calls on whole apps and on groups.
+
+use anyhow::{Context, Result};
+use keelway_client::format::{NsId, SecretKey};
+use keelway_client::{AppReader, Client, Cursor, Group, Read, Start, Turn, Worker};
+use serde_json::{Value, json};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(serde::Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub enum Op {
+    ReadApp { follow: Option<bool>, resume: Option<String> },
+    Join { group: String, follow: Option<bool>, lease_ms: u64, places: Option<Vec<Cursor>> },
+    Batches { count: usize },
+    Leave,
+    Lag { group: String },
+    Seek { group: String, places: Vec<Cursor> },
+}
+
+pub enum Batches {
+    App(Box<AppReader>),
+    Group(Worker, Vec<Cursor>),
+}
+
+impl Op {
+    pub async fn run(
+        self,
+        client: &Client,
+        app: NsId,
+        key: Result<&SecretKey>,
+        open: &mut Option<Batches>,
+    ) -> Result<Value> {
+        match self {
+            Self::ReadApp { follow, resume } => {
+                let places =
+                    resume.unwrap_or_default().lines().map(str::parse).collect::<Result<Vec<_>, _>>()?;
+                let read = Read {
+                    follow: follow.unwrap_or(false),
+                    ..Read::new(app).key(key?).start(Start::Earliest)
+                };
+                *open = Some(Batches::App(client.read_app(read, places).await?.into()));
+            }
+            Self::Join { group, follow, lease_ms, places } => {
+                let (follow, lease) = (follow.unwrap_or(false), Duration::from_millis(lease_ms));
+                let group =
+                    Group { follow, lease, own_places: places.is_some(), ..Group::of_app(group, app, key?) };
+                *open = Some(Batches::Group(client.join(group).await?, places.unwrap_or_default()));
+            }
+            Self::Batches { count } => return open.as_mut().context("nothing is open")?.take(count).await,
+            Self::Leave => {
+                if let Some(Batches::Group(worker, _)) = open.take() {
+                    worker.leave().await;
+                }
+            }
+            Self::Lag { group } => {
+                let all = client.lag(&Group::of_app(group, app, key?)).await?.namespaces;
+                return Ok(
+                    json!({"lag": all.into_iter().map(|(_, seq, last)| Ok(last? - seq)).sum::<Result<u64>>()?}),
+                );
+            }
+            Self::Seek { group, places } => client.seek(&Group::of_app(group, app, key?), &places).await?,
+        }
+        Ok(json!({}))
+    }
+}
+
+impl Batches {
+    async fn take(&mut self, count: usize) -> Result<Value> {
+        let (mut entries, mut cursors, mut claim, mut failed) =
+            (Vec::new(), BTreeMap::new(), None, Vec::new());
+        while entries.len() < count {
+            let turn = match self {
+                Self::App(reader) => reader.next().await.transpose()?,
+                Self::Group(worker, _) => worker.next().await.transpose()?,
+            };
+            match (turn, &mut *self) {
+                (Some(Turn::Entries(batch)), _) => {
+                    entries.extend(
+                        batch.entries.iter().map(|entry| format!("{}:{}", entry.write.body.ns, entry.seq)),
+                    );
+                    cursors.extend(batch.cursors.into_iter().map(|cursor| (cursor.ns, cursor)));
+                    claim = batch.claim;
+                }
+                (Some(Turn::Failed(ns, _)), _) => failed.push(ns),
+                (Some(Turn::Claimed(_)), Self::Group(worker, places)) => worker.resume(places.clone()),
+                _ => break,
+            }
+        }
+        Ok(
+            json!({"entries": entries, "cursors": Vec::from_iter(cursors.values()), "claim": claim, "failed": failed}),
+        )
+    }
+}

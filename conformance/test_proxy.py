@@ -1,0 +1,219 @@
+"""`keelway proxy`, through a client that is generated from its OpenAPI document."""
+
+import base64
+import json
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from importlib import import_module
+from io import BytesIO
+from pathlib import Path
+from typing import Any, get_type_hints
+from urllib.parse import urlsplit
+
+import httpx
+import pytest
+
+from rig import BINARY, Network
+
+OPERATIONS: dict[str, Callable[..., Any]] = {}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def generated(tmp_path_factory: pytest.TempPathFactory) -> None:
+    folder = tmp_path_factory.mktemp("generated")
+    (folder / "openapi.json").write_bytes(
+        subprocess.check_output([BINARY, "proxy", "--openapi", "--home", folder])
+    )
+    generate = (
+        "openapi-python-client generate --path openapi.json --meta none --output-path bus --fail-on-warning"
+    )
+    (folder / "config.yaml").write_text("content_type_overrides: {application/x-ndjson: text/plain}")
+    subprocess.run([*generate.split(), "--config", "config.yaml"], cwd=folder, check=True)
+    sys.path.append(str(folder))
+    for file in folder.glob("bus/api/*/[a-z]*.py"):
+        OPERATIONS[file.stem] = import_module(f"bus.api.{file.parent.name}.{file.stem}").sync_detailed
+
+
+class Proxy:
+    def __init__(self, process: subprocess.Popen[bytes]) -> None:
+        assert process.stdout
+        self.pid, started = process.pid, json.loads(process.stdout.readline())
+        self.url: str = started["url"]
+        self.token: str = started["token"]
+        self.client = import_module("bus").AuthenticatedClient(
+            self.url, token=self.token, raise_on_unexpected_status=True, httpx_args={"trust_env": False}
+        )
+        self.http: httpx.Client = self.client.get_httpx_client()
+
+    def __call__(self, operation: str, /, *path: str, body: Any = None, **query: Any) -> Any:
+        """Goes through the generated types both ways, so that a wrong document fails."""
+        call = OPERATIONS[operation]
+        if body is not None:
+            model = get_type_hints(call)["body"]
+            query["body"] = model(BytesIO(body)) if isinstance(body, bytes) else model.from_dict(body)
+        return plain(call(*path, client=self.client, **query).parsed)
+
+    def fate(self, operation: str, *path: str, **values: Any) -> int | str:
+        written = self(operation, *path, **values)
+        return written["seq"] or f"{written['outcome']}: {written['reason']}"
+
+
+def plain(parsed: Any) -> Any:
+    if isinstance(parsed, list):
+        return [plain(item) for item in parsed]
+    if hasattr(parsed, "payload"):
+        return parsed.payload.read()
+    return parsed.to_dict() if hasattr(parsed, "to_dict") else parsed
+
+
+@contextmanager
+def running(network: Network, *flags: str) -> Iterator[Proxy]:
+    command = [str(BINARY), "proxy", *flags, "--json", "--home", str(network.home), "--timeout", "60s"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            yield Proxy(process)
+        finally:
+            process.kill()
+
+
+def test_the_tutorial(network: Network) -> None:
+    with running(network, "--admin", "--all-keys") as proxy:
+
+        def bid(amount: int, **query: Any) -> int | str:
+            return proxy.fate("write", "auction", body=b'{"bid": %d}' % amount, **query)
+
+        assert proxy.fate("create", body={"name": "auction"}) == 1
+        assert bid(100) == 2
+        assert proxy("read", "auction", from_="2")["entries"] == network.cli("read", "auction", "--from", "2")
+
+        for name in "alice", "desk", "bob", "thief":
+            assert proxy("new_key", body={"name": name}) in proxy("list_keys")
+        assert bid(110, key="alice") == "not_yet: not_writer"
+        assert proxy.fate("grant", "auction", body={"keys": ["alice"]}) == 3
+        assert [bid(110, key="alice", id="alice-1") for _ in range(2)] == [4, 4]
+
+        assert proxy.fate("grant", "auction", body={"keys": ["desk"], "roles": ["inviter"]}) == 5
+        [invitation] = proxy("invite", "auction", body={"keys": ["bob"]}, key="desk")
+        assert bid(120, key="bob", invitation=invitation) == 6
+
+        assert proxy.fate("grant", "auction", body={"keys": ["thief"]}, key="desk") == 7
+        assert proxy.fate("revoke", "auction", body={"keys": ["desk"], "grants_fall_after": 6}) == 8
+        assert [bid(999, key="thief"), bid(999, key="desk")] == ["not_yet: not_writer", "refused: revoked"]
+
+        leader = proxy("locate", "auction")["leader"]
+        network.kill(*(node["url"] for node in network.nodes() if node["name"] == leader))
+        receipt = proxy("write", "auction", body=b'{"bid": 130}', key="bob", receipt=True)["receipt"]
+
+        assert proxy.fate("close", "auction") == 10
+        assert bid(140, key="alice") == "refused: closed"
+        assert proxy("may_write", "auction", writer="bob", at=9)["may_write"]
+        export = proxy("export", "auction")
+        network.stop()
+
+        proved = proxy("verify", body=base64.b64decode(receipt))
+        assert (proved["seq"], proved["write"]["data"]) == (9, '{"bid": 130}')
+        assert proxy("verify", body=export)["last_seq"] == 10
+        assert "entry 9" in proxy("verify", body=export.replace(b": 130}", b": 131}"))["error"]
+
+
+def test_it_lends_only_what_its_flags_allow(network: Network) -> None:
+    for name in "alice", "bob":
+        network.cli("key", "new", name)
+    network.cli("ns", "create", "room", "--open")
+    with running(network, "--keys", "alice") as proxy:
+        assert [key["name"] for key in proxy("list_keys")] == ["alice", "dev"]
+        assert "--keys bob" in proxy("write", "room", body=b"", key="bob")["error"]
+        assert "--all-keys" in proxy("new_key", body={"name": "eve"})["error"]
+        assert "--admin" in proxy("create", body={"name": "other"})["error"]
+        keys = {"keys": ["bob"]}
+        changes = {
+            "grant": keys,
+            "revoke": keys,
+            "invite": keys,
+            "token": {},
+            "set_": {"public": True},
+            "trim": {"below": 2},
+            "resume": {"era": 1},
+            "close": None,
+            "delete": None,
+        }
+        for operation, body in changes.items():
+            assert "--admin" in proxy(operation, "room", body=body)["error"]
+        assert proxy.fate("write", "room", body=b"", key="alice") == 3
+
+
+def test_settings_batches_and_pages(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+        assert (
+            proxy.fate("create", body={"name": "room", "settings": {"public": True, "max_bytes": 10**9}}) == 2
+        )
+        assert proxy.fate("set_", "room", body={"max_bytes": None, "max_age_ms": 10**9}) == 3
+        policy = proxy("policy", "room")
+        assert (policy["public"], policy["max_bytes"], policy["max_age_ms"]) == (True, None, 10**9)
+
+        ordered = proxy("write_batch", "room", body={"writes": [{"data": str(at)} for at in range(500)]})
+        assert [written["seq"] for written in ordered] == list(range(4, 504))
+        named = {"writes": [{"data_b64": "/w==", "id": "one"}, {"data": "", "id": "two"}]}
+        assert proxy("write_batch", "room", body=named) == proxy("write_batch", "room", body=named)
+        assert "either" in proxy("write_batch", "room", body={"writes": [{"data": "unsent"}, {}]})["error"]
+
+        pages = [proxy("read", "room")]
+        while pages[-1]["entries"]:
+            pages.append(proxy("read", "room", cursor=pages[-1]["cursor"]))
+        assert [entry for page in pages for entry in page["entries"]] == network.cli("read", "room")
+        assert pages[-1]["last_seq"] == 505
+        proved = proxy("verify", body=proxy("export", "room", from_=7, to=9))
+        assert (proved["first_seq"], proved["last_seq"]) == (7, 9)
+
+
+def test_a_worker_gets_its_turn_again_until_it_is_done(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+        proxy("create", body={"name": "house"})
+        proxy("create", body={"name": "lot", "app": "house"})
+        everything = network.cli("read", "--app", "house")
+        assert [*map(json.loads, proxy.http.get("/v1/apps/house/entries").text.splitlines())] == everything
+        group = {"group": "g", "app": "house"}
+
+        # This caller never comes back.
+        absent = proxy("join", body=group | {"lease_ms": 3000})["worker"]
+        assert proxy("next_turn", absent, body={})["entries"] == everything
+        worker = proxy("join", body=group)["worker"]
+        turn = proxy("next_turn", worker, body={})
+        assert (turn["entries"], proxy("next_turn", worker, body={"done": 0})) == (everything, turn)
+        assert "join again" in proxy("next_turn", absent, body={"done": 1})["error"]
+        assert proxy("lag", **group)["lag"] == len(everything)
+        assert proxy("next_turn", worker, body={"done": turn["turn"]})["kind"] == "ended"
+        assert proxy("lag", **group)["lag"] == 0
+
+        for places, kind in ([], "entries"), (turn["cursors"], "ended"):
+            worker = proxy("join", body=group | {"own_places": True})["worker"]
+            claimed = proxy("next_turn", worker, body={})
+            assert (claimed["kind"], claimed["shares"]) == ("claimed", list(range(64)))
+            assert (
+                proxy("next_turn", worker, body={"done": claimed["turn"], "places": places})["kind"] == kind
+            )
+            proxy("leave", worker)
+
+
+def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Network) -> None:
+    network.cli("ns", "create", "room")
+    with running(network) as proxy, ExitStack() as stack, ThreadPoolExecutor(8) as threads:
+        payloads = [os.urandom(500_000).hex().encode() for _ in range(12)]
+        list(threads.map(lambda payload: proxy.fate("write", "room", body=payload), payloads))
+        request = (
+            f"GET /v1/ns/room/entries HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {proxy.token}\r\n\r\n"
+        )
+        for _ in range(200):
+            stalled = stack.enter_context(
+                socket.create_connection(("127.0.0.1", urlsplit(proxy.url).port or 0))
+            )
+            stalled.sendall(request.encode())
+        lines = proxy.http.get("/v1/ns/room/entries?from=2").text.splitlines()
+        assert sorted(json.loads(line)["data"].encode() for line in lines) == sorted(payloads)
+        peak_kib = int(Path(f"/proc/{proxy.pid}/status").read_text().split("VmHWM:")[1].split()[0])
+        assert peak_kib < 768 << 10

@@ -1,0 +1,160 @@
+//! Files for a dispute: receipts that show their time, and exports. [`audit::verify`] checks them offline.
+
+use crate::{client::Client, reader::Reader};
+use keelway_format::{Directory, Hash, NsId, Seq, next_policy_hash};
+use keelway_log::audit::{self, Dating, ExportWriter};
+use keelway_protocol::{Access, Answer, Question, Read, ReadError, Written};
+use std::io;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("the range holds no entry that is kept: the namespace ends at {size}")]
+    Empty { size: Seq },
+    #[error("the committee certified two different policies")]
+    TwoPolicies,
+    /// Another try may work.
+    #[error("{0}")]
+    Unsettled(String),
+}
+
+impl From<io::Error> for ExportError {
+    fn from(error: io::Error) -> Self {
+        Self::Unsettled(error.to_string())
+    }
+}
+
+/// An export that is under way. Its parts, one after another, are the file.
+pub struct Export {
+    pub first: Seq,
+    pub last: Seq,
+    /// How many entries the parts so far hold.
+    pub done: u64,
+    client: Client,
+    directory: Directory,
+    reader: Option<Reader>,
+    writer: Option<ExportWriter<Vec<u8>>>,
+}
+
+impl Export {
+    pub async fn next_part(&mut self) -> Result<Option<Vec<u8>>, ExportError> {
+        if let (Some(reader), Some(writer)) = (&mut self.reader, &mut self.writer)
+            && let Some(batch) = reader.next_batch().await.transpose()?
+        {
+            let signers = batch.page.head.certificate.statement;
+            if self.directory.charter(&signers.committee, signers.generation).is_none() {
+                self.directory = self.client.directory();
+            }
+            writer.page(&batch.page, &self.directory)?;
+            self.done += batch.entries.len() as u64;
+            return Ok(Some(std::mem::take(writer.out())));
+        }
+        Ok(self.writer.take().map(ExportWriter::finish).transpose()?)
+    }
+}
+
+impl Client {
+    /// As [`Client::receipt_file`], with a proof of the entry's time. Without the right to read that entry, it proves
+    /// only that the entry is no later than this call. If no node answers, it proves no time.
+    pub async fn dated_receipt(&self, written: &Written, access: Access) -> Option<Vec<u8>> {
+        let receipt = written.receipt.as_ref()?.certified();
+        if let Ok(seq) = written.saved()
+            && let Some(dating) = self.dating(receipt.item.ns, seq, access).await
+            && dating.head().item.size >= seq
+            && dating.head().certificate.statement.era() == receipt.certificate.statement.era()
+        {
+            return Some(audit::dated_receipt_file(
+                &self.directory(),
+                &receipt,
+                written.write.as_ref(),
+                &dating,
+            ));
+        }
+        self.receipt_file(written)
+    }
+
+    async fn dating(&self, ns: NsId, seq: Seq, access: Access) -> Option<Dating> {
+        let read = async {
+            self.read(Read { access, ..Read::new(ns).from(seq).to(seq) })
+                .await?
+                .next_batch()
+                .await
+                .transpose()
+        };
+        match read.await {
+            Ok(batch) => Some(Dating::Page(batch?.page)),
+            Err(ReadError::Timeout(_)) => None,
+            Err(_) => match self.ask(ns, Access::Public, Question::AnyHead).await {
+                Ok(Answer::Head(head)) => Some(Dating::Head(head.into())),
+                _ => None,
+            },
+        }
+    }
+
+    /// Exports the entries from `from` to `to`, with their proofs and every policy entry. Without either, the file
+    /// also proves that it leaves out only what was trimmed.
+    pub async fn export(
+        &self,
+        ns: NsId,
+        access: Access,
+        from: Option<Seq>,
+        to: Option<Seq>,
+    ) -> Result<Export, ExportError> {
+        // The read is opened first. Its head then has every trim that moved its start, however long the policy takes.
+        let read = Read { access: access.clone(), to, ..Read::new(ns) };
+        let mut reader = match from {
+            Some(from) => Some(self.read(read.from(from)).await?),
+            None => self.open_at_floor(read).await?,
+        };
+        let mut policy = self.policy(ns, access).await?;
+        if let Some(reader) = &reader {
+            policy.head = reader.head().clone();
+            policy.entries.retain(|entry| entry.seq <= policy.head.item.size);
+        }
+        let (head, size, directory) = (&policy.head, policy.head.item.size, self.directory());
+        let first = reader.as_mut().map_or(size, |reader| reader.cursor().seq.min(size)) + 1;
+        let last = to.unwrap_or(size).min(size);
+        let hash =
+            policy.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
+        let writer = if hash != head.item.policy_hash {
+            return Err(ExportError::TwoPolicies);
+        } else if from.is_none() && to.is_none() {
+            let log =
+                keelway_log::Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
+            if !log.policy().ok_or(ReadError::NotFound)?.may_start_at(first) {
+                return Err(ExportError::Unsettled(
+                    "the node names a floor that the policy does not show: use another node".into(),
+                ));
+            }
+            ExportWriter::new(Vec::new(), &directory, head, first, &policy.entries)?
+        } else if first <= last {
+            ExportWriter::of_range(Vec::new(), &directory, head, first..=last, &policy.entries)?
+        } else {
+            return Err(ExportError::Empty { size });
+        };
+        Ok(Export { first, last, done: 0, client: self.clone(), directory, reader, writer: Some(writer) })
+    }
+
+    /// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from
+    /// before it had found the floor.
+    async fn open_at_floor(&self, read: Read) -> Result<Option<Reader>, ExportError> {
+        /// Each is lost only to a trim that lands within its one round trip.
+        const TRIES: usize = 64;
+        let mut first = 1;
+        for _ in 0..TRIES {
+            match self.read(read.clone().from(first)).await {
+                Err(ReadError::Trimmed { floor }) if floor > first => first = floor,
+                Err(ReadError::Deleted { .. }) => return Ok(None),
+                opened => return Ok(Some(opened?)),
+            }
+        }
+        Err(ExportError::Unsettled(
+            "the node names a higher floor at each try: pause the trims, or use a nearer node".into(),
+        ))
+    }
+
+    fn directory(&self) -> Directory {
+        self.trust().directory().expect("it has verified an answer")
+    }
+}

@@ -1,0 +1,176 @@
+//! The proxy's memory, however many callers it has and however slowly they read.
+//!
+//! Requests wait for room before their bodies are read. An answer counts until its last byte has left, and no page
+//! is taken from a reader while answers fill their room. A caller that then takes nothing is cut off.
+
+use crate::exit::Exit;
+use axum::body::Bytes;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Sleep;
+
+const REQUEST_BYTES: usize = 64 << 20;
+const ANSWER_BYTES: usize = 64 << 20;
+/// Further connections wait to be accepted.
+const CONNECTIONS: usize = 4096;
+/// Exports, workers and reads of whole apps each keep a batch while their callers are away.
+const LARGE_READS: usize = 32;
+/// How long a caller may take nothing while others wait for room.
+const STALL: Duration = Duration::from_secs(2);
+
+pub struct Budget {
+    /// A permit for each byte.
+    pub requests: Semaphore,
+    large_reads: Arc<Semaphore>,
+    answer_bytes: AtomicUsize,
+    freed: Notify,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let (requests, large_reads) = (Semaphore::new(REQUEST_BYTES), Semaphore::new(LARGE_READS).into());
+        Self { requests, large_reads, answer_bytes: 0.into(), freed: Notify::new() }
+    }
+}
+
+impl Budget {
+    fn has_room(&self) -> bool {
+        self.answer_bytes.load(SeqCst) < ANSWER_BYTES
+    }
+
+    /// Lets `work` go on only while there is room. It must [`Budget::charge`] what it makes before it next waits.
+    pub async fn with_room<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            let step = |cx: &mut Context| {
+                if self.has_room() { work.as_mut().poll(cx).map(Some) } else { Poll::Ready(None) }
+            };
+            if let Some(made) = std::future::poll_fn(step).await {
+                return made;
+            }
+            let freed = self.freed.notified();
+            if !self.has_room() {
+                freed.await;
+            }
+        }
+    }
+
+    /// Counts these bytes until they are dropped.
+    pub fn charge(self: &Arc<Self>, bytes: Vec<u8>) -> Bytes {
+        self.answer_bytes.fetch_add(bytes.capacity(), SeqCst);
+        Bytes::from_owner(Charged(bytes, self.clone()))
+    }
+
+    pub fn large_read(&self) -> anyhow::Result<OwnedSemaphorePermit> {
+        let full = format!(
+            "the proxy has {LARGE_READS} exports, workers and reads of apps open: end one, or run another proxy"
+        );
+        self.large_reads.clone().try_acquire_owned().map_err(|_| Exit::Unknown.because(full))
+    }
+}
+
+struct Charged(Vec<u8>, Arc<Budget>);
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Charged {
+    fn drop(&mut self) {
+        if self.1.answer_bytes.fetch_sub(self.0.capacity(), SeqCst) >= ANSWER_BYTES {
+            self.1.freed.notify_waiters();
+        }
+    }
+}
+
+pub struct Listener {
+    socket: TcpListener,
+    budget: Arc<Budget>,
+    places: Arc<Semaphore>,
+}
+
+impl Listener {
+    pub fn new(socket: TcpListener, budget: Arc<Budget>) -> Self {
+        Self { socket, budget, places: Semaphore::new(CONNECTIONS).into() }
+    }
+}
+
+impl axum::serve::Listener for Listener {
+    type Io = Connection;
+    type Addr = std::net::SocketAddr;
+
+    async fn accept(&mut self) -> (Connection, Self::Addr) {
+        let place = self.places.clone().acquire_owned().await.expect("it is never closed");
+        let (socket, address) = axum::serve::Listener::accept(&mut self.socket).await;
+        (Connection { socket, budget: self.budget.clone(), stall: None, _place: place }, address)
+    }
+
+    fn local_addr(&self) -> io::Result<Self::Addr> {
+        self.socket.local_addr()
+    }
+}
+
+pub struct Connection {
+    socket: TcpStream,
+    budget: Arc<Budget>,
+    /// It runs while the caller takes nothing.
+    stall: Option<Pin<Box<Sleep>>>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
+    }
+
+    /// Otherwise the server would copy answers into a buffer of its own, where nothing counts them.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
+        self.stall.take_if(|_| written.is_ready());
+        while written.is_pending()
+            && self
+                .stall
+                .get_or_insert_with(|| Box::pin(tokio::time::sleep(STALL)))
+                .as_mut()
+                .poll(cx)
+                .is_ready()
+        {
+            self.stall = None;
+            if !self.budget.has_room() {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+        }
+        written
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,230 @@
+//! What all the proxy's calls share: the token, the key that signs, the parameters and the form of answers.
+
+use super::Proxy;
+use crate::{context::Signer, exit::Exit, home::Label, report::Report};
+use anyhow::{Result, ensure};
+use axum::body::{Bytes, HttpBody};
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
+use axum::http::{StatusCode, Uri, header, request::Parts};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, middleware::Next};
+use keelway_client::{Client, Doubt, Outcome, Written};
+use keelway_format::{NsId, Refusal};
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+use tokio::time::timeout;
+use utoipa::{IntoParams, IntoResponses, ToSchema};
+
+const BODY_BYTES: usize = 8 << 20;
+
+/// Lets in a call that has the token, once there is room for its body.
+pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Answer<Response> {
+    let given =
+        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    if !given.is_some_and(|(scheme, token)| {
+        scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(proxy.token.as_bytes()).into()
+    }) {
+        let error = "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`".into();
+        return Ok((StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], Json(Error { error }))
+            .into_response());
+    }
+    let ((parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
+    let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| BODY_BYTES.min(bytes as usize));
+    let Ok(Ok(mut room)) = timeout(patience, proxy.budget.requests.acquire_many(most as u32)).await else {
+        return Ok(
+            Report::new(&Written::bare(Outcome::Unknown(Doubt::Overloaded)), None, None).into_response()
+        );
+    };
+    let body = match timeout(patience, axum::body::to_bytes(body, most)).await.map_err(usage)? {
+        Err(why) if why.to_string().contains("length limit") => {
+            let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
+            return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
+        }
+        body => body.map_err(usage)?,
+    };
+    drop(room.split(most - body.len()));
+    let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
+    answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
+}
+
+fn status(exit: Exit) -> StatusCode {
+    match exit {
+        Exit::Done => StatusCode::OK,
+        Exit::Refused => StatusCode::CONFLICT,
+        Exit::NotYet => StatusCode::FORBIDDEN,
+        Exit::Unknown => StatusCode::GATEWAY_TIMEOUT,
+        Exit::Usage => StatusCode::BAD_REQUEST,
+        Exit::Local => StatusCode::INTERNAL_SERVER_ERROR,
+        Exit::Broken => StatusCode::BAD_GATEWAY,
+    }
+}
+
+pub fn usage(why: impl std::fmt::Display) -> anyhow::Error {
+    Exit::Usage.because(format_args!("{why:#}"))
+}
+
+pub type Answer<T> = Result<T, Failure>;
+
+pub struct Failure(anyhow::Error);
+
+#[derive(Serialize, ToSchema)]
+pub struct Error {
+    /// The cause and its cure.
+    error: String,
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (status(Exit::of(&self.0)), Json(Error { error: format!("{:#}", self.0) })).into_response()
+    }
+}
+
+impl IntoResponse for Report {
+    fn into_response(self) -> Response {
+        (status(self.exit), Json(self)).into_response()
+    }
+}
+
+/// The answers to a call that writes.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "it only describes them")]
+pub enum Outcomes {
+    /// Saved.
+    #[response(status = 200)]
+    Saved(Report),
+    /// A bad request. Nothing was sent.
+    #[response(status = 400)]
+    Bad(Error),
+    /// Not yet. Mend the cause, and repeat the call with this `id`.
+    #[response(status = 403)]
+    NotYet(Report),
+    /// Refused for ever.
+    #[response(status = 409)]
+    Refused(Report),
+    /// Refused as too large.
+    #[response(status = 413)]
+    TooLarge(Report),
+    /// Unknown. Repeat the call with this `id`.
+    #[response(status = 504)]
+    Unknown(Report),
+}
+
+/// How a call that writes nothing can fail.
+#[derive(IntoResponses)]
+#[expect(dead_code, reason = "it only describes them")]
+pub enum Failures {
+    /// A bad request.
+    #[response(status = 400)]
+    Bad(Error),
+    /// Not found, or the key may not read it.
+    #[response(status = 403)]
+    NotYet(Error),
+    /// A proof failed.
+    #[response(status = 502)]
+    Broken(Error),
+    /// No answer in time.
+    #[response(status = 504)]
+    Unknown(Error),
+}
+
+/// Bytes, as they are.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it only describes them")]
+pub struct Binary(Vec<u8>);
+
+/// A JSON body, whatever type its request names.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Answer<Self> {
+        Ok(Self(serde_json::from_slice(&Bytes::from_request(request, state).await?).map_err(usage)?))
+    }
+}
+
+/// The namespace that a call's path names.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Ns {
+    /// A namespace's name or ID.
+    #[param(value_type = String)]
+    pub ns: NsId,
+}
+
+impl FromRequestParts<Arc<Proxy>> for Ns {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, proxy: &Arc<Proxy>) -> Answer<Self> {
+        let Path(text): Path<String> = Path::from_request_parts(parts, proxy).await.map_err(usage)?;
+        Ok(Self { ns: proxy.context.ns(&text)? })
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct As {
+    /// The local key that signs, in place of the proxy's own.
+    #[param(value_type = Option<String>)]
+    key: Option<Label>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nothing {}
+
+/// A call's key, and its other parameters.
+pub struct Call<Q = Nothing> {
+    pub proxy: Arc<Proxy>,
+    pub client: Client,
+    pub signer: Signer,
+    pub query: Q,
+}
+
+impl<Q: DeserializeOwned> FromRequestParts<Arc<Proxy>> for Call<Q> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, proxy: &Arc<Proxy>) -> Answer<Self> {
+        // `Query` would give all bytes that are not UTF-8 one meaning, and so make different IDs one.
+        let text = parts.uri.query().unwrap_or_default();
+        percent_decode_str(text)
+            .decode_utf8()
+            .map_err(|_| usage("the query must be UTF-8: write a binary ID in hexadecimal"))?;
+        let Query(As { key }) = Query::try_from_uri(&parts.uri).map_err(usage)?;
+        let others = Vec::from_iter(text.split('&').filter(|pair| !pair.starts_with("key="))).join("&");
+        let Query(query) = Query::try_from_uri(&Uri::try_from(format!("/?{others}"))?).map_err(usage)?;
+        let signer = key.map_or_else(|| Ok(proxy.signer.clone()), |name| proxy.key(name))?;
+        Ok(Self { proxy: proxy.clone(), client: proxy.context.client()?.clone(), signer, query })
+    }
+}
+
+impl Proxy {
+    pub fn key(&self, name: Label) -> Result<Signer> {
+        let mut keys = self.keys.lock().expect("no holder panics");
+        if !keys.contains_key(&name) {
+            ensure!(
+                self.all_keys,
+                usage(format_args!("the proxy does not sign as {name}: start it with --keys {name}"))
+            );
+            keys.insert(
+                name.clone(),
+                Signer { key: self.context.home.key(&name).map_err(usage)?.into(), name: name.clone() },
+            );
+        }
+        Ok(keys[&name].clone())
+    }
+
+    pub fn need_admin(&self) -> Result<()> {
+        ensure!(self.admin, usage("the proxy gives no rights and changes no policy: start it with --admin"));
+        Ok(())
+    }
+}

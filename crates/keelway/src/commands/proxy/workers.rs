@@ -1,0 +1,224 @@
+//! Workers of groups, for callers that come and go between calls.
+//!
+//! A turn is given again until its caller says that it is done, so an answer that is lost loses no entry.
+
+use super::Proxy;
+use super::call::{Answer, As, Body, Call, Failures, usage};
+use super::reads::Entry;
+use crate::commands::{feed::Line, pipe::LagJson};
+use crate::exit::Exit;
+use anyhow::Result;
+use axum::{Json, extract::Path, http::StatusCode, response::Response};
+use keelway_client::{Cursor, Group, Worker};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::Instant;
+use utoipa::{IntoParams, ToSchema};
+
+/// Longer than other workers' leases, since a caller cannot renew while it works.
+const LEASE_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub struct Workers(Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Seat>>>>>);
+
+struct Seat {
+    worker: Worker,
+    /// The turn that its caller has yet to finish, and how many there have been.
+    in_hand: Option<keelway_client::Turn>,
+    turns: u64,
+    called_at: Instant,
+    _place: tokio::sync::OwnedSemaphorePermit,
+}
+
+impl Workers {
+    fn all(&self) -> MutexGuard<'_, HashMap<String, Arc<tokio::sync::Mutex<Option<Seat>>>>> {
+        self.0.lock().expect("no holder panics")
+    }
+
+    async fn leave(&self, id: &str) {
+        let Some(seat) = self.all().remove(id) else { return };
+        if let Some(seat) = seat.lock().await.take() {
+            seat.worker.leave().await;
+        }
+    }
+
+    pub async fn leave_all(&self) {
+        let ids = Vec::from_iter(self.all().keys().cloned());
+        futures::future::join_all(ids.iter().map(|id| self.leave(id))).await;
+    }
+}
+
+/// The proxy would otherwise renew the lease of a caller that has died.
+async fn leave_when_idle(proxy: Arc<Proxy>, id: String, lease: Duration) -> Option<()> {
+    let seat = proxy.workers.all().get(&id)?.clone();
+    loop {
+        let idle_at = seat.lock().await.as_ref()?.called_at + lease;
+        if idle_at <= Instant::now() {
+            proxy.workers.leave(&id).await;
+        }
+        tokio::time::sleep_until(idle_at).await;
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Joining {
+    /// A name, or the ID of another key's group.
+    group: String,
+    /// The app that the group reads.
+    app: Option<String>,
+    /// In place of `app`, one namespace.
+    ns: Option<String>,
+    /// Whether to wait for new entries.
+    follow: Option<bool>,
+    /// The worker leaves the group if it is not called for this long. The default is 60,000.
+    lease_ms: Option<u64>,
+    /// Whether the caller keeps the places. It then gets a turn with no entries for each new claim.
+    own_places: Option<bool>,
+}
+
+fn group<Q>(call: &Call<Q>, name: &str, app: &Option<String>, ns: &Option<String>) -> Result<Group> {
+    let source =
+        app.as_ref().xor(ns.as_ref()).ok_or_else(|| usage("a group reads either `app` or `ns`: give one"))?;
+    Ok(Group {
+        is_app: app.is_some(),
+        ..Group::of_app(name, call.proxy.context.ns(source)?, &call.signer.key)
+    })
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Joined {
+    /// Its ID in this proxy.
+    worker: String,
+}
+
+/// Starts a worker in a group, which is created if need be.
+#[utoipa::path(post, path = "/v1/workers", tag = "groups", params(As), request_body = Joining,
+    responses((status = 200, description = "The worker.", body = Joined), Failures))]
+pub async fn join(call: Call, Body(joining): Body<Joining>) -> Answer<Json<Joined>> {
+    let (place, lease) =
+        (call.proxy.budget.large_read()?, Duration::from_millis(joining.lease_ms.unwrap_or(LEASE_MS)));
+    let (follow, own_places) = (joining.follow == Some(true), joining.own_places == Some(true));
+    let worker = call
+        .client
+        .join(Group { follow, lease, own_places, ..group(&call, &joining.group, &joining.app, &joining.ns)? })
+        .await?;
+    let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), _place: place };
+    let id = hex::encode(rand::random::<[u8; 8]>());
+    call.proxy.workers.all().insert(id.clone(), Arc::new(Some(seat).into()));
+    tokio::spawn(leave_when_idle(call.proxy, id.clone(), lease));
+    Ok(Json(Joined { worker: id }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Progress {
+    /// The number of the turn that is dealt with.
+    done: Option<u64>,
+    /// If that turn was a new claim, the cursors that the caller has kept.
+    #[schema(value_type = Option<Vec<String>>)]
+    places: Option<Vec<Cursor>>,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+struct Turn<'a> {
+    /// `entries`, `claimed`, `failed`, `idle` if nothing came within the proxy's time-out, or `ended`.
+    kind: &'static str,
+    /// What to give as `done`.
+    turn: u64,
+    #[schema(value_type = Vec<Entry>)]
+    entries: Vec<Line<'a>>,
+    /// The places that they have moved.
+    cursors: Vec<String>,
+    fence: Option<u64>,
+    shares: Vec<u32>,
+    /// A namespace that cannot be read, and why.
+    ns: Option<String>,
+    error: Option<String>,
+}
+
+impl<'a> Turn<'a> {
+    fn of(given: &'a keelway_client::Turn) -> Self {
+        let under = |kind, claim: Option<keelway_client::Claim>| {
+            let shares = claim.iter().flat_map(|claim| claim.shares.iter().map(u32::from)).collect();
+            Self { kind, fence: claim.map(|claim| claim.fence), shares, ..Self::default() }
+        };
+        match given {
+            keelway_client::Turn::Entries(batch) => Self {
+                entries: batch.entries.iter().map(|entry| Line::new(entry, true)).collect(),
+                cursors: batch.cursors.iter().map(Cursor::to_string).collect(),
+                ..under("entries", batch.claim)
+            },
+            keelway_client::Turn::Claimed(claim) => under("claimed", Some(*claim)),
+            keelway_client::Turn::Failed(ns, error) => {
+                Self { ns: Some(ns.to_string()), error: Some(error.to_string()), ..under("failed", None) }
+            }
+        }
+    }
+}
+
+/// Commits the turn that is `done`, and gives the next. Any other call gets the same turn again.
+#[utoipa::path(post, path = "/v1/workers/{worker}", tag = "groups", params(("worker" = String, Path)), request_body = Progress,
+    responses((status = 200, description = "The turn.", body = Turn), Failures))]
+pub async fn next_turn(
+    Path(id): Path<String>,
+    Call { proxy, .. }: Call,
+    Body(progress): Body<Progress>,
+) -> Answer<Response> {
+    let gone = || Exit::NotYet.because("there is no such worker, or its lease has ended: join again");
+    let seat = proxy.workers.all().get(&id).cloned().ok_or_else(gone)?;
+    let mut seat = seat.lock().await;
+    let seat = seat.as_mut().ok_or_else(gone)?;
+    if progress.done == Some(seat.turns) {
+        if let Some(keelway_client::Turn::Claimed(_)) = seat.in_hand {
+            seat.worker.resume(progress.places.ok_or_else(|| usage("that turn was a claim: give `places`"))?);
+        }
+        seat.in_hand = None;
+    }
+    let answer = async {
+        let mut kind = "idle";
+        if seat.in_hand.is_none() {
+            let next = tokio::time::timeout(proxy.context.global.timeout, seat.worker.next());
+            if let Some(Ok(next)) = proxy.stop.run_until_cancelled(next).await {
+                (seat.in_hand, seat.turns, kind) = (
+                    next.transpose().inspect_err(|_| drop(proxy.workers.all().remove(&id)))?,
+                    seat.turns + 1,
+                    "ended",
+                );
+            }
+        }
+        seat.called_at = Instant::now();
+        proxy.json(&Turn {
+            turn: seat.turns,
+            ..seat.in_hand.as_ref().map_or(Turn { kind, ..Turn::default() }, Turn::of)
+        })
+    };
+    Ok(proxy.budget.with_room(answer).await?)
+}
+
+/// Leaves the group. Another worker gets the turn that was not done.
+#[utoipa::path(delete, path = "/v1/workers/{worker}", tag = "groups", params(("worker" = String, Path)),
+    responses((status = 204, description = "It has left.")))]
+pub async fn leave(Path(id): Path<String>, call: Call) -> StatusCode {
+    call.proxy.workers.leave(&id).await;
+    StatusCode::NO_CONTENT
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    group: String,
+    app: Option<String>,
+    ns: Option<String>,
+}
+
+/// A group's workers, and how far it is behind.
+#[utoipa::path(get, path = "/v1/lag", tag = "groups", params(As, Which),
+    responses((status = 200, description = "The lag.", body = LagJson), Failures))]
+pub async fn lag(call: Call<Which>) -> Answer<Json<LagJson>> {
+    let group = group(&call, &call.query.group, &call.query.app, &call.query.ns)?;
+    Ok(Json(LagJson::of(&call.proxy.context, &group).await?))
+}

@@ -1,0 +1,133 @@
+//! Writing data, one payload at a time or in batches.
+
+use super::call::{Answer, As, Binary, Body, Call, Failures, Ns, Outcomes, usage};
+use crate::commands::rights::read_invitation;
+use crate::report::Report;
+use anyhow::{Result, ensure};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, body::Bytes};
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::future::join_all;
+use keelway_client::{Access, Draft, Outcome, Written};
+use keelway_format::{Action, NsId, Refusal, limits};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+const BATCH_WRITES: usize = 10_000;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Writing {
+    /// Of one key's writes under this ID, at most one is ever saved. An `Idempotency-Key` header does the same.
+    id: Option<String>,
+    /// The write takes this number or none.
+    expect_seq: Option<u64>,
+    /// An invitation to redeem with this write.
+    invitation: Option<String>,
+    /// Whether to answer with the receipt too.
+    receipt: Option<bool>,
+}
+
+fn draft<Q>(
+    call: &Call<Q>,
+    ns: NsId,
+    payload: Bytes,
+    id: Option<String>,
+    invitation: Option<&str>,
+) -> Result<Draft> {
+    ensure!(id.as_deref() != Some(""), usage("the write's ID is empty: give one, or leave it out"));
+    let draft = Draft { id, ..Draft::shared(ns, call.signer.key.clone(), Action::data(payload)) };
+    let Some(text) = invitation else { return Ok(draft) };
+    Ok(draft.invitation(read_invitation(text, ns, &call.signer).map_err(usage)?))
+}
+
+/// Writes the body as one entry.
+#[utoipa::path(post, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
+    request_body(content = inline(Binary), content_type = "application/octet-stream"))]
+pub async fn write(
+    Ns { ns }: Ns,
+    call: Call<Writing>,
+    headers: HeaderMap,
+    payload: Bytes,
+) -> Answer<Response> {
+    let (Writing { expect_seq, invitation, receipt, .. }, mut id) = (&call.query, call.query.id.clone());
+    for key in headers.get_all("idempotency-key") {
+        let key = str::from_utf8(key.as_bytes()).map_err(|_| usage("Idempotency-Key must be UTF-8"))?;
+        if id.get_or_insert_with(|| key.into()) != key {
+            return Err(usage("the write has two IDs that differ: give `id` or one Idempotency-Key").into());
+        }
+    }
+    if payload.len() > limits::PAYLOAD_BYTES {
+        let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), id.as_deref(), None);
+        return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
+    }
+    let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
+    let written = call.client.send(Draft { expect_seq: *expect_seq, ..draft }).await;
+    let mut report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
+    if *receipt == Some(true) {
+        let file = call.client.dated_receipt(&written, Access::Key(call.signer.key.clone())).await;
+        report.receipt = file.map(|file| STANDARD.encode(file));
+    }
+    Ok(report.into_response())
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    /// At most 10,000.
+    writes: Vec<Item>,
+    /// An invitation to redeem first.
+    invitation: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Item {
+    data: Option<String>,
+    /// In place of `data`, a payload in Base64.
+    data_b64: Option<String>,
+    id: Option<String>,
+}
+
+/// Writes many entries, and answers with an outcome for each.
+///
+/// Without IDs, the log gets the first so many, in order. If any has an ID they may be saved in any order, and those
+/// with IDs are safe to repeat.
+#[utoipa::path(post, path = "/v1/ns/{ns}/batch", tag = "entries", params(Ns, As), request_body = Batch,
+    responses((status = 200, description = "Each write's outcome.", body = Vec<Report>), Failures))]
+pub async fn write_batch(
+    Ns { ns }: Ns,
+    call: Call,
+    Body(mut batch): Body<Batch>,
+) -> Answer<Json<Vec<Report>>> {
+    if batch.writes.len() > BATCH_WRITES {
+        return Err(usage(format_args!("a batch has at most {BATCH_WRITES} writes")).into());
+    }
+    let (mut drafts, is_invited) = (Vec::new(), batch.invitation.is_some());
+    for Item { data, data_b64, id } in batch.writes {
+        let payload = match (data, data_b64) {
+            (Some(text), None) => text.into_bytes(),
+            (None, Some(text)) => STANDARD.decode(text).map_err(usage)?,
+            _ => return Err(usage("each write has either `data` or `data_b64`").into()),
+        };
+        drafts.push(draft(&call, ns, payload.into(), id, batch.invitation.take().as_deref())?);
+    }
+    let ids = Vec::from_iter(drafts.iter().map(|draft| draft.id.clone()));
+    let mut outcomes = Vec::new();
+    if ids.iter().all(Option::is_none) {
+        let writer = call.client.writer(ns, &call.signer.key);
+        outcomes =
+            join_all(join_all(drafts.into_iter().map(|draft| writer.append(draft.action))).await).await;
+    } else {
+        if is_invited {
+            outcomes.push(call.client.send(drafts.remove(0)).await);
+        }
+        outcomes.extend(join_all(drafts.into_iter().map(|draft| call.client.send(draft))).await);
+    }
+    let report = |(written, id): (&Written, Option<String>)| {
+        Report::new(written, id.as_deref(), Some(&call.signer.name))
+    };
+    Ok(Json(outcomes.iter().zip(ids).map(report).collect()))
+}

@@ -1,0 +1,109 @@
+"""Readers of whole apps, and the workers of groups."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+
+from ._errors import ReadError
+from ._native import Entry, Turns
+from ._streams import OnError
+from ._tasks import finish
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
+
+class Claim(NamedTuple):
+    """The shares that a worker holds. It ends as a whole when any of them goes to another worker, and
+    every later claim has a higher fence."""
+
+    fence: int
+    shares: list[int]
+
+
+OwnPlaces: TypeAlias = Callable[[Claim], Iterable[str] | Awaitable[Iterable[str]]] | None
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Verified entries of one or more namespaces, each in its own order."""
+
+    entries: list[Entry]
+    cursors: dict[str, str]
+    """By namespace, the places that they have moved."""
+    claim: Claim
+    """The claim under which a worker got them. Outside a group it has fence 0 and no shares."""
+
+
+class Batches:
+    """Batches for `for` or `async for`, by one consumer at a time. In a group, asking for the next batch
+    commits the last, and leaving the loop does not."""
+
+    def __init__(self, turns: Turns, on_error: OnError, places: OwnPlaces = None) -> None:
+        self._turns = turns
+        self._on_error = on_error or logging.getLogger("keelway").warning
+        self._places = places
+
+    @property
+    def cursor(self) -> str:
+        """For `read_app`'s `resume`, with a line for each namespace that has a place."""
+        return "\n".join(self._turns.cursors())
+
+    def _own_places(self, claim: tuple[int, list[int]]) -> Iterable[str] | Awaitable[Iterable[str]]:
+        assert self._places, "only a worker that keeps its own places is asked for them"
+        return self._places(Claim(*claim))
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Batch:
+        while (turn := self._turns.next().wait()) is not None:
+            if isinstance(turn, ReadError):
+                self._on_error(turn)
+            elif len(turn) == 3:
+                return _batch(*turn)
+            elif isinstance(places := self._own_places(turn), Iterable):
+                self._turns.resume(list(places))
+            else:
+                raise TypeError("`places` is async, so take the batches with `async for`")
+        raise StopIteration
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Batch:
+        while (turn := await finish(self._turns.next())) is not None:
+            if isinstance(turn, ReadError):
+                self._on_error(turn)
+            elif len(turn) == 3:
+                return _batch(*turn)
+            else:
+                places = self._own_places(turn)
+                self._turns.resume(list(await places if isinstance(places, Awaitable) else places))
+        raise StopAsyncIteration
+
+    def close(self) -> None:
+        """Ends the iteration, also from another thread, and hands a worker's shares to the others."""
+        self._turns.close().wait()
+
+    async def aclose(self) -> None:
+        await finish(self._turns.close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+
+def _batch(entries: list[Entry], cursors: dict[str, str], claim: tuple[int, list[int]] | None) -> Batch:
+    return Batch(entries, cursors, Claim(*claim) if claim else Claim(0, []))

@@ -1,0 +1,173 @@
+//! Readers of whole apps, and the workers of groups.
+
+use crate::errors::{Raised, Subject, closed, parse, write_error};
+use crate::key::Key;
+use crate::reader::Entry;
+use crate::session::Session;
+use crate::task::Task;
+use futures::lock::Mutex;
+use keelway_client::{AppReader, Cursor, Group, GroupError, Shares, Trust, Turn, Worker};
+use pyo3::{exceptions::PyValueError, prelude::*};
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio_util::sync::CancellationToken;
+
+/// The share of a group, from 0 to 63, that the namespace with this ID is in.
+#[pyfunction]
+pub fn share_of(ns: &str) -> PyResult<u8> {
+    parse(ns).map(Shares::of)
+}
+
+/// A fence and its shares.
+pub type Claim = (u64, Vec<u16>);
+
+pub fn claim(claim: keelway_client::Claim) -> Claim {
+    (claim.fence, claim.shares.iter().map(u16::from).collect())
+}
+
+/// A group's name, what it reads, whether that is an app, and the key.
+#[derive(FromPyObject)]
+pub struct GroupName(String, Subject, bool, Py<Key>);
+
+impl GroupName {
+    pub fn split(self) -> (Group, Subject) {
+        let Self(name, source, is_app, key) = self;
+        (Group { is_app, ..Group::of_app(name, source.ns, &key.get().0) }, source)
+    }
+}
+
+pub fn lease(seconds: f64) -> Duration {
+    Duration::try_from_secs_f64(seconds).unwrap_or_default()
+}
+
+pub fn group_error(error: GroupError, source: &Subject, trust: &Trust) -> Raised {
+    match error {
+        GroupError::Read(error) => source.error(error, trust),
+        GroupError::Write(outcome) => write_error(outcome, None).into(),
+        GroupError::Trimmed | GroupError::Usage(_) => PyValueError::new_err(error.to_string()).into(),
+    }
+}
+
+/// How far a group is behind.
+#[pyclass(frozen, get_all, module = "keelway")]
+pub struct Lag {
+    /// The namespace that holds the group's claims and places.
+    group: String,
+    /// The entries that the group has yet to commit.
+    total: u64,
+    /// The same for each namespace that has any, or None for one that cannot be read.
+    behind: BTreeMap<String, Option<u64>>,
+    /// The fence and the shares of each worker whose lease runs.
+    workers: BTreeMap<String, Claim>,
+}
+
+impl Lag {
+    pub fn new(group: impl ToString, lag: keelway_client::Lag) -> Self {
+        let counts = lag
+            .namespaces
+            .into_iter()
+            .map(|(ns, seq, last)| (ns.to_string(), last.ok().map(|last| last.saturating_sub(seq))));
+        let behind: BTreeMap<_, _> = counts.filter(|(_, count)| *count != Some(0)).collect();
+        let workers = lag.workers.into_iter().map(|(worker, held)| (worker, claim(held))).collect();
+        Self { group: group.to_string(), total: behind.values().flatten().sum(), behind, workers }
+    }
+}
+
+#[derive(IntoPyObject)]
+enum Given {
+    Entries(Vec<Entry>, BTreeMap<String, String>, Option<Claim>),
+    Claimed(Claim),
+    Failed(Raised),
+}
+
+pub enum Origin {
+    App(Box<AppReader>),
+    Group(Worker),
+    /// With the last places of an app's reader.
+    Closed(Vec<Cursor>),
+}
+
+#[pyclass(frozen, module = "keelway._native")]
+pub struct Turns {
+    origin: Arc<Mutex<Origin>>,
+    source: Arc<Subject>,
+    closing: CancellationToken,
+    session: Arc<Session>,
+}
+
+impl Turns {
+    pub fn new(origin: Origin, source: Subject, session: Arc<Session>) -> Self {
+        Self {
+            origin: Arc::new(origin.into()),
+            source: source.into(),
+            closing: CancellationToken::new(),
+            session,
+        }
+    }
+
+    fn idle(&self) -> PyResult<futures::lock::MutexGuard<'_, Origin>> {
+        self.origin
+            .try_lock()
+            .ok_or_else(|| PyValueError::new_err("another thread or task waits for its next batch"))
+    }
+}
+
+#[pymethods]
+impl Turns {
+    /// A batch, a claim, one namespace's error, or None at the end.
+    fn next(&self) -> PyResult<Task> {
+        let (origin, source, closing) = (self.origin.clone(), self.source.clone(), self.closing.clone());
+        self.session.ask(|client| async move {
+            let turn = closing.run_until_cancelled(async {
+                match &mut *origin.lock().await {
+                    Origin::App(reader) => reader.next().await.map(|turn| Ok(turn?)),
+                    Origin::Group(worker) => worker.next().await,
+                    Origin::Closed(_) => None,
+                }
+            });
+            let turn = turn
+                .await
+                .flatten()
+                .transpose()
+                .map_err(|error| group_error(error, &source, client.trust()))?;
+            Ok::<_, Raised>(turn.map(|turn| match turn {
+                Turn::Entries(batch) => Given::Entries(
+                    batch.entries.into_iter().map(Entry).collect(),
+                    batch.cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())).collect(),
+                    batch.claim.map(claim),
+                ),
+                Turn::Claimed(new) => Given::Claimed(claim(new)),
+                Turn::Failed(ns, error) => Given::Failed(Subject::of(ns).error(error, client.trust())),
+            }))
+        })
+    }
+
+    fn resume(&self, places: Vec<String>) -> PyResult<()> {
+        let Origin::Group(worker) = &mut *self.idle()? else { return Err(closed()) };
+        worker.resume(places.iter().map(|text| parse(text)).collect::<PyResult<Vec<Cursor>>>()?);
+        Ok(())
+    }
+
+    fn cursors(&self) -> PyResult<Vec<String>> {
+        Ok(match &*self.idle()? {
+            Origin::App(reader) => reader.cursors().map(|cursor| cursor.to_string()).collect(),
+            Origin::Closed(cursors) => cursors.iter().map(Cursor::to_string).collect(),
+            Origin::Group(_) => Vec::new(),
+        })
+    }
+
+    /// Ends the turns now. The task leaves the group.
+    fn close(&self) -> Task {
+        self.closing.cancel();
+        let origin = self.origin.clone();
+        Task::new(async move {
+            let mut origin = origin.lock().await;
+            match std::mem::replace(&mut *origin, Origin::Closed(Vec::new())) {
+                Origin::App(reader) => *origin = Origin::Closed(reader.cursors().collect()),
+                Origin::Group(worker) => worker.leave().await,
+                closed => *origin = closed,
+            }
+            PyResult::Ok(())
+        })
+    }
+}
