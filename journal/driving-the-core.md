@@ -1,5 +1,7 @@
 # The core runs on whichever thread has its input
 
+[Gathering](gathering.md) has since replaced the four I/O threads, the rush and the standby's deadline.
+
 ## The problem
 In the auction a gateway sees about 800 writes a second, so nearly every write arrives alone at a sleeping
 process. Its cost is then mostly wake-ups, and 200 processes share the host's cores. The leader has the

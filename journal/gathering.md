@@ -1,0 +1,68 @@
+# Gathering work
+
+## The problem
+
+In 0.4.0 every stage ran as soon as it could. A bid in the auction took 4 turns of the core and 4.6 switches between threads, batches held 48 bids, and the leader's signature jobs held 5.
+Any saving was spent on smaller batches, until the host was full.
+
+## The design
+
+- **One socket thread** reads all that is ready, takes one turn and sends. It keeps the core's deadline too. Once it has worked for more than 60% of the time, the node goes *wide* for 25 ms to 3 s: connections move to helpers, and the standby takes the turns.
+  That counts processor time, since a starved node must not answer by spending more. The thread that waited awake in a rush is gone.
+- **The beat.** Once a node's leaders together have 2,000 writes a second, they wait after each round of batches for 300 µs a member and 150 µs a gateway, and at most 6 ms. Both costs are estimates.
+  So three members with their clients on the leader wait 1 ms, and the auction waits 6.
+- **The tick.** On a busy leader's word, a gateway leaves its clients unread until the next receipts come, and a member reads its gateways twice a beat. A node with less than one request a tick does not wait.
+- **Whole jobs.** A batch is split only above 64 signatures, not 16.
+- **Goodwill.** Each write that a busy committee saves earns its connection two that the gateway does not check. The leader blames a forgery on its connection, and the gateway then checks everything for 60 s.
+  So a forger can take a gateway back to 0.4.0's cost, and costs the leader one round trip of spoiled jobs a minute for each gateway. A dishonest node can spoil jobs for 3 s in every 33, where it could spoil one.
+
+## What was measured
+
+Release builds on 32 cores **without IFMA**, alternating with 0.4.0, for 2 or 3 s a run. No run broke a promise. The new build also has the rest of 0.5.0 so far.
+The auction is 40,000 bids a second through 50 gateways, with 20 readers, but on 100 nodes and beside only 1,000 namespaces.
+
+| The auction | µs a bid | Members | Gateways | Reader's median, ms | p99 |
+|---|---|---|---|---|---|
+| 0.4.0 | 452, 503, 517 | 225, 260, 266 | 192, 209, 214 | 81, 35, 29 | 374, 88, 80 |
+| One socket thread | 481 | 260 | 183 | 22 | 50 |
+| And the beat, with whole jobs | 470 | 241 | 191 | 28 | 53 |
+| And the tick | 410 | 243 | 127 | 21 | 32 |
+| **And goodwill** | **380, 359, 388** | 251, 237, 252 | 93, 86, 96 | 21, 19, 21 | **32, 28, 32** |
+| All, with a beat of at most 4 ms | 413 | 262 | 103 | 18 | 35 |
+| All, with 9 ms and jobs of 128 | 342 | 222 | 85 | 22 | 32 |
+
+0.4.0 fills this host, which gathers work for it by force. So the gain shows more in the p99 than in the cost.
+
+| Other loads: µs a write; median and p99 in ms | 0.4.0 | Now |
+|---|---|---|
+| 120,000/s of 64 bytes, 4 gateways | 175; 42, 85 | 117; 32, 66 |
+| 10,000/s through 300 gateways | 1,139; 5.4, 8.3 | 686; **10.9, 18.8** |
+| 10,000/s in three sites, to a reader | 736; 30, 41 | 453; **41, 54** |
+| 40,000/s with clients on the leader of three | 181 to 190; 4.5 to 7.6, 6.9 to 13.4 | 130 to 132; **8.3 to 9.0, 13.1 to 14.3** |
+| 50/s, waits only | 1.7 to 2.1, 2.9 to 3.1 | 1.9 to 2.4, 2.8 to 3.4 |
+| 20,000 readers of a price, waits only | 357, 2,167 | 32, 69 |
+
+**A host with processors to spare pays in waits.** The run in three sites did not fix the leader's site, so its 13 ms are uncertain. The 4 ms more with clients on the leader are not explained: the beat accounts for 1, and jobs of 16 left the wait as it was, at 166 µs.
+At 50 writes a second the seven nodes used 0.15 to 0.19 cores, against 0.12 to 0.14.
+
+## What failed
+
+- **A beat at any load.** I guessed that a wait of 1 ms would never be felt. At 1,000 writes a second it took the p99 from 3.3 to 4.7 ms. With 10,000 a second over 100,000 namespaces it was 37 ms against 18. Neither saved processor time, so the beat now needs a busy node. Those two loads were not timed again.
+- **Keeping keys decompressed** (the commit "Try keeping busy keys decompressed"). Both verifiers merge the terms of a repeated key already. A cache gains 5 to 8% more, which is not worth a batch equation of our own.
+
+| Without IFMA, 200,000 keys with a Zipf skew: µs a signature in batches of | 1 | 2 | 4 | 16 | 64 | 256 | 2,048 |
+|---|---|---|---|---|---|---|---|
+| As it is | 44.4 | 37.3 | 29.4 | 23.6 | 21.5 | 18.1 | 14.3 |
+| With cached keys | 51.3 | 35.6 | 27.8 | 22.0 | 20.0 | 16.7 | 13.6 |
+
+That table did show that batches pay from two signatures, where the least had been eight.
+
+## The roofline
+
+Without IFMA, five members' signatures take 108 µs a bid in jobs of 64, and hashing and judging about 20. The members use 250. A gateway must receive and send once for each bid, which is 10 to 15 µs with its hashing, and uses 90.
+The members are now two thirds of the cost, and the next thing to profile.
+
+## A thousand gateways
+
+Gateways with 33 bids a second still bundle nothing, but the tick gathers them at the members: with 300 such gateways each member fell from 147 µs a bid to 70. All other nodes together fell only from 572 to 461.
+Gathering for neighbours would add two hops to save part of the members' share, so it is not built. Steering clients would save the gateways' share, down to the 90 µs above. It needs a hint in every client, and is not built either.
