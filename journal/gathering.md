@@ -66,3 +66,18 @@ The members are now two thirds of the cost, and the next thing to profile.
 
 Gateways with 33 bids a second still bundle nothing, but the tick gathers them at the members: with 300 such gateways each member fell from 147 µs a bid to 70. All other nodes together fell only from 572 to 461.
 Gathering for neighbours would add two hops to save part of the members' share, so it is not built. Steering clients would save the gateways' share, down to the 90 µs above. It needs a hint in every client, and is not built either.
+
+## Where Tidewell's seconds go
+
+`tidewell.toml` sends its bids through 50 gateways, so bundling is not its trouble. In one run of 10 s, with 1,200 nodes but only 20,000 namespaces, a bid still took 13 s at the median and 18 at the p99. That build lacked the later cure of the collapse past the peak.
+
+- Bids were seconds behind from the start, before any operator was lost, while the other writes took 11 ms.
+- The nodes used 23 cores. Of those, 18 went to the 1,118 nodes that had few or no clients, and the network wrote to sockets 128,000 times a second.
+- Pings would account for most of that, though they were not counted in that run. After each lone write, four followers ping their leader every 75 ms for 2 s. That is 200 messages, or up to 100,000 a second at 500 such writes.
+
+Doubling that wait after each answer took the pings from 100 to 16 in the simulator. It is not kept yet, because it changes the random draws of four traps, each of which fails on two or three seeds in eight with or without it:
+`a_vouch_ends_with_the_rejoin`, `a_vouch_yields_to_a_later_start`, `so_it_does_while_delays_vary` and `a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it`.
+
+## The slowdown since 0.4.0
+
+Its cause was not found. [The second intake](shape-of-core.md) is unlikely, since only a leader that also has clients uses both. In one pair of runs on a busy host the two builds cost the same, 748 and 749 µs a bid.
