@@ -77,6 +77,7 @@ Gathering for neighbours would add two hops to save part of the members' share, 
 
 Doubling that wait after each answer took the pings from 100 to 16 in the simulator. It is not kept yet, because it changes the random draws of four traps, each of which fails on two or three seeds in eight with or without it:
 `a_vouch_ends_with_the_rejoin`, `a_vouch_yields_to_a_later_start`, `so_it_does_while_delays_vary` and `a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it`.
+In the first one's trace, the leader goes on sending into the connection that it had dialled before the member lost power. A real node ends the whole link once the peer starts afresh, and the simulator's `accept` ends only the half that it replaces.
 
 ## The slowdown since 0.4.0
 
