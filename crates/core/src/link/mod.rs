@@ -3,6 +3,7 @@
 pub(crate) mod beat;
 pub(crate) mod favours;
 pub(crate) mod liveness;
+pub(crate) mod scatter;
 pub(crate) mod strain;
 pub(crate) mod uplink;
 pub(crate) mod watchdog;
@@ -13,6 +14,7 @@ pub(crate) struct Link {
     pub beat: beat::Beat,
     pub tick: beat::Tick,
     pub liveness: liveness::Liveness,
+    pub scatter: scatter::Scatter,
     pub strain: strain::Strain,
     pub watchdog: watchdog::Watchdog,
     pub windows: windows::Windows,

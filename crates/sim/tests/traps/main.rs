@@ -53,6 +53,7 @@ mod restarts;
 mod restless;
 mod revivals;
 mod rooms;
+mod scattered;
 mod seizures;
 mod senders;
 mod shrinking;
