@@ -51,8 +51,6 @@ pub struct Tuning {
     pub duplicates: Rate,
     pub refusals: Rate,
     pub restated_heads: Rate,
-    /// Past this many requests for differing namespaces, a node's leaders gather them in rounds.
-    pub scattered_requests: Rate,
     /// How many nodes get a public namespace's pages from one source. At least 2.
     pub fan_out: usize,
     /// How long relays have to pass a page on.
@@ -171,7 +169,6 @@ impl Default for Tuning {
             duplicates: Rate::new(50_000, 500_000),
             refusals: Rate::new(10_000, 40_000),
             restated_heads: Rate::new(50_000, 200_000),
-            scattered_requests: Rate::new(250, 16),
             fan_out: 32,
             pulse_every: Duration::from_millis(500),
             member_lag: Duration::from_millis(100),

@@ -148,7 +148,6 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         duplicates: [Rate::new(50, 2)],
         refusals: [Rate::new(50, 1)],
         restated_heads: [Rate::new(200, 4)],
-        scattered_requests: [Rate::new(1, 1)],
         fan_out: [2],
         pulse_every: [ms(5), ms(100)],
         member_lag: [ms(1), ms(10)],

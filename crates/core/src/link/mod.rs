@@ -3,7 +3,6 @@
 pub(crate) mod beat;
 pub(crate) mod favours;
 pub(crate) mod liveness;
-pub(crate) mod scatter;
 pub(crate) mod strain;
 pub(crate) mod uplink;
 pub(crate) mod watchdog;
@@ -14,7 +13,6 @@ pub(crate) struct Link {
     pub beat: beat::Beat,
     pub tick: beat::Tick,
     pub liveness: liveness::Liveness,
-    pub scatter: scatter::Scatter,
     pub strain: strain::Strain,
     pub watchdog: watchdog::Watchdog,
     pub windows: windows::Windows,

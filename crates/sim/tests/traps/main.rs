@@ -53,7 +53,6 @@ mod restarts;
 mod restless;
 mod revivals;
 mod rooms;
-mod scattered;
 mod seizures;
 mod senders;
 mod shrinking;

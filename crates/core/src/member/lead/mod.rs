@@ -63,7 +63,6 @@ pub(crate) struct Lead {
     polls: floors::Polls,
     flights: VecDeque<Flight>,
     pacing: Pacing,
-    share: crate::link::scatter::Share,
     /// The credit that it grants to gateways.
     pool: Pool<ShortKey>,
     distances: Distances,
@@ -110,7 +109,6 @@ impl Lead {
             polls: Default::default(),
             flights: VecDeque::new(),
             pacing: Pacing::default(),
-            share: Default::default(),
             pool: Pool::default(),
             distances: Distances::default(),
             echo_at: now,
@@ -135,8 +133,6 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
-        let is_busy = self.pacing.is_busy(host.now.elapsed);
-        self.share.asked(ask.ns(), is_busy, &mut host.link.scatter, &host.tuning, host.now);
         if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
             self.enqueue(ask, host);
         }
@@ -285,10 +281,6 @@ impl Lead {
             }
             if now < due {
                 replica.wake_by(due);
-                break;
-            }
-            if let Some(at) = self.share.waits_until(self.pacing.is_busy(now), &mut host.link.scatter, now) {
-                replica.wake_by(at);
                 break;
             }
             let Some(time) = self.time_to_stamp(replica, host) else {
