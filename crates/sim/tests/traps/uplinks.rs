@@ -3,9 +3,9 @@
 use crate::audience::*;
 use crate::stage::*;
 use keelway_format::wire::{Query, Request};
-use keelway_format::{Action, Change, Role, Token};
+use keelway_format::{Action, Change, Prefix, Role, Token};
 use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, World, ms};
 use std::time::Duration;
 
 const GIVES_WAY: &str = "core.strained_leaders_shed_readers";
@@ -225,6 +225,28 @@ fn a_gateway_that_is_slow_to_take_its_ranges_holds_up_no_other() {
     });
 }
 
+#[test]
+fn a_committee_without_a_majority_slows_no_reader_of_another() {
+    const QUICK: &str = "the healthy committee's namespace is read promptly";
+    for (fail, within_ms) in [(World::kill as fn(&mut World, usize), 1_000), (World::freeze, 4_000)] {
+        needs("core.mute_members_are_not_awaited", QUICK, || {
+            let mut plan = Plan::calm(7, &[&[A, B, C], &[A, E, F]]).near(A, [D]);
+            plan.client.page_entries = 5;
+            let mut stage = Stage::with(plan)?;
+            large_bids(&mut stage, 200)?;
+            let (other, user) = (stage.app_under(Prefix::nth(1, 1)), stage.via(A));
+            stage.make_leader(Prefix::nth(1, 1), A)?;
+            stage.create(A, &other)?;
+            for _ in 0..20 {
+                stage.save(user, other.ns, &other.owner, Action::data(vec![7; 50 * LARGE]))?;
+            }
+            [E, F].into_iter().for_each(|node| fail(&mut stage, node));
+            stage.cut(&[B, C], &[D]);
+            expect(reads_within(&mut stage, D, ms(within_ms))?, QUICK)
+        });
+    }
+}
+
 /// Another namespace has one entry of this size, and is read while many read the auction.
 fn reads_beside_an_archive(mut stage: Stage, bytes: usize) -> Verdict {
     let (lot, user) = (stage.app_under(root()), stage.via(D));
@@ -253,7 +275,7 @@ fn a_small_range_or_policy_does_not_wait_for_the_window() {
     needs("core.small_ranges_pass", IN_TURN, || {
         let mut stage = archive(&[A, B, C], 200)?;
         stage.tell("no sounding is answered, so the window stays shut for seconds");
-        [B, C].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Sounded"]);
+        (B..GATEWAYS.end).for_each(|node| stage.hosts[node].withholds = vec!["Sounded"]);
         reads_beside_an_archive(stage, 10)
     });
 }

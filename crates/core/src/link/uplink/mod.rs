@@ -5,6 +5,7 @@
 //! halves when a sounding has waited, and grows when it has not. What finds no room waits here, where it delays nobody else.
 //! A few small ranges pass a full window, so that a look at a policy does not wait for other readers' pages.
 
+mod fellows;
 mod flight;
 mod gauge;
 mod turns;
@@ -12,13 +13,14 @@ mod waiting;
 
 pub(crate) use crate::messages::notes::Sounding;
 
-use crate::message::{MemberMessage, Message};
+use crate::message::Message;
 use crate::{Output, PeerMessage};
+use fellows::Fellows;
 use flight::Flight;
 use gauge::Gauge;
-use keelway_format::{Directory, Prefix, PublicKey};
+use keelway_format::{Directory, PublicKey};
 use keelway_marks::{mark, rule};
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use waiting::{Parcel, Waiting};
 
@@ -61,17 +63,17 @@ pub(crate) struct Uplink {
     /// The bytes that the sounding which is out follows.
     sounded_bytes: Option<usize>,
     sounded_at: Duration,
-    /// How many answers it needs, and how long each that it has had waited.
+    /// Whose answers would count, how many more it needs, and the longest that one has waited.
+    awaited: Vec<PublicKey>,
     answers_needed: usize,
-    answers: BTreeMap<PublicKey, Duration>,
+    longest_wait: Duration,
     /// The bytes of small ranges that have passed a full window since the last sounding ended.
     passed_bytes: usize,
     wary_until: Duration,
     /// Since when no sounding has found the link clear, and since when that has held with the least window.
     slow_since: Option<Duration>,
     pinched_since: Option<Duration>,
-    /// The committee for which this node has lately sent the most, and by how many bytes. Its members are sounded.
-    busiest: Option<(Prefix, usize)>,
+    fellows: Fellows,
     gauge: Gauge,
     flight: Flight,
     waiting: Waiting,
@@ -81,6 +83,7 @@ impl Uplink {
     /// Moves `outputs` to `sent`, but for what must wait, and adds what has waited and may go now.
     pub fn pass(&mut self, outputs: &mut Vec<Output>, sent: &mut Vec<Output>, cx: Context<'_>) {
         if self.sounded_bytes.is_some() && self.sounded_at + LOST_AFTER <= cx.now {
+            self.awaited.iter().for_each(|node| self.fellows.missed(*node));
             self.end_sounding(LOST_AFTER, cx.patience, cx.now);
         }
         self.flight.lapse(cx.now);
@@ -89,7 +92,7 @@ impl Uplink {
                 sent.push(output);
                 continue;
             };
-            self.note_committee(&message.0);
+            self.fellows.note(&message.0);
             match Parcel::of(to, message, cx.now) {
                 Ok(parcel) if self.waiting.is_empty() && self.has_room() && !parcel.is_large_range() => {
                     self.send(parcel, sent, cx)
@@ -121,15 +124,18 @@ impl Uplink {
             self.unsounded_bytes -= bytes;
             (self.sounded_bytes, self.sounded_at) = (Some(bytes), cx.now);
             // The first answer may be a neighbour's, which has not crossed the link that a certificate must.
-            let fellows = if rule("core.soundings_need_a_majority") { self.fellows(cx).count() } else { 1 };
-            (self.answers_needed, self.answers) = (fellows.div_ceil(2), BTreeMap::new());
+            let fellows =
+                if rule("core.soundings_need_a_majority") { self.fellows.all(cx).count() } else { 1 };
+            (self.awaited, self.longest_wait) = (self.fellows.awaited(cx), Duration::ZERO);
+            self.answers_needed = fellows.div_ceil(2).min(self.awaited.len()).max(1);
             self.sound(Sounding::new(cx.now, false), sent, cx);
-            self.busiest = self.busiest.map(|(committee, lead)| (committee, lead / 2));
+            self.fellows.age();
         }
     }
 
     /// `from` has answered a sounding.
     pub fn sounded(&mut self, from: PublicKey, sounding: Sounding, patience: Duration, now: Duration) {
+        self.fellows.answered(from);
         if sounding.follows_range {
             return self.flight.arrived(from, sounding, now);
         }
@@ -137,11 +143,15 @@ impl Uplink {
         if sounding.is_bare && waited > CLEAR {
             // The delay was not the readers' doing.
             self.wary_until = now;
-        } else if self.sounded_bytes.is_some() && sounding == Sounding::new(self.sounded_at, false) {
-            self.answers.entry(from).or_insert(waited);
-            if self.answers.len() >= self.answers_needed {
-                let longest = self.answers.values().copied().fold(waited, Duration::max);
-                self.end_sounding(longest, patience, now);
+        } else if self.sounded_bytes.is_some()
+            && sounding == Sounding::new(self.sounded_at, false)
+            && self.awaited.contains(&from)
+        {
+            self.awaited.retain(|node| *node != from);
+            (self.answers_needed, self.longest_wait) =
+                (self.answers_needed - 1, self.longest_wait.max(waited));
+            if self.answers_needed == 0 {
+                self.end_sounding(self.longest_wait, patience, now);
             }
         }
     }
@@ -150,6 +160,7 @@ impl Uplink {
     pub fn link_broke(&mut self, node: PublicKey) {
         self.waiting.forget(node);
         self.flight.forget(node);
+        self.fellows.link_broke(node);
     }
 
     /// Whether the last sounding had to wait for the link.
@@ -184,18 +195,13 @@ impl Uplink {
         self.flight.has_room() || !rule("core.strained_leaders_shed_readers")
     }
 
-    fn fellows<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = PublicKey> + use<'a> {
-        let charter = self.busiest.and_then(|(committee, _)| cx.directory.latest(&committee));
-        let members = charter.into_iter().flat_map(|charter| charter.everyone());
-        members.map(|member| member.node).filter(move |node| *node != cx.me)
-    }
-
     fn send(&mut self, parcel: Parcel, sent: &mut Vec<Output>, cx: Context<'_>) {
         // A node with no fellow members has no batch or signature to send.
-        let bytes = if self.fellows(cx).next().is_some() { parcel.bytes } else { 0 };
+        let bytes = if self.fellows.all(cx).next().is_some() { parcel.bytes } else { 0 };
+        self.fellows.last_gateway = Some(parcel.to);
         let is_first = (self.out_bytes()..=self.out_bytes() + bytes).contains(&LEAST_WINDOW_BYTES);
         let is_doubted = self.pinched_since.is_some_and(|since| since + DRAINS_IN <= cx.now);
-        if is_first && self.gauge.renews(self.fellows(cx), is_doubted, cx.now) {
+        if is_first && self.gauge.renews(self.fellows.awaited(cx).into_iter(), is_doubted, cx.now) {
             self.sound(Sounding::new(cx.now, true), sent, cx);
         }
         self.unsounded_bytes += bytes;
@@ -206,7 +212,7 @@ impl Uplink {
     }
 
     fn sound(&mut self, sounding: Sounding, sent: &mut Vec<Output>, cx: Context<'_>) {
-        for node in self.fellows(cx) {
+        for node in BTreeSet::from_iter(self.fellows.all(cx).chain(self.fellows.awaited(cx))) {
             self.gauge.expect(node, cx.now);
             sent.push(Output::Peer(node, PeerMessage(Message::Sound(sounding))));
         }
@@ -232,20 +238,5 @@ impl Uplink {
         self.pinched_since = self.pinched_since.or(Some(now)).filter(|_| is_pinched);
         (self.sounded_bytes, self.passed_bytes) = (None, 0);
         self.flight.slow_until = if is_clear { now.min(self.flight.slow_until) } else { now + LOST_AFTER };
-    }
-
-    /// Keeps [`Uplink::busiest`] by a running majority vote.
-    fn note_committee(&mut self, message: &Message) {
-        let Message::Member(envelope, MemberMessage::Raft(_) | MemberMessage::Signed { .. }) = message else {
-            return;
-        };
-        let bytes = borsh::object_length(message).expect("a message has a length");
-        self.busiest = Some(match self.busiest {
-            Some((committee, lead)) if committee == envelope.committee => {
-                (committee, MOST_WINDOW_BYTES.min(lead + bytes))
-            }
-            Some((committee, lead)) if lead >= bytes => (committee, lead - bytes),
-            _ => (envelope.committee, bytes),
-        });
     }
 }
