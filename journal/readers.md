@@ -1,5 +1,7 @@
 # Gap-free reading lives in the client
 
+> Since 0.5.0 [a follower's gaps cost no batch](one-way-to-read.md).
+
 ## The problem
 A reader must see 1, 2, 3 with nothing missing, through any node, across failovers, however slowly it
 reads, and must never hold up a writer. The usual shape gives each reader a cursor on the node, with two

@@ -1,5 +1,7 @@
 # Relays carry pages, and nothing else
 
+> Since 0.5.0 [the member lists each relay's leaves](one-way-to-read.md), for private namespaces too.
+
 > Since 0.3.0 the grants, pulses and first copies that come from the leader here come from [the gateway's own member](members-face-gateways.md).
 
 ## The problem

@@ -51,7 +51,7 @@ pub struct Tuning {
     pub duplicates: Rate,
     pub refusals: Rate,
     pub restated_heads: Rate,
-    /// How many nodes get a public namespace's pages from one source. At least 2.
+    /// How many gateways get a namespace's pages from one member, and relay them to the rest. At least 2.
     pub fan_out: usize,
     /// How long relays have to pass a page on.
     pub pulse_every: Duration,
@@ -128,7 +128,6 @@ impl Tuning {
             first_credit_bytes,
             large_write_bytes,
             large_out_bytes,
-            fan_out,
             give_up,
             ..
         } = *self;
@@ -138,7 +137,6 @@ impl Tuning {
             first_credit_bytes,
             large_write_bytes,
             large_out_bytes,
-            fan_out,
             give_up,
         }
     }
@@ -169,7 +167,7 @@ impl Default for Tuning {
             duplicates: Rate::new(50_000, 500_000),
             refusals: Rate::new(10_000, 40_000),
             restated_heads: Rate::new(50_000, 200_000),
-            fan_out: 32,
+            fan_out: 16,
             pulse_every: Duration::from_millis(500),
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,

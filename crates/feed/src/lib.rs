@@ -13,21 +13,20 @@
 //! It shows [`Feed::advance`] every section of every namespace that [`Feed::has`], or else starts a new feed. If it
 //! drops a publication, it first tells [`Publication::gateways`] to ask again.
 //!
-//! A public namespace's pages go to the first few gateways, and the rest are told to ask those. They get pulses, by
-//! which to judge their relays. [`Watchers`] lets other members' gateways judge those members.
+//! Pages go to the first few gateways, which relay them to the rest. Those get pulses, by which to judge their relays.
+//! [`Watchers`] lets other members' gateways judge those members.
 
 mod pulses;
 mod subscribers;
+mod tree;
 mod watchers;
 
 pub use watchers::Watchers;
 
-use keelway_format::{Certified, Frontier, Head, NsId, Page, PublicKey, Run, Time};
+use keelway_format::{Frontier, NsId, Page, PublicKey, Run};
 use keelway_marks::rule;
-use keelway_peer::{Outlook, RELAYS_OFFERED, Reader, ToGateway};
+use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use pulses::Pulses;
-use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -45,22 +44,9 @@ pub struct Feed {
 pub struct Publication {
     /// The tree before the section.
     left: Frontier,
-    is_public: bool,
     ended: Vec<(PublicKey, Vec<Reader>)>,
     /// The gateways that get its entries from here.
-    direct: Vec<PublicKey>,
-    /// Whether others get them from relays.
-    is_relayed: bool,
-}
-
-/// A section of a batch that has its certificate.
-pub struct Section<'a> {
-    pub head: &'a Certified<Head>,
-    /// The latest that the time may be, if the head's may be early.
-    pub latest: Option<Time>,
-    /// The tree after the section.
-    pub tree: &'a Frontier,
-    pub entries: Run,
+    copies: Vec<(PublicKey, Part)>,
 }
 
 /// A copy for a page. A run is cut from a whole batch, all of which a page that waits for a slow reader would keep
@@ -76,12 +62,12 @@ pub fn detached(run: &Run) -> Run {
 impl Publication {
     /// How many gateways get its page from here.
     pub fn copies(&self) -> usize {
-        self.direct.len()
+        self.copies.len()
     }
 
     /// The gateways that would miss something without it. Those behind relays find out from the next pulse.
     pub fn gateways(&self) -> impl Iterator<Item = PublicKey> {
-        self.ended.iter().map(|(gateway, _)| *gateway).chain(self.direct.iter().copied())
+        self.ended.iter().map(|(gateway, _)| *gateway).chain(self.copies.iter().map(|(gateway, _)| *gateway))
     }
 }
 
@@ -96,37 +82,28 @@ impl Feed {
 
     /// The gateways that follow `ns`, by relays too.
     pub fn gateways_of(&self, ns: NsId) -> impl Iterator<Item = PublicKey> {
-        self.namespaces.get(&ns).into_iter().flat_map(Subscribers::all)
+        self.namespaces.get(&ns).into_iter().flat_map(|subscribers| subscribers.gateways.all())
     }
 
-    /// Adds a reader from the section after `tree` on. `fan_out` is given if the namespace is public there, and the
-    /// gateway may then grant any reader until it is told that those with no key have ended.
-    pub fn subscribe(
-        &mut self,
-        gateway: PublicKey,
-        ns: NsId,
-        reader: Reader,
-        tree: &Frontier,
-        fan_out: Option<usize>,
-    ) {
+    /// Adds a reader from the section after `tree` on. For one with no key, the gateway may grant any reader until it
+    /// is told that this one has ended.
+    pub fn subscribe(&mut self, gateway: PublicKey, is_own: bool, ns: NsId, reader: Reader, tree: &Frontier) {
         let subscribers = self.namespaces.entry(ns).or_insert_with(|| Subscribers::new(tree.clone()));
         assert_eq!(subscribers.tree.size(), tree.size(), "a feed is shown every section");
-        subscribers.add(gateway, reader, fan_out);
+        subscribers.add(gateway, is_own, reader);
     }
 
-    /// What a gateway that subscribes to a public namespace is told before its grant.
-    pub fn directions(
-        &self,
-        gateway: PublicKey,
-        ns: NsId,
-        me: PublicKey,
-        random: &mut impl Rng,
-    ) -> ToGateway {
-        let full = self.namespaces.get(&ns).filter(|subscribers| subscribers.is_relayed_to(gateway));
-        let others = full.into_iter().flat_map(Subscribers::direct).filter(|node| *node != me);
-        let mut relays = others.sample(random, RELAYS_OFFERED);
-        relays.shuffle(random);
-        ToGateway::Public { ns, relays }
+    /// An empty page at the last certified head, if the gateway follows for this reader.
+    pub fn certified_for(&self, gateway: PublicKey, ns: NsId, reader: Reader) -> Option<&(Arc<Page>, Terms)> {
+        self.namespaces.get(&ns).filter(|subscribers| subscribers.serves(gateway, reader))?.certified.as_ref()
+    }
+
+    /// Pages do not reach `leaf`, which blames `relay`.
+    pub fn unrelay(&mut self, leaf: PublicKey, ns: NsId, relay: Option<PublicKey>, fan_out: usize) {
+        if let Some(Subscribers { gateways, .. }) = self.namespaces.get_mut(&ns) {
+            relay.into_iter().for_each(|relay| gateways.demote(relay, leaf, fan_out));
+            gateways.tell_again(leaf);
+        }
     }
 
     pub fn unsubscribe(&mut self, gateway: PublicKey, ns: NsId) {
@@ -141,7 +118,7 @@ impl Feed {
     pub fn take(&mut self, ids: RangeInclusive<NsId>) -> Vec<(PublicKey, NsId)> {
         let mut taken = Vec::new();
         for (ns, subscribers) in self.namespaces.extract_if(ids, |_, _| true) {
-            taken.extend(subscribers.all().map(|gateway| (gateway, ns)));
+            taken.extend(subscribers.gateways.all().map(|gateway| (gateway, ns)));
             self.deserted.push(ns);
         }
         taken
@@ -160,40 +137,51 @@ impl Feed {
         ns: NsId,
         tree: &Frontier,
         has_change: bool,
+        fan_out: usize,
         may_read: impl Fn(&Reader) -> bool,
     ) -> Option<Publication> {
         let subscribers = self.namespaces.get_mut(&ns).filter(|known| known.tree.size() < tree.size())?;
         let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
         let ended = if has_change && !is_public { subscribers.keep_readers(may_read) } else { Vec::new() };
-        let (direct, is_relayed) = (subscribers.direct().collect(), subscribers.has_relays());
+        let copies = subscribers.gateways.route(tree.size(), fan_out);
         if !ended.is_empty() {
             self.retain(ns..=ns, |_| {});
         }
-        Some(Publication { left, is_public, ended, direct, is_relayed })
+        Some(Publication { left, ended, copies })
     }
 
-    /// Sends a publication. A pulse for it, if it needs one, goes out at `pulse_at`.
+    /// Takes in a section's certified head, as an empty page.
+    pub fn certify(&mut self, end: &Arc<Page>, terms: Terms) {
+        if let Some(subscribers) = self.namespaces.get_mut(&end.head.item.ns) {
+            subscribers.certified = Some((end.clone(), terms));
+        }
+    }
+
+    /// Sends a section's entries, after which `end` is an empty page. A pulse, if it needs one, goes out at `pulse_at`.
     pub fn publish(
         &mut self,
-        publication: Publication,
-        section: Section<'_>,
+        Publication { left, ended, copies }: Publication,
+        (entries, end, terms): (Run, &Arc<Page>, Terms),
         (outlook, pulse_at): (Outlook, Duration),
         mut send: impl FnMut(PublicKey, ToGateway),
     ) {
-        let Publication { left, is_public, ended, direct, is_relayed } = publication;
-        let page = |left, runs| Arc::new(Page { left, runs, right: Vec::new(), head: section.head.clone() });
         for (gateway, readers) in ended {
-            send(gateway, ToGateway::Ended { ns: section.head.item.ns, readers });
+            send(gateway, ToGateway::Ended { ns: end.head.item.ns, readers });
         }
-        if is_relayed {
-            self.pulses.add(page(section.tree.clone(), Vec::new()), pulse_at);
+        if copies.iter().any(|(_, part)| matches!(part, Part::Relay(leaves) if !leaves.is_empty())) {
+            self.pulses.add(end.clone(), pulse_at);
         }
-        if direct.is_empty() {
+        if copies.is_empty() {
             return;
         }
-        let page = page(left, vec![detached(&section.entries)]);
-        for gateway in direct {
-            send(gateway, ToGateway::Page { page: page.clone(), is_public, latest: section.latest, outlook });
+        let page = Arc::new(Page {
+            left,
+            runs: vec![detached(&entries)],
+            right: Vec::new(),
+            head: end.head.clone(),
+        });
+        for (gateway, part) in copies {
+            send(gateway, ToGateway::Page { page: page.clone(), terms, part, outlook });
         }
     }
 
@@ -217,7 +205,7 @@ impl Feed {
     fn retain(&mut self, ids: RangeInclusive<NsId>, mut change: impl FnMut(&mut Subscribers)) {
         let emptied = self.namespaces.extract_if(ids, |_, subscribers| {
             change(subscribers);
-            subscribers.all().next().is_none()
+            subscribers.gateways.all().next().is_none()
         });
         self.deserted.extend(emptied.map(|(ns, _)| ns));
     }

@@ -1,46 +1,39 @@
 //! One namespace's subscribers.
 
-use keelway_format::{Frontier, PublicKey};
-use keelway_marks::{mark, rule};
-use keelway_peer::Reader;
+use crate::tree::Tree;
+use keelway_format::{Frontier, Page, PublicKey};
+use keelway_marks::rule;
+use keelway_peer::{Reader, Terms};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 pub(crate) struct Subscribers {
-    /// The tree after the last section that the feed has seen.
+    /// The Merkle tree after the last section that the feed has seen.
     pub tree: Frontier,
+    /// An empty page at the last head that was certified here.
+    pub certified: Option<(Arc<Page>, Terms)>,
+    pub gateways: Tree,
     readers: BTreeSet<(PublicKey, Reader)>,
-    /// The gateways that get pages from here.
-    direct: Vec<PublicKey>,
-    /// Those that get them from relays.
-    relayed: BTreeSet<PublicKey>,
 }
 
 impl Subscribers {
     pub fn new(tree: Frontier) -> Self {
-        Self { tree, readers: BTreeSet::new(), direct: Vec::new(), relayed: BTreeSet::new() }
+        Self { tree, certified: None, gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
-    /// See [`crate::Feed::subscribe`].
-    pub fn add(&mut self, gateway: PublicKey, reader: Reader, fan_out: Option<usize>) {
+    pub fn add(&mut self, gateway: PublicKey, is_own: bool, reader: Reader) {
+        if !self.has(gateway) {
+            self.gateways.add(gateway, is_own);
+        }
         self.readers.insert((gateway, reader));
-        self.readers.extend(fan_out.map(|_| (gateway, None)));
-        if self.direct.contains(&gateway) {
-            return;
-        }
-        if fan_out.is_some_and(|most| self.direct.len() >= most) {
-            mark("feed.source_full");
-            self.relayed.insert(gateway);
-        } else {
-            self.relayed.remove(&gateway);
-            self.direct.push(gateway);
-        }
     }
 
     pub fn remove(&mut self, gateway: PublicKey) {
-        let its = (gateway, None)..=(gateway, Some(PublicKey([0xff; 32])));
-        self.readers.extract_if(its, |_| true).for_each(drop);
-        self.direct.retain(|one| *one != gateway);
-        self.relayed.remove(&gateway);
+        if self.has(gateway) {
+            let its = (gateway, None)..=(gateway, Some(PublicKey([0xff; 32])));
+            self.readers.extract_if(its, |_| true).for_each(drop);
+            self.gateways.remove(gateway);
+        }
     }
 
     /// Holds the readers against a private policy. Returns those that have ended, by gateway.
@@ -48,27 +41,24 @@ impl Subscribers {
         let has_ended =
             |(_, reader): &(PublicKey, Reader)| !may_read(reader) && rule("feed.readers_end_in_the_stream");
         let ended: Vec<_> = self.readers.extract_if(.., has_ended).collect();
-        self.direct.extend(std::mem::take(&mut self.relayed));
-        self.direct.retain(|gateway| {
-            self.readers.range((*gateway, None)..).next().is_some_and(|(next, _)| next == gateway)
-        });
-        let by_gateway = ended.chunk_by(|a, b| a.0 == b.0);
-        by_gateway.map(|ended| (ended[0].0, ended.iter().map(|(_, reader)| *reader).collect())).collect()
+        let of_gateway = |ended: &[(PublicKey, Reader)]| {
+            let gateway = ended[0].0;
+            if !self.has(gateway) {
+                self.gateways.remove(gateway);
+            } else if rule("feed.relays_overtake_no_revocation") {
+                self.gateways.tell_again(gateway);
+            }
+            (gateway, ended.iter().map(|(_, reader)| *reader).collect())
+        };
+        ended.chunk_by(|a, b| a.0 == b.0).map(of_gateway).collect()
     }
 
-    pub fn direct(&self) -> impl Iterator<Item = PublicKey> {
-        self.direct.iter().copied()
+    /// Whether the gateway follows for this reader, or for anybody.
+    pub fn serves(&self, gateway: PublicKey, reader: Reader) -> bool {
+        [reader, None].iter().any(|reader| self.readers.contains(&(gateway, *reader)))
     }
 
-    pub fn all(&self) -> impl Iterator<Item = PublicKey> {
-        self.direct.iter().chain(&self.relayed).copied()
-    }
-
-    pub fn has_relays(&self) -> bool {
-        !self.relayed.is_empty()
-    }
-
-    pub fn is_relayed_to(&self, gateway: PublicKey) -> bool {
-        self.relayed.contains(&gateway)
+    fn has(&self, gateway: PublicKey) -> bool {
+        self.readers.range((gateway, None)..).next().is_some_and(|(next, _)| *next == gateway)
     }
 }

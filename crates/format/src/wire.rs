@@ -57,7 +57,7 @@ pub enum Request {
     },
 }
 
-/// Every query is answered from a head that was certified after the query reached the leader.
+/// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.
 /// For a namespace that does not exist, that head has size 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -81,6 +81,9 @@ pub enum Query {
     /// they are all held against a retention's age at the time of the first. Otherwise a log whose entries age out
     /// steadily could not be read from its floor, which would have aged out whenever it was asked for.
     ReadOn { from: Seq, limit: u32, read: u64 },
+    /// As `Read`, for entries that a follow of this connection has been told of and lacks. While that follow stands
+    /// granted to the same key, its grant is the judgement, and the page's head need only cover the page.
+    Fill { from: Seq, limit: u32 },
 }
 
 impl Query {
@@ -95,9 +98,13 @@ impl Query {
     /// Asks for the decree that the namespace is under now. A node that knows of none declines.
     pub const PRESENT_DECREE: Self = Self::Decree { era: 0 };
 
-    /// The same query, but a `Read` in place of a `ReadOn`.
+    /// The same query, but a `Read` in place of a `ReadOn` or a `Fill`.
     pub fn plain(self) -> Self {
-        if let Self::ReadOn { from, limit, .. } = self { Self::Read { from, limit } } else { self }
+        if let Self::ReadOn { from, limit, .. } | Self::Fill { from, limit } = self {
+            Self::Read { from, limit }
+        } else {
+            self
+        }
     }
 
     /// Whether a [`Reply::Located`] answers it.

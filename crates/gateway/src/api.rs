@@ -28,8 +28,6 @@ pub struct Limits {
     pub large_write_bytes: usize,
     /// The large writes that may be out to one committee.
     pub large_out_bytes: usize,
-    /// How many nodes get a public namespace's pages from this one.
-    pub fan_out: usize,
     /// How long a committee may give no answer at all before its requests are declined.
     pub give_up: Duration,
 }

@@ -6,7 +6,9 @@
 //! arrivals cost the committee a few queries.
 
 use crate::digest::{Digest, join};
+use crate::fills::Fills;
 use crate::outbox::Outbox;
+use crate::recent::Recent;
 use crate::relay::Relay;
 use crate::sessions::{Call, Open};
 use crate::{Context, Way};
@@ -31,7 +33,6 @@ pub(crate) struct Crowd {
     /// The riders that are not granted yet.
     pub waiting: BTreeSet<Call>,
     scout: Option<Scout>,
-    pub relay: Relay,
     digest: Digest,
 }
 
@@ -67,6 +68,10 @@ pub(crate) struct Follows {
     scouts: BTreeMap<Tag, NsId>,
     /// When each crowd may be sent the page that is held for it.
     digests: BTreeSet<(Duration, NsId)>,
+    /// The namespaces of which this gateway is a leaf.
+    pub relays: BTreeMap<NsId, Relay>,
+    pub recent: Recent,
+    pub fills: Fills,
 }
 
 impl Follows {
@@ -101,6 +106,8 @@ impl Follows {
             self.disband(ns, out);
             self.sizes.remove(&ns);
             self.periods.remove(&ns);
+            self.relays.remove(&ns);
+            self.recent.forget(ns);
         }
         was_last
     }
@@ -167,7 +174,7 @@ impl Follows {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.digests.first().map(|(due, _)| *due)
+        self.digests.first().map(|(due, _)| *due).into_iter().chain(self.recent.deadline()).min()
     }
 
     fn send_digest(&mut self, ns: NsId, out: &mut Outbox, now: Duration) {
@@ -222,9 +229,7 @@ impl Follows {
             self.flush(ns, out);
         }
         self.recall_scout(ns);
-        if let Some(crowd) = self.crowds.remove(&ns) {
-            crowd.relay.end(ns, out);
-        }
+        self.crowds.remove(&ns);
     }
 
     /// Notes that a scout goes to `member` under `tag`. False if the crowd needs none, or has one that may yet return.

@@ -9,6 +9,7 @@
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
+//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, or from a member's disk.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
 mod api;
@@ -17,16 +18,19 @@ mod barred;
 mod canaries;
 mod credit;
 mod digest;
+mod fills;
 mod follows;
 mod goodwill;
 mod outbox;
 mod pages;
 mod passes;
+mod recent;
 mod relay;
 mod route;
 mod routes;
 mod scrutiny;
 mod sessions;
+mod slices;
 mod witnesses;
 
 pub use api::{Context, Counters, Limits, Output};
@@ -64,6 +68,8 @@ enum Way {
     Overdrawn,
     /// A follow that its crowd's subscription stands for.
     Rides,
+    /// A fill that a member reads from its disk, or that waits for such a one.
+    Fills,
 }
 
 #[derive(Clone, Copy)]
@@ -209,7 +215,7 @@ impl Gateway {
             return;
         }
         // A page must not reach a follow whose grant an earlier message has voided.
-        if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed(_)) {
+        if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed { .. }) {
             self.resend_void(cx);
         }
         if matches!(&message, ToGateway::Answer { reply: Reply::Page { page, .. }, .. } if !page.runs.is_empty())
@@ -232,6 +238,7 @@ impl Gateway {
             ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
                 (SCOUT, reply) => self.on_grant((committee, from), reply, cx),
+                (session, reply) if self.takes_fetched((committee, from), session, &reply, cx) => {}
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
@@ -243,31 +250,26 @@ impl Gateway {
             ToGateway::Lagging(committee) => {
                 self.routes.change(committee, |route| route.lagging(from, out, cx))
             }
-            ToGateway::Page { page, is_public, latest, outlook } => {
-                self.on_page(from, &page, (is_public, latest), outlook, cx)
+            ToGateway::Page { page, terms, part, outlook } => {
+                self.on_page(from, &page, (terms, &part), outlook, cx)
             }
             ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
-            ToGateway::Public { ns, relays } => self.on_public(from, ns, relays, cx),
+            ToGateway::Terms(ns, terms) => self.on_terms(from, ns, terms, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
             ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
-            ToGateway::Join(ns) => self.on_join(from, ns),
-            ToGateway::Leave(ns) => {
-                _ = self.follows.crowds.entry(ns).and_modify(|crowd| crowd.relay.drop_child(from))
-            }
-            ToGateway::Relayed(page) => self.on_relayed(from, &page, cx),
-            ToGateway::Elsewhere { ns, relays } => self.on_elsewhere(from, ns, relays, cx),
+            ToGateway::Relayed { page, terms, since } => self.on_relayed(from, &page, terms, since, cx),
         }
     }
 
     /// The link to `node` has broken.
     pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node, cx.now);
+        self.relay_down(node, cx);
         self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
     }
 
     /// `node` can be reached, but messages to or from it have been lost.
     pub fn link_lost_messages(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node, cx.now);
+        self.relay_down(node, cx);
         self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
     }
 
@@ -278,7 +280,7 @@ impl Gateway {
 
     /// A node that is watched has not answered a ping.
     pub fn silent(&mut self, node: PublicKey, cx: Context<'_>) {
-        self.relay_down(node, cx.now);
+        self.relay_down(node, cx);
         if rule("gateway.silent_members_are_left") {
             self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
         }
@@ -328,6 +330,8 @@ impl Gateway {
             }
             route.credit.holds_any()
         });
+        self.wake_fills(cx);
+        self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
         self.follows.send_digests(&mut self.out, cx.now);
         self.out.send_bundles(cx.now);
@@ -363,6 +367,9 @@ impl Gateway {
 
     /// Sends a request that its route has counted, or leaves it until the route has a member.
     fn send(&mut self, call: Call, cx: Context<'_>) {
+        if self.takes_fill(call, cx) {
+            return;
+        }
         let open = self.sessions.get_mut(call).expect("it is open");
         let route = self.routes.of(open.committee);
         let kind = match &open.ask.what {
@@ -407,7 +414,7 @@ impl Gateway {
                 self.out.counters.writes_held += 1;
                 self.holding.insert(open.committee);
             }
-            Way::Rides | Way::Parked => {}
+            Way::Rides | Way::Parked | Way::Fills => {}
         }
     }
 
@@ -425,6 +432,7 @@ impl Gateway {
                 note(&mut self.eased, open.ask.ns());
                 self.routes.of(open.committee).credit.leave(open, &self.limits)
             }
+            Way::Fills => self.follows.fills.leave(open),
             Way::Rides => self.follows.leave_crowd(open.ask.ns(), open.call()),
         }
         if let Some(member) = open.sent_to {

@@ -1,17 +1,14 @@
 //! What a gateway does with grants and live pages, from members and from relays.
 
 use crate::follows::SCOUT;
-use crate::relay::Pulse;
-use crate::scrutiny::check_page;
-use crate::sessions::Open;
+use crate::sessions::{Call, Open};
 use crate::{Answer, Context, Gateway, Output, Way};
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Time};
+use keelway_format::{Head, NsId, Page, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Question, Reader, ToGateway, ToMember, What};
+use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Part, Question, Reader, Terms, ToMember, What};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 impl Gateway {
     pub(crate) fn send_scouts(&mut self, cx: Context<'_>) {
@@ -49,13 +46,12 @@ impl Gateway {
             && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
         {
             let Head { ns, size, .. } = page.head.item;
-            if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
-                crowd.relay.grant_at(size);
-            }
+            let is_alone = self.follows.audience(ns).next().is_none();
+            self.follows.recent.grant_at(ns, size, is_alone);
             if self.follows.has(ns) {
                 self.follows.tell(page);
             }
-            if self.follows.has(ns) && self.follows.audience(ns).next().is_none() {
+            if self.follows.has(ns) && is_alone {
                 self.witnesses.start(ns, from, size, &mut self.out, cx.now);
             }
         }
@@ -77,7 +73,7 @@ impl Gateway {
         let Reply::Page { page, .. } = reply else {
             mark("core.scout_declined");
             self.follows.disband(ns, &mut self.out);
-            return self.resend_follows(ns, |open| open.way == Way::Rides, cx);
+            return self.resend(self.pick_follows(ns, |open| open.way == Way::Rides), cx);
         };
         for call in self.follows.crowds[&ns].waiting.clone() {
             let open = self.sessions.get(call).expect("a rider leaves its crowd when it is closed");
@@ -93,7 +89,7 @@ impl Gateway {
     }
 
     /// Whether `from` is the member that this gateway follows the namespace at. If not, it is told to stop.
-    fn is_source(&mut self, from: PublicKey, page: &Page, cx: Context<'_>) -> bool {
+    pub(crate) fn is_source(&mut self, from: PublicKey, page: &Page, cx: Context<'_>) -> bool {
         let (ns, committee) = (page.head.item.ns, page.head.certificate.statement.committee);
         let is_source = self.follows.has(ns)
             && (self.routes.source_of(ns, cx) == Some(from) || !rule("gateway.pages_come_from_the_source"));
@@ -110,29 +106,38 @@ impl Gateway {
         &mut self,
         from: PublicKey,
         page: &Arc<Page>,
-        (is_public, latest): (bool, Option<Time>),
+        (terms, part): (Terms, &Part),
         outlook: Outlook,
         cx: Context<'_>,
     ) {
-        let Head { ns, time, .. } = page.head.item;
-        if !self.is_source(from, page, cx) {
-            return;
+        if self.is_source(from, page, cx) {
+            self.pass_on(page, terms, part, cx);
+            self.take_part(from, page.head.item, part);
+            self.hand_out(from, page, terms, cx);
+            let committee = cx.directory.owner(page.head.item.ns).committee;
+            self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
         }
+    }
+
+    /// Gives a live page to its readers. The news of every reader that it ends has come before it.
+    pub(crate) fn hand_out(&mut self, source: PublicKey, page: &Arc<Page>, terms: Terms, cx: Context<'_>) {
+        let Head { ns, time, .. } = page.head.item;
+        // A relay's word must neither start a new era nor make the time earlier.
+        let terms =
+            Terms { era: page.head.certificate.statement.era(), latest: terms.latest.max(time), ..terms };
         // The follows whose tokens a private page may have outlived are asked for again instead.
-        if !is_public && rule("core.follows_end_with_tokens") {
-            let latest = latest.filter(|_| rule("gateway.follows_end_at_a_doubtful_time"));
-            let expired = self.follows.expired(ns, time, time.max(latest.unwrap_or(time)));
+        if !terms.is_public && rule("core.follows_end_with_tokens") {
+            let latest = if rule("gateway.follows_end_at_a_doubtful_time") { terms.latest } else { time };
+            let expired = self.follows.expired(ns, time, latest);
             self.resend(expired, cx);
         }
+        self.follows.recent.heed(ns, source, terms, cx.now);
+        self.follows.recent.keep_live(page, cx.now);
         self.follows.publish(page, &mut self.out, cx.now);
-        if !is_public {
+        if !terms.is_public {
             // A private page is only for those who are granted now.
             self.follows.flush(ns, &mut self.out);
-        } else if let Some(crowd) = self.follows.crowds.get_mut(&ns) {
-            crowd.relay.pass_on(page, &mut self.out);
         }
-        let committee = cx.directory.owner(ns).committee;
-        self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
     }
 
     /// A member has cut these readers off. They are asked for again, which brings them the reason.
@@ -148,115 +153,25 @@ impl Gateway {
         let is_ended = |open: &Open| {
             (is_private && open.way == Way::Rides) || (open.sent_to == Some(from) && is_named(open))
         };
-        self.resend_follows(ns, is_ended, cx);
-    }
-
-    fn resend_follows(&mut self, ns: NsId, pick: impl Fn(&Open) -> bool, cx: Context<'_>) {
-        let calls = self.follows.of(ns).filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect();
-        self.resend(calls, cx);
-    }
-
-    pub(crate) fn on_public(&mut self, from: PublicKey, ns: NsId, relays: Vec<PublicKey>, cx: Context<'_>) {
-        if !self.follows.has(ns) || self.routes.source_of(ns, cx) != Some(from) {
-            return;
-        }
-        let relay = &mut self.follows.crowds.entry(ns).or_default().relay;
-        if relays.is_empty() {
-            relay.leave(ns, &mut self.out);
-        } else if relay.source.is_none() && relay.join_one(ns, relays, &mut self.out, cx) {
-            self.follows.restless.insert(ns);
+        let ended = self.pick_follows(ns, is_ended);
+        // This news may have overtaken a relay's last pages, which the readers are owed.
+        if self.follows.relays.contains_key(&ns) && rule("gateway.leaves_read_arrears") {
+            self.move_on(ended, cx);
+        } else {
+            self.resend(ended, cx);
         }
     }
 
-    pub(crate) fn on_pulse(&mut self, from: PublicKey, page: &Arc<Page>, cx: Context<'_>) {
-        let Head { ns, size, .. } = page.head.item;
-        if !(rule("core.relays_have_pulses") && self.is_source(from, page, cx)) {
-            return;
-        }
-        // With no crowd, the namespace has turned private, or this node has been declined a scout.
-        let pulse = self.follows.crowds.get_mut(&ns).map_or(Pulse::News, |crowd| crowd.relay.pulse(size));
-        if pulse != Pulse::Level {
-            self.follows.publish(page, &mut self.out, cx.now);
-        }
-        if pulse == Pulse::Withheld {
-            mark("core.relay_behind");
-            self.replace_relay(ns);
-        }
+    fn pick_follows(&self, ns: NsId, pick: impl Fn(&Open) -> bool) -> Vec<Call> {
+        self.follows.of(ns).filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect()
     }
 
-    pub(crate) fn on_join(&mut self, from: PublicKey, ns: NsId) {
-        match self.follows.crowds.get_mut(&ns) {
-            Some(crowd) => crowd.relay.adopt(ns, from, self.limits.fan_out, &mut self.out),
-            None => self.out.tell_gateway(from, ToGateway::Elsewhere { ns, relays: Vec::new() }),
-        }
-    }
-
-    pub(crate) fn on_elsewhere(
-        &mut self,
-        from: PublicKey,
-        ns: NsId,
-        relays: Vec<PublicKey>,
-        cx: Context<'_>,
-    ) {
-        if let Some(crowd) = self.follows.crowds.get_mut(&ns)
-            && crowd.relay.source.take_if(|source| *source == from).is_some()
-            && crowd.relay.join_one(ns, relays, &mut self.out, cx)
-        {
-            self.follows.restless.insert(ns);
-        }
-    }
-
-    pub(crate) fn on_relayed(&mut self, from: PublicKey, page: &Arc<Page>, cx: Context<'_>) {
-        let Head { ns, size, .. } = page.head.item;
-        let crowd = self.follows.crowds.get_mut(&ns).filter(|crowd| crowd.relay.source == Some(from));
-        let Some(crowd) = crowd else { return self.out.tell_gateway(from, ToGateway::Leave(ns)) };
-        if size <= crowd.relay.size {
-            return;
-        }
-        match check_page(page, cx) {
-            // A move is no forgery. If the member knows of no such charter either, its next pulse ends the wait.
-            Err(ProofError::UnknownCharter { .. }) if rule("gateway.relayed_pages_wait_for_charters") => {
-                mark("gateway.relayed_page_waits");
-                let is_first = crowd.relay.unproved.replace(page.clone()).is_none();
-                if let Some(member) = self.routes.source_of(ns, cx).filter(|_| is_first) {
-                    self.out.tell_member(member, ToMember::Who(cx.directory.owner(ns).committee));
-                }
-                return;
+    pub(crate) fn on_terms(&mut self, from: PublicKey, ns: NsId, terms: Terms, cx: Context<'_>) {
+        if self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from) {
+            self.follows.recent.heed(ns, from, terms, cx.now);
+            if terms.is_public {
+                self.follows.crowds.entry(ns).or_default();
             }
-            Err(_) if rule("core.relays_are_checked") => {
-                mark("core.relay_lied");
-                return self.replace_relay(ns);
-            }
-            _ => {}
         }
-        self.witnesses.brought(ns, size, cx.now);
-        self.out.counters.relayed_pages += 1;
-        crowd.relay.pass_on(page, &mut self.out);
-        self.follows.publish(page, &mut self.out, cx.now);
-    }
-
-    /// Takes up the relayed pages that waited for these committees' charters.
-    pub(crate) fn check_unproved(&mut self, committees: &BTreeSet<Prefix>, cx: Context<'_>) {
-        let is_due = |page: &mut Arc<Page>| committees.contains(&page.head.certificate.statement.committee);
-        let relays = self.follows.crowds.values_mut().map(|crowd| &mut crowd.relay);
-        let due: Vec<_> =
-            relays.filter_map(|relay| relay.source.zip(relay.unproved.take_if(is_due))).collect();
-        due.into_iter().for_each(|(source, page)| self.on_relayed(source, &page, cx));
-    }
-
-    fn replace_relay(&mut self, ns: NsId) {
-        self.follows.crowds.entry(ns).or_default().relay.shun_source(ns, &mut self.out);
-        self.follows.restless.insert(ns);
-    }
-
-    /// Takes `node` out of every tree, and replaces it as a witness.
-    pub(crate) fn relay_down(&mut self, node: PublicKey, now: Duration) {
-        self.witnesses.dismiss(|(_, witness)| witness == node, now);
-        let mut orphans = Vec::new();
-        for (ns, crowd) in &mut self.follows.crowds {
-            crowd.relay.drop_child(node);
-            orphans.extend((crowd.relay.source == Some(node)).then_some(*ns));
-        }
-        orphans.into_iter().for_each(|ns| self.replace_relay(ns));
     }
 }

@@ -1,127 +1,124 @@
-//! A gateway's place in the tree that spreads one public namespace's live pages.
+//! A gateway's part in spreading live pages, as its member has dealt it.
 //!
-//! A source serves so many nodes, and then names some of them in its place. Only pages go down the tree: every grant,
-//! and every end of one, still comes from a member. A private page never enters it.
+//! A relay passes each page to the leaves that come with it. Every grant, and every end of one, still comes from a member.
 //!
 //! No relay is trusted. Its pages are checked before any reader sees them, and the member now and then sends a pulse,
-//! which is a head that has had time to arrive. A node whose relay dies, forges a page or is behind a pulse asks the
+//! which is a head that has had time to arrive. A leaf whose relay dies, forges a page or is behind a pulse asks the
 //! member for another. Its readers have the pulse, and fetch what they lack.
 
-use crate::Context;
-use crate::outbox::Outbox;
-use keelway_format::{NsId, Page, PublicKey, Seq};
+use crate::scrutiny::check_page;
+use crate::{Context, Gateway};
+use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Seq};
 use keelway_marks::{mark, rule};
-use keelway_peer::{RELAYS_OFFERED, ToGateway};
-use rand::seq::IteratorRandom;
+use keelway_peer::{Part, Terms, ToGateway, ToMember};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-/// How many relays a node asks between two pulses, so that a search always ends.
-const TRIES: u8 = 16;
-
-#[derive(Default)]
+/// Where a leaf gets one namespace's pages.
 pub(crate) struct Relay {
-    /// None if pages come from a member, or from nowhere yet.
-    pub source: Option<PublicKey>,
-    /// Whether the source has been there for less than a pulse, and so may not have had that head.
-    is_new: bool,
-    /// The last source that failed.
-    shunned: Option<PublicKey>,
-    tries: u8,
-    /// The largest head that has gone to all of this node's readers.
-    pub size: Seq,
-    /// The source's latest page, if it is certified under a charter that this node has yet to learn.
-    pub unproved: Option<Arc<Page>>,
-    children: Vec<PublicKey>,
+    node: PublicKey,
+    /// The member that named it, and the size of the page that did so.
+    named: (PublicKey, Seq),
+    /// Its latest page, if that is certified under a charter that this node has yet to learn.
+    unproved: Option<(Arc<Page>, Terms)>,
 }
 
-/// What a pulse shows.
-#[derive(PartialEq, Eq)]
-pub(crate) enum Pulse {
-    Level,
-    /// The readers lack this head, which is not the source's fault.
-    News,
-    Withheld,
-}
-
-impl Relay {
-    pub fn end(mut self, ns: NsId, out: &mut Outbox) {
-        self.leave(ns, out);
-        for child in self.children {
-            out.tell_gateway(child, ToGateway::Elsewhere { ns, relays: Vec::new() });
+impl Gateway {
+    /// Passes the source's page to the leaves that come with it.
+    pub(crate) fn pass_on(&mut self, page: &Arc<Page>, terms: Terms, part: &Part, cx: Context<'_>) {
+        if let Part::Relay(leaves) = part {
+            for &(leaf, since) in leaves.iter().filter(|(leaf, _)| cx.nodes.contains_key(leaf)) {
+                self.out.tell_gateway(leaf, ToGateway::Relayed { page: page.clone(), terms, since });
+            }
         }
     }
 
-    /// A follow starts at this size. A relay's page may have overtaken its grant, and then the next pulse makes up for it.
-    pub fn grant_at(&mut self, size: Seq) {
-        if rule("core.grants_lower_the_mark") {
-            self.size = self.size.min(size);
-        }
-    }
-
-    pub fn leave(&mut self, ns: NsId, out: &mut Outbox) {
-        self.unproved = None;
-        if let Some(source) = self.source.take() {
-            out.tell_gateway(source, ToGateway::Leave(ns));
-        }
-    }
-
-    /// Leaves a source that has failed. The caller asks the member for another.
-    pub fn shun_source(&mut self, ns: NsId, out: &mut Outbox) {
-        out.counters.relays_replaced += u64::from(self.source.is_some());
-        self.shunned = self.source.or(self.shunned);
-        self.leave(ns, out);
-    }
-
-    /// Returns whether the member must be asked for other relays.
-    pub fn join_one(&mut self, ns: NsId, relays: Vec<PublicKey>, out: &mut Outbox, cx: Context<'_>) -> bool {
-        self.tries = self.tries.saturating_add(1);
-        if self.tries > TRIES {
-            return false;
-        }
-        let is_fit = |node: &PublicKey| {
-            *node != out.me
-                && Some(*node) != self.shunned
-                && !self.children.contains(node)
-                && cx.nodes.contains_key(node)
+    /// Notes where the pages after this one of the source's will come from.
+    pub(crate) fn take_part(&mut self, source: PublicKey, Head { ns, size, .. }: Head, part: &Part) {
+        match *part {
+            Part::Leaf(node) => {
+                self.follows.relays.insert(ns, Relay { node, named: (source, size), unproved: None })
+            }
+            Part::Relay(_) => self.follows.relays.remove(&ns),
+            Part::Same => None,
         };
-        (self.source, self.is_new, self.unproved) = (relays.into_iter().find(is_fit), true, None);
-        let Some(source) = self.source else { return true };
-        out.tell_gateway(source, ToGateway::Join(ns));
-        false
     }
 
-    /// Takes a child, or else names others that it can ask.
-    pub fn adopt(&mut self, ns: NsId, child: PublicKey, fan_out: usize, out: &mut Outbox) {
-        if self.children.contains(&child) {
+    pub(crate) fn on_relayed(
+        &mut self,
+        from: PublicKey,
+        page: &Arc<Page>,
+        terms: Terms,
+        since: Seq,
+        cx: Context<'_>,
+    ) {
+        let ns = page.head.item.ns;
+        let Some(source) = self.routes.source_of(ns, cx) else { return };
+        let is_named = |relay: &&mut Relay| (relay.node, relay.named) == (from, (source, since));
+        let Some(relay) = self.follows.relays.get_mut(&ns).filter(is_named) else { return };
+        // Anybody can get a head, so only entries show that the member has sent them.
+        if page.payload_bytes() == 0 || page.last() <= self.follows.recent.streamed(ns) {
             return;
         }
-        if self.children.len() < fan_out {
-            return self.children.push(child);
+        match check_page(page, cx) {
+            // A move is no forgery. If the member knows of no such charter either, its next pulse ends the wait.
+            Err(ProofError::UnknownCharter { .. }) if rule("gateway.relayed_pages_wait_for_charters") => {
+                mark("gateway.relayed_page_waits");
+                if relay.unproved.replace((page.clone(), terms)).is_none() {
+                    self.out.tell_member(source, ToMember::Who(cx.directory.owner(ns).committee));
+                }
+            }
+            Err(_) if rule("core.relays_are_checked") => {
+                mark("core.relay_lied");
+                self.replace_relay(ns, cx);
+            }
+            _ => {
+                self.witnesses.brought(ns, page.last(), cx.now);
+                self.out.counters.relayed_pages += 1;
+                self.hand_out(source, page, terms, cx);
+            }
         }
-        mark("core.relay_full");
-        let relays = self.children.iter().copied().sample(&mut out.random, RELAYS_OFFERED);
-        out.tell_gateway(child, ToGateway::Elsewhere { ns, relays });
     }
 
-    pub fn drop_child(&mut self, child: PublicKey) {
-        self.children.retain(|one| *one != child);
-    }
-
-    /// Passes on a page that this node's readers have had.
-    pub fn pass_on(&mut self, page: &Arc<Page>, out: &mut Outbox) {
-        self.size = self.size.max(page.head.item.size);
-        for child in &self.children {
-            out.tell_gateway(*child, ToGateway::Relayed(page.clone()));
+    /// Takes up the relayed pages that waited for these committees' charters.
+    pub(crate) fn check_unproved(&mut self, committees: &BTreeSet<Prefix>, cx: Context<'_>) {
+        let is_due =
+            |(page, _): &mut (Arc<Page>, _)| committees.contains(&page.head.certificate.statement.committee);
+        let take = |relay: &mut Relay| Some((relay.node, relay.named.1, relay.unproved.take_if(is_due)?));
+        for (node, since, (page, terms)) in Vec::from_iter(self.follows.relays.values_mut().filter_map(take))
+        {
+            self.receive(node, ToGateway::Relayed { page, terms, since }, cx);
         }
     }
 
-    pub fn pulse(&mut self, size: Seq) -> Pulse {
-        self.tries = 0;
-        let is_new = std::mem::take(&mut self.is_new) && self.source.is_some();
-        if size <= self.size {
-            return Pulse::Level;
+    pub(crate) fn on_pulse(&mut self, from: PublicKey, page: &Arc<Page>, cx: Context<'_>) {
+        let Head { ns, size, .. } = page.head.item;
+        if !(rule("core.relays_have_pulses") && page.runs.is_empty() && self.is_source(from, page, cx)) {
+            return;
         }
-        self.size = size;
-        if is_new { Pulse::News } else { Pulse::Withheld }
+        let is_withheld = size > self.follows.recent.streamed(ns);
+        if self.follows.recent.take_missed(ns, size) || is_withheld {
+            self.follows.publish(page, &mut self.out, cx.now);
+        }
+        if is_withheld {
+            mark("core.relay_behind");
+            self.replace_relay(ns, cx);
+        }
+    }
+
+    fn replace_relay(&mut self, ns: NsId, cx: Context<'_>) {
+        let relay = self.follows.relays.remove(&ns).map(|relay| relay.node);
+        self.out.counters.relays_replaced += u64::from(relay.is_some());
+        if let Some(source) = self.routes.source_of(ns, cx) {
+            let committee = cx.directory.owner(ns).committee;
+            self.out.tell_member(source, ToMember::Unrelay { committee, ns, relay });
+        }
+    }
+
+    /// Replaces `node` as a relay and as a witness.
+    pub(crate) fn relay_down(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.witnesses.dismiss(|(_, witness)| witness == node, cx.now);
+        let orphans = self.follows.relays.iter().filter(|(_, relay)| relay.node == node);
+        Vec::from_iter(orphans.map(|(ns, _)| *ns)).into_iter().for_each(|ns| self.replace_relay(ns, cx));
     }
 }

@@ -247,7 +247,6 @@ mod tests {
         first_credit_bytes: 0,
         large_write_bytes: 0,
         large_out_bytes: 0,
-        fan_out: 0,
         give_up: Duration::ZERO,
     };
 

@@ -181,7 +181,9 @@ impl OpenSession {
     fn fit(&self, mut request: Request) -> Option<Input> {
         let session = Session(self.number);
         if let Request::Query { tag, query, .. } = &mut request
-            && let Query::Read { limit: limit @ 1.., .. } | Query::ReadOn { limit: limit @ 1.., .. } = query
+            && let Query::Read { limit: limit @ 1.., .. }
+            | Query::ReadOn { limit: limit @ 1.., .. }
+            | Query::Fill { limit: limit @ 1.., .. } = query
         {
             let Some(entries) = self.outlet.room_for_entries(*limit) else {
                 self.driver.sessions.send(session, crowded(*tag)).into_iter().for_each(Writer::wake);

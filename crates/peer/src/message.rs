@@ -2,8 +2,8 @@
 
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::wire::{Judged, Reply, Request};
-use keelway_format::{Certificate, NsId, Page, Prefix, Proof, PublicKey, Seq, Time};
+use keelway_format::wire::{Judged, Reply, Request, Tag};
+use keelway_format::{Certificate, Era, NsId, Page, Prefix, Proof, PublicKey, Seq, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use std::time::Duration;
 pub const NAMESPACES_PER_SEEK: usize = 32;
 /// How many namespaces one [`ToMember::Watch`] or [`ToGateway::Grown`] names.
 pub const NAMESPACES_PER_WATCH: usize = 4096;
-/// How many nodes a full source names in its place.
-pub const RELAYS_OFFERED: usize = 4;
+/// A token or an entry that is this near its end is for the leader to judge.
+pub const TIME_MARGIN_MS: u64 = 10_000;
 
 /// A reader's key, or None for those who showed no token.
 pub type Reader = Option<PublicKey>;
@@ -56,6 +56,48 @@ pub enum ToMember {
         committee: Prefix,
         ns: NsId,
     },
+    /// Pages do not reach the sender. It names the relay that it has been told of, if any.
+    Unrelay {
+        committee: Prefix,
+        ns: NsId,
+        relay: Option<PublicKey>,
+    },
+    /// Answered by [`ToGateway::Answer`], with no batch.
+    Fill(Prefix, Fill),
+}
+
+/// Asks for entries on behalf of a reader for whom the sender follows the namespace at the receiver.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Fill {
+    pub session: Session,
+    pub tag: Tag,
+    pub ns: NsId,
+    pub reader: Reader,
+    pub from: Seq,
+    pub limit: u32,
+}
+
+/// What a gateway must know of a namespace's policy and time, as of one head.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    pub era: Era,
+    pub is_public: bool,
+    /// The latest that the time may be. The head's stamp may be early.
+    pub latest: Time,
+    /// Entries below this are trimmed, or for the leader to judge.
+    pub floor: Seq,
+    pub max_age_ms: Option<u64>,
+}
+
+/// A gateway's part in spreading a namespace's pages.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Part {
+    /// It passes this page to these leaves, each with the size of the last page that the member sent it.
+    Relay(Vec<(PublicKey, Seq)>),
+    /// It gets the pages after this one from this relay.
+    Leaf(PublicKey),
+    /// This page has no entries, and changes nobody's part.
+    Same,
 }
 
 /// How a member sees its committee.
@@ -85,59 +127,27 @@ impl Throttle {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ToGateway {
     /// One batch's verdicts, with a proof for each session.
-    Receipts {
-        certificate: Arc<Certificate>,
-        outlook: Outlook,
-        sessions: Vec<(Session, Vec<Judged>, Proof)>,
-    },
+    Receipts { certificate: Arc<Certificate>, outlook: Outlook, sessions: Vec<(Session, Vec<Judged>, Proof)> },
     /// Any other answer to a request.
-    Answer {
-        committee: Prefix,
-        session: Session,
-        reply: Reply,
-    },
+    Answer { committee: Prefix, session: Session, reply: Reply },
     /// From a member of the charter: it takes requests. A crowded leader does so only for want of another.
-    Serving {
-        committee: Prefix,
-        outlook: Outlook,
-        is_crowded: bool,
-    },
+    Serving { committee: Prefix, outlook: Outlook, is_crowded: bool },
     /// The sender has dropped some of the receiver's requests or subscriptions, which must all be asked again.
     Reask(Prefix),
     /// The sender will answer what it has been asked, but another member would be quicker from now on.
     Lagging(Prefix),
 
     /// From a member: a namespace's new entries.
-    Page {
-        page: Arc<Page>,
-        is_public: bool,
-        /// The latest that the time may be, if the page's may be early.
-        latest: Option<Time>,
-        outlook: Outlook,
-    },
+    Page { page: Arc<Page>, terms: Terms, part: Part, outlook: Outlook },
     /// From a member: these readers may read no further.
-    Ended {
-        ns: NsId,
-        readers: Vec<Reader>,
-    },
-    /// From a member, before it grants a follow. If it names relays, it is full: ask one of these.
-    Public {
-        ns: NsId,
-        relays: Vec<PublicKey>,
-    },
+    Ended { ns: NsId, readers: Vec<Reader> },
+    /// From a member, before it grants a follow.
+    Terms(NsId, Terms),
     /// From a member: a head that every relay should have passed on by now.
     Pulse(Arc<Page>),
     /// From a member that was asked to watch them: these namespaces have so many committed entries.
     Grown(Vec<(NsId, Seq)>),
 
-    /// From any gateway: it wants this public namespace's pages from the receiver.
-    Join(NsId),
-    Leave(NsId),
-    /// From a relay: a public namespace's new entries, which the receiver checks.
-    Relayed(Arc<Page>),
-    /// The sender will not relay: ask one of these, or else a member.
-    Elsewhere {
-        ns: NsId,
-        relays: Vec<PublicKey>,
-    },
+    /// From a relay: a namespace's new entries, which the receiver checks. `since` is from [`Part::Relay`].
+    Relayed { page: Arc<Page>, terms: Terms, since: Seq },
 }

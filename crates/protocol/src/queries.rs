@@ -108,7 +108,10 @@ impl Open {
     /// Checks that a head is for this namespace, and no lower than the client knows it to be. One node that
     /// shows less may be replaying an old answer. If the others agree, the query ends with the error returned.
     pub fn check_head(&mut self, head: &Certified<Head>, nodes: &Nodes) -> Result<Option<ReadError>, Fault> {
-        let (shown, floor) = (Height::of(head), self.floor.unwrap_or_default().max(self.known));
+        let (shown, mut floor) = (Height::of(head), self.floor.unwrap_or_default().max(self.known));
+        if let Query::Fill { from, .. } = self.query {
+            floor.size = floor.size.min(from);
+        }
         let (size, seen) = (shown.size, floor.size);
         if head.item.ns != self.ns {
             return Err(Fault::lie("it answered for another namespace"));

@@ -40,7 +40,7 @@ pub(crate) struct Reader {
     pub lively: bool,
     /// Whether its committee was last said to be down, so that the pages asked for will not come soon.
     pub is_stalled: bool,
-    /// Whether its start has moved up to a floor.
+    /// Whether its start has moved up to a floor, and it has not caught up since.
     pub has_moved: bool,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
@@ -290,6 +290,7 @@ impl Reader {
             self.check_history(&page, &tree_after(&page, &entries, position))?;
             entries.retain(|entry| position < entry.seq && entry.seq <= self.last());
             self.position = Some(end.left.size());
+            self.has_moved &= end.left.size() < self.size;
             self.witness = Some(end);
             if !entries.is_empty() {
                 self.unconsumed_bytes += weight(&page);

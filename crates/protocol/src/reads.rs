@@ -580,6 +580,8 @@ impl Reads {
             let (from, limit) = (*range.start(), (range.end() - range.start() + 1) as u32);
             let query = if reader.has_moved {
                 Query::ReadOn { from, limit, read: id.0 }
+            } else if follow {
+                Query::Fill { from, limit }
             } else {
                 Query::Read { from, limit }
             };

@@ -88,7 +88,7 @@ export class Feed {
   private hasHandedOn = false;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
-  /** Once the start has moved up to a floor, the number under which its ranges count as one read. */
+  /** From a move up to a floor until it has caught up, the number under which its ranges count as one read. */
   private number: number | undefined;
   private static numbered = 0;
   /** The end of a range that was fixed in an earlier era, or 0. */
@@ -191,6 +191,7 @@ export class Feed {
       const last = Math.max(seq, Math.min(page.end.size, this.to));
       this.place = { seq: last, root: toHex(page.rootAt(last)), era: page.era };
       this.hasHandedOn = true;
+      if (last >= this.size) this.number = undefined;
       if (last > seq) {
         this.mayMove = false;
         this.fillGaps();
@@ -354,7 +355,8 @@ export class Feed {
 
   private range(from: number, limit: number): Extract<Query, { limit: number }> {
     const read = this.number;
-    return read === undefined ? { kind: "read", from, limit } : { kind: "read_on", from, limit, read };
+    if (read !== undefined) return { kind: "read_on", from, limit, read };
+    return { kind: this.span.follow ? "fill" : "read", from, limit };
   }
 
   private ask(first: number, last: number): void {

@@ -54,6 +54,7 @@ export interface Access {
 export interface Answers {
   read: OpenPage;
   read_on: OpenPage;
+  fill: OpenPage;
   follow: OpenPage;
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
@@ -346,7 +347,8 @@ export class Queries {
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
     this.link.directory.checkEra(reply.page.head.certificate, ns);
-    const [height, floor] = [heightOf(reply.page.head), open.floor ?? NOTHING];
+    const [height, floor] = [heightOf(reply.page.head), { ...(open.floor ?? NOTHING) }];
+    if (query.kind === "fill") floor.size = Math.min(floor.size, query.from);
     if (reply.kind === "policy" || isBelow(height, floor)) checkHead(reply.page.head);
     if (height.era < floor.era)
       throw new ProofError(
@@ -559,7 +561,7 @@ export class Queries {
 
 const isPage = (query: Query): boolean => query.kind === "policy" || (isRange(query) && query.limit > 0);
 
-const isRange = (query: Query) => query.kind === "read" || query.kind === "read_on";
+const isRange = (query: Query) => "limit" in query;
 
 /** Whether a page is the one asked for. */
 function fits(query: Query, page: Page): boolean {

@@ -37,10 +37,18 @@ pub(crate) struct Range {
     pub tree: Frontier,
     pub from: Seq,
     pub limit: u32,
-    /// Whether it is [`arrears`], which hold no old entry.
-    pub is_arrears: bool,
+    pub reason: Reason,
     /// No entry that was stamped before this is served.
     pub aged: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reason {
+    Read,
+    /// See [`arrears`]. They hold no old entry.
+    Arrears,
+    /// No leader has judged it, so an entry that seems to have aged out may not have.
+    Fill,
 }
 
 /// What a gateway may read for a revoked reader whose follow it carried: the part of a range that is before the revocation.
@@ -287,13 +295,18 @@ impl Reading {
                 Served::Part(fetch, Got::Remains(Box::new(remains), None), span, further)
             }
             Self::Page { to, range } => {
-                let (is_arrears, aged, page) = (range.is_arrears, range.aged, range.read(disk)?);
+                let (reason, aged, page) = (range.reason, range.aged, range.read(disk)?);
                 if page.runs.first().is_some_and(|run| run.time < aged) {
-                    return Ok(Served::Overdue(to, page.head.item.ns));
+                    return Ok(match reason {
+                        Reason::Fill => {
+                            Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::Unavailable })
+                        }
+                        Reason::Read | Reason::Arrears => Served::Overdue(to, page.head.item.ns),
+                    });
                 }
                 let is_old =
                     page.runs.first().is_some_and(|run| run.time.plus_ms(ARREARS_MS) < page.head.item.time);
-                if is_arrears && is_old && rule("core.arrears_are_recent") {
+                if reason == Reason::Arrears && is_old && rule("core.arrears_are_recent") {
                     Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::NotReader })
                 } else {
                     Served::Reader(to, Reply::Page { tag: to.tag, page })

@@ -79,7 +79,7 @@ impl PeerMessage {
     /// As [`Reply::live`].
     pub fn live(&self) -> Option<(NsId, Seq)> {
         match &self.0 {
-            Message::Gateway(ToGateway::Page { page, .. } | ToGateway::Relayed(page)) => {
+            Message::Gateway(ToGateway::Page { page, .. } | ToGateway::Relayed { page, .. }) => {
                 Some((page.head.item.ns, page.head.item.size))
             }
             _ => None,
@@ -109,7 +109,7 @@ impl PeerMessage {
             }
             Message::Gateway(
                 ToGateway::Page { page, .. }
-                | ToGateway::Relayed(page)
+                | ToGateway::Relayed { page, .. }
                 | ToGateway::Answer { reply: Reply::Page { page, .. }, .. },
             ) => Arc::make_mut(page).runs.iter_mut().map(|run| &mut run.writes).collect(),
             _ => Vec::new(),
@@ -118,7 +118,7 @@ impl PeerMessage {
 
     /// Whether it carries entries that its sender has from another gateway.
     pub fn is_relayed(&self) -> bool {
-        matches!(self.0, Message::Gateway(ToGateway::Relayed(_)))
+        matches!(self.0, Message::Gateway(ToGateway::Relayed { .. }))
     }
 }
 

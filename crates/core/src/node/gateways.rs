@@ -86,6 +86,17 @@ impl Node {
                     replica.frontend.unfollow(gateway, ns);
                 }
             }
+            ToMember::Unrelay { committee, ns, relay } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.feed.unrelay(gateway, ns, relay, host.tuning.fan_out);
+                }
+            }
+            ToMember::Fill(committee, fill) => match committees.get(&committee) {
+                Some(replica) => {
+                    crate::frontend::fill(&replica.frontend.feed, (committee, gateway), fill, host)
+                }
+                None => self.on_ask(gateway, committee, Vec::new()),
+            },
             ToMember::Probe { committee, requests } => {
                 if host.link.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
                     self.on_ask(gateway, committee, requests);

@@ -48,7 +48,8 @@ fn a_follow_that_may_move_passes_a_trim_beyond_its_first_head() {
         world.others_write(4);
         world.tamper = Box::new(|reply| if matches!(reply, Reply::Live(_)) { vec![] } else { vec![reply] });
         world.intercept = Box::new(|request| {
-            matches!(request, Request::Query { query: Query::Read { .. }, .. }).then(Vec::new)
+            matches!(request, Request::Query { query: Query::Read { .. } | Query::Fill { .. }, .. })
+                .then(Vec::new)
         });
         let id = world.command(Command::Read(world.all().start(start).follow()));
         world.run_for(Duration::from_millis(100));

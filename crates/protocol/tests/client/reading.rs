@@ -25,7 +25,9 @@ impl World {
     fn pages_asked(&self) -> usize {
         self.requests
             .iter()
-            .filter(|sent| matches!(sent, Request::Query { query: Query::Read { .. }, .. }))
+            .filter(|sent| {
+                matches!(sent, Request::Query { query: Query::Read { .. } | Query::Fill { .. }, .. })
+            })
             .count()
     }
 }

@@ -32,10 +32,10 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
-    (Anybody, &["ReaskAll", "Reask", "Unfollow", "Leave"], &[]),
+    (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
-    (Anybody, &["Join"], &["Elsewhere"]),
+    (Anybody, &["Fill"], &["Answer", "Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
     (Member, &["Approved"], &[]),
@@ -46,10 +46,10 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
-    (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Public", "Fetched", "Listed", "Elsewhere"], &[]),
+    (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Terms", "Fetched", "Listed"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
     (Chosen, &["Grown", "Present", "Kept", "ThisTicket"], &[]),
-    (Chosen, &["Relayed"], &["Leave"]),
+    (Chosen, &["Relayed"], &[]),
 ];
 
 /// What nodes send each other whatever happens.

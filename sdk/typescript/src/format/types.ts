@@ -319,6 +319,7 @@ export const Query = variants({
   locate_after: { committee: Prefix, generation: u64 },
   decree: { era: u32 },
   read_on: { from: u64, limit: u32, read: u64 },
+  fill: { from: u64, limit: u32 },
 });
 export type Query = Value<typeof Query>;
 export const Request = variants({

@@ -6,15 +6,15 @@ use crate::batch::Batch;
 use crate::host::{Host, Recipient};
 use crate::message::Message;
 use crate::messages::manifest::{Answer, Routed};
-use crate::reads::{Range, Reading};
-use keelway_feed::{Feed, Publication, Section};
+use crate::reads::{Range, Reading, Reason};
+use keelway_feed::{Feed, Publication};
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
     Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
 };
 use keelway_marks::{mark, rule};
-use keelway_peer::{Outlook, Reader, ToGateway};
+use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use keelway_store::Growth;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,7 +38,7 @@ pub(super) struct Stated {
     head: Head,
     position: u32,
     tree: Frontier,
-    is_public: bool,
+    terms: Terms,
     pub publication: Option<Publication>,
 }
 
@@ -78,13 +78,22 @@ impl Awaited {
             let may_read =
                 |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
-            let publication = feed.advance(ns, tree, changed.contains(&ns), may_read);
+            let publication = feed.advance(ns, tree, changed.contains(&ns), host.tuning.fan_out, may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {
-                feed.subscribe(*gateway, ns, *reader, tree, is_public.then_some(host.tuning.fan_out));
+                for reader in [*reader].into_iter().chain(is_public.then_some(None)) {
+                    feed.subscribe(*gateway, *gateway == host.out.me, ns, reader, tree);
+                }
             }
             if follows.is_some() || publication.is_some() {
                 let (head, tree) = (tip.log.head(section.time), tree.clone());
-                self.heads.insert(at, Stated { head, position: items - 1, tree, is_public, publication });
+                // The leader alone knows the floor of a frozen namespace, or of one whose members have yet to agree on it.
+                let plain =
+                    policy.filter(|one| !one.awaits_owners(era) && !host.upkeep.retention.is_inherited(ns));
+                let floor = plain.map_or(u64::MAX, |policy| policy.floor());
+                let max_age_ms = plain.and_then(|policy| policy.retention().max_age_ms);
+                let terms =
+                    Terms { era: self.statement.era(), is_public, latest: head.time, floor, max_age_ms };
+                self.heads.insert(at, Stated { head, position: items - 1, tree, terms, publication });
             }
         }
         true
@@ -115,7 +124,7 @@ impl Awaited {
         for group in answers.chunk_by(|a, b| a.gateway == b.gateway) {
             self.send_receipts(group, certificate, outlook, host);
         }
-        let mut challenged = BTreeSet::new();
+        let (mut challenged, mut told) = (BTreeSet::new(), BTreeSet::new());
         for Routed { gateway, session, tag, answer } in answers {
             let to = Recipient { committee: self.statement.committee, gateway, session, tag };
             match answer {
@@ -125,10 +134,9 @@ impl Awaited {
                     let Some((head, stated)) = heads.get(&section).zip(self.heads.get(&section)) else {
                         continue;
                     };
-                    if query == Query::Follow && stated.is_public {
-                        let directions =
-                            feed.directions(gateway, head.item.ns, host.out.me, &mut host.random);
-                        host.out.send(gateway, Message::Gateway(directions));
+                    if query == Query::Follow && told.insert((gateway, section)) {
+                        host.out
+                            .send(gateway, Message::Gateway(ToGateway::Terms(head.item.ns, stated.terms)));
                     }
                     let shows_entries =
                         matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });
@@ -142,7 +150,7 @@ impl Awaited {
                         continue;
                     }
                     if query == Query::Follow
-                        && !stated.is_public
+                        && !stated.terms.is_public
                         && reader.is_some_and(|(_, until)| is_challenge(until))
                     {
                         challenged.insert((gateway, section));
@@ -156,7 +164,7 @@ impl Awaited {
         for (gateway, section) in challenged.into_iter().filter(|_| rule("core.grants_tell_their_period")) {
             let (head, left) = (heads[&section].clone(), self.heads[&section].tree.clone());
             let page = Arc::new(Page { left, runs: Vec::new(), right: Vec::new(), head });
-            let page = ToGateway::Page { page, is_public: false, latest: self.latest, outlook };
+            let page = ToGateway::Page { page, terms: self.heads[&section].terms, part: Part::Same, outlook };
             host.out.send(gateway, Message::Gateway(page));
         }
     }
@@ -172,17 +180,21 @@ impl Awaited {
         let (mut heads, pulse_at) = (BTreeMap::new(), host.now.elapsed + host.tuning.pulse_every);
         let sections: Vec<_> =
             if self.heads.is_empty() { Vec::new() } else { self.batch.sections().collect() };
-        for (at, Stated { head, position, tree, publication, .. }) in &mut self.heads {
+        for (at, Stated { head, position, tree, terms, publication }) in &mut self.heads {
             let (proof, certificate) = (self.tree.prove([*position]), certificate.clone());
             let head = Certified { item: *head, position: *position, proof, certificate };
+            terms.latest = terms.latest.max(self.latest.unwrap_or_default());
+            terms.floor = terms.floor.max(host.upkeep.retention.floor(head.item.ns).unwrap_or(1));
+            let end = Arc::new(Page {
+                left: tree.clone(),
+                runs: Vec::new(),
+                right: Vec::new(),
+                head: head.clone(),
+            });
+            feed.certify(&end, *terms);
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
-                let section = Section {
-                    head: &head,
-                    latest: self.latest,
-                    tree,
-                    entries: self.batch.entries(sections[*at as usize]),
-                };
+                let section = (self.batch.entries(sections[*at as usize]), &end, *terms);
                 feed.publish(publication, section, (outlook, pulse_at), |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });
@@ -236,10 +248,10 @@ fn answer_query(
     let reading = match query {
         Query::Read { from, limit: limit @ 1.. } if from.max(1) <= stated.size => {
             // A node shows a token in its own name for nothing else.
-            let is_arrears = to.session.is_own() && reader.is_some();
+            let reason = if to.session.is_own() && reader.is_some() { Reason::Arrears } else { Reason::Read };
             Reading::Page {
                 to,
-                range: Range { head, tree: tree.clone(), from: from.max(1), limit, is_arrears, aged },
+                range: Range { head, tree: tree.clone(), from: from.max(1), limit, reason, aged },
             }
         }
         Query::Policy { from } => Reading::Policy { to, head, from },
@@ -248,7 +260,7 @@ fn answer_query(
             return host.out.answer(to, Reply::Page { tag: to.tag, page });
         }
         Query::Locate | Query::LocateAfter(_) => return locator.push(to, query, &head, host),
-        Query::Decree { .. } | Query::ReadOn { .. } => {
+        Query::Decree { .. } | Query::ReadOn { .. } | Query::Fill { .. } => {
             return host
                 .out
                 .answer(to, Reply::Declined { tag: to.tag, why: keelway_format::Decline::Unavailable });

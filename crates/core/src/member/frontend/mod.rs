@@ -9,6 +9,7 @@
 //! and the gateways are told to ask again.
 
 mod awaited;
+mod fills;
 mod forwarder;
 mod lag;
 mod locate;
@@ -17,6 +18,7 @@ mod timed;
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
 pub(crate) use crate::messages::notes::Forward;
 pub(crate) use awaited::Awaited;
+pub(crate) use fills::fill;
 
 use crate::batch::{Batch, Op};
 use crate::host::{Host, Recipient};
@@ -72,7 +74,7 @@ pub(crate) struct Frontend {
     /// The answers for batches that are not checked yet, each with when it came.
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
     awaited: VecDeque<Awaited>,
-    feed: Feed,
+    pub feed: Feed,
     /// They outlast a reset, since a committed size holds in every term.
     pub watchers: Watchers,
     /// Subscriptions to namespaces that have been carved out.
