@@ -4,7 +4,6 @@
 //! task, which takes all that waits and writes it at once. A reader that falls behind loses live
 //! pages first, though never a namespace's largest head, and then its connection.
 
-use borsh::BorshSerialize;
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -25,12 +24,18 @@ pub const OVERHEAD_BYTES: usize = 128;
 /// How much one write gathers, unless a single message is larger.
 const WRITE_BYTES: usize = 256 << 10;
 
-pub trait Message: BorshSerialize + Send + 'static {
+pub trait Message: Send + 'static {
+    fn encoded_len(&self) -> usize;
+
     /// The namespace and its size, if this is a live page.
     fn live(&self) -> Option<(NsId, Seq)>;
 }
 
 impl Message for PeerMessage {
+    fn encoded_len(&self) -> usize {
+        borsh::object_length(self).expect("a message has a length")
+    }
+
     fn live(&self) -> Option<(NsId, Seq)> {
         PeerMessage::live(self)
     }
@@ -140,7 +145,7 @@ impl<T: Message> Outbox<T> {
     /// Returns the writer if it sleeps, for the caller to wake once it holds no lock.
     #[must_use]
     pub fn push(self: &Arc<Self>, message: T) -> Option<Writer> {
-        let len = borsh::object_length(&message).expect("a message has a length");
+        let len = message.encoded_len();
         let mut queue = self.queue.lock();
         if queue.end.is_some() {
             return None;
@@ -241,10 +246,13 @@ impl<T: Message> Queue<T> {
 mod tests {
     use super::*;
 
-    #[derive(BorshSerialize)]
     struct Numbered(u32, Option<NsId>, Vec<u8>);
 
     impl Message for Numbered {
+        fn encoded_len(&self) -> usize {
+            self.2.len()
+        }
+
         fn live(&self) -> Option<(NsId, Seq)> {
             self.1.map(|ns| (ns, self.0.into()))
         }

@@ -4,13 +4,13 @@ use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::{End, Message, OVERHEAD_BYTES, Outbox, Writer};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use keelway_core::{Input, Session};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode, encode_into};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -40,14 +40,13 @@ struct Outlet {
 }
 
 /// A reply, with the charges that last as long as it is kept.
-#[derive(BorshSerialize)]
 pub struct Queued {
     pub reply: Reply,
-    #[borsh(skip)]
+    len: usize,
     charge: (Hold, Option<Arc<Live>>),
 }
 
-/// A live page that waits for some readers. They share it, and also its encoding if it is large.
+/// A live page that waits for some readers. They share it, and its encoding.
 struct Live {
     page: Arc<Page>,
     len: usize,
@@ -55,7 +54,21 @@ struct Live {
     _charge: Common,
 }
 
+impl Live {
+    fn encoded(&self) -> &Bytes {
+        self.encoded.get_or_init(|| {
+            let mut bytes = Vec::with_capacity(self.len);
+            encode_into(&Reply::Live(self.page.clone()), &mut bytes);
+            bytes.into()
+        })
+    }
+}
+
 impl Message for Queued {
+    fn encoded_len(&self) -> usize {
+        self.len
+    }
+
     fn live(&self) -> Option<(NsId, Seq)> {
         self.reply.live()
     }
@@ -104,21 +117,20 @@ impl Sessions {
         let outlets = self.outlets.lock();
         let outlet = outlets.get(&session.0)?;
         let reply = outlet.admit(reply);
-        let charge = match &reply {
-            Reply::Live(page) => {
-                let live = self.share(page);
-                (outlet.account.hold_shared(OVERHEAD_BYTES, live.len), Some(live))
-            }
-            _ => (outlet.account.hold(OVERHEAD_BYTES + length(&reply)), None),
+        let live = if let Reply::Live(page) = &reply { Some(self.share(page)) } else { None };
+        let len = live.as_ref().map_or_else(|| length(&reply), |live| live.len);
+        let hold = match live {
+            Some(_) => outlet.account.hold_shared(OVERHEAD_BYTES, len),
+            None => outlet.account.hold(OVERHEAD_BYTES + len),
         };
-        outlet.outbox.push(Queued { reply, charge })
+        outlet.outbox.push(Queued { reply, len, charge: (hold, live) })
     }
 
     fn share(&self, page: &Arc<Page>) -> Arc<Live> {
         let mut last = self.last_live.lock();
         last.upgrade().filter(|live| Arc::ptr_eq(&live.page, page)).unwrap_or_else(|| {
             let len = length(&Reply::Live(page.clone()));
-            let _charge = self.budget.common(if len > LEAST_SHARE_BYTES { 2 * len } else { len });
+            let _charge = self.budget.common(2 * len);
             let live = Arc::new(Live { page: page.clone(), len, encoded: OnceLock::new(), _charge });
             *last = Arc::downgrade(&live);
             live
@@ -207,20 +219,29 @@ impl OpenSession {
 
     /// Waits for replies, and encodes them. Each message stays charged for as long as it is kept.
     pub async fn next_messages(&self) -> Vec<Bytes> {
-        let is_shared = |(queued, len): &(Queued, usize)| queued.live().is_some() && *len > LEAST_SHARE_BYTES;
-        let replies = self.next_replies().await;
-        let encode_part = |part: &[(Queued, usize)]| match &part[0] {
-            first @ (Queued { reply, charge: (_, Some(live)) }, len) if is_shared(first) => {
-                let encoded = live.encoded.get_or_init(|| encode(reply).into()).clone();
-                keeping(encoded, (self.outlet.account.hold_shared(0, *len), live.clone()))
+        let (mut replies, mut messages) = (self.next_replies().await.into_iter(), Vec::new());
+        // Replies are joined into one message, but a live page that is large or alone is not copied for that.
+        let is_joined =
+            |(queued, len): &&(Queued, usize)| queued.charge.1.is_none() || *len <= LEAST_SHARE_BYTES;
+        while let Some((first, _)) = replies.as_slice().first() {
+            let count = replies.as_slice().iter().take_while(is_joined).count();
+            if let Some(live) = first.charge.1.as_ref().filter(|_| count <= 1) {
+                let encoded = live.encoded().clone();
+                messages.push(keeping(encoded, replies.next().map(|(queued, _)| queued.charge)));
+                continue;
             }
-            _ => {
-                let mut message = Vec::with_capacity(part.iter().map(|(_, len)| len).sum());
-                part.iter().for_each(|(queued, _)| encode_into(&queued.reply, &mut message));
-                self.outlet.account.track(message.into())
+            let mut message =
+                Vec::with_capacity(replies.as_slice()[..count].iter().map(|(_, len)| len).sum());
+            for (queued, _) in &replies.as_slice()[..count] {
+                match &queued.charge.1 {
+                    Some(live) => message.extend_from_slice(live.encoded()),
+                    None => encode_into(&queued.reply, &mut message),
+                }
             }
-        };
-        replies.chunk_by(|one, next| !is_shared(one) && !is_shared(next)).map(encode_part).collect()
+            messages.push(self.outlet.account.track(message.into()));
+            replies.nth(count - 1);
+        }
+        messages
     }
 
     pub fn count_as_slow(&self) {

@@ -7,7 +7,7 @@ use crate::sessions::OpenSession;
 use axum::extract::{Extension, Request, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::{SinkExt, StreamExt};
+use futures::{SinkExt, StreamExt, stream::FuturesUnordered};
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use keelway_format::limits::MESSAGE_BYTES;
@@ -90,14 +90,24 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
         }
         None
     };
-    let complaint = tokio::select! {
-        biased;
-        () = send => None,
-        complaint = receive => complaint,
-        complaint = session.ended() => Some(complaint),
-        // A farewell would keep the buffer for longer.
-        () = incoming.dropped() => return session.count_as_slow(),
+    // None if the client is dropped with no farewell, which would keep the buffer for longer.
+    let listen = async {
+        tokio::select! {
+            biased;
+            complaint = receive => Some(complaint),
+            complaint = session.ended() => Some(Some(complaint)),
+            () = incoming.dropped() => None,
+        }
     };
+    // The set has a waker of its own, so a page that is sent polls none of the listening side.
+    let mut listening = FuturesUnordered::from_iter([listen]);
+    let ending = tokio::select! {
+        biased;
+        () = send => Some(None),
+        ending = listening.next() => ending.flatten(),
+    };
+    drop(listening);
+    let Some(complaint) = ending else { return session.count_as_slow() };
     drop(session);
     let farewell = async {
         let mut sink = sink.lock().await;
