@@ -19,6 +19,11 @@ pub(crate) fn node_hash(left: &Hash, right: &Hash) -> Hash {
     Hash::of(Domain::Node, &(left, right))
 }
 
+/// The parent of each pair. An odd node is left out.
+pub(crate) fn parents(nodes: &[Hash]) -> Vec<Hash> {
+    Hash::of_each(Domain::Node, nodes.as_chunks().0.iter().map(|[left, right]| (left, right)))
+}
+
 /// The perfect subtree over the leaves `index << level .. (index + 1) << level`, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Subtree {
@@ -77,6 +82,32 @@ impl Frontier {
         self.hashes.push(hash);
     }
 
+    /// Appends entries with one time and these writes' hashes, a level at a time. It shows `completed` each subtree
+    /// above the leaves that this completes.
+    pub fn extend(&mut self, time: Time, writes: &[Hash], mut completed: impl FnMut(Subtree, &Hash)) {
+        let before = self.size;
+        let entries = writes.iter().enumerate().map(|(at, write)| (before + 1 + at as Seq, time, write));
+        if writes.len() < crate::hashes::FEW {
+            return entries.for_each(|(seq, time, write)| {
+                self.push_subtree(0, leaf_hash(seq, time, write), &mut completed)
+            });
+        }
+        let (mut nodes, mut level, mut edge) = (Hash::of_each(Domain::Leaf, entries), 0, Vec::new());
+        while !nodes.is_empty() {
+            if before >> level & 1 == 1 {
+                nodes.insert(0, self.hashes.pop().expect("one hash for each set bit"));
+            }
+            edge.extend(nodes.as_chunks::<2>().1);
+            (nodes, level) = (parents(&nodes), level + 1);
+            (before >> level..)
+                .zip(&nodes)
+                .for_each(|(index, hash)| completed(Subtree { level, index }, hash));
+        }
+        edge.reverse();
+        self.hashes.append(&mut edge);
+        self.size += writes.len() as u64;
+    }
+
     pub fn root(&self) -> Hash {
         let root = self.hashes.iter().copied().rev().reduce(|right, left| node_hash(&left, &right));
         root.unwrap_or_else(|| Hash(Sha256::digest([]).into()))
@@ -114,6 +145,21 @@ mod tests {
                 let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
                 node_hash(&naive_root(left), &naive_root(right))
             }
+        }
+    }
+
+    #[test]
+    fn a_tree_grows_alike_by_runs_and_by_single_entries() {
+        let writes = Vec::from_iter((0..90).map(|byte| Hash([byte; 32])));
+        let (mut by_runs, mut singly) = (Frontier::default(), Frontier::default());
+        for run in (0..90).map(|len| &writes[..len]) {
+            let [mut shown, mut expected] = [(); 2].map(|()| std::collections::BTreeMap::new());
+            by_runs.extend(Time(5), run, |subtree, hash| _ = shown.insert(subtree, *hash));
+            for write in run {
+                let leaf = leaf_hash(singly.size + 1, Time(5), write);
+                singly.push_subtree(0, leaf, |subtree, hash| _ = expected.insert(subtree, *hash));
+            }
+            assert_eq!((&by_runs, shown), (&singly, expected));
         }
     }
 

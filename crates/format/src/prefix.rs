@@ -19,7 +19,12 @@ impl Prefix {
     /// The first `len` bits of `id`, or all of them.
     pub fn of(id: NsId, len: u16) -> Self {
         let len = len.min(Self::WHOLE_ID_BITS);
-        Self { bits: std::array::from_fn(|at| id.0[at] & mask(len, at)), len }
+        let mut bits = id.0;
+        for (half, before) in bits.as_chunks_mut().0.iter_mut().zip([0, 128]) {
+            let dropped = u128::MAX.checked_shr(len.saturating_sub(before).into()).unwrap_or(0);
+            *half = (u128::from_be_bytes(*half) & !dropped).to_be_bytes();
+        }
+        Self { bits, len }
     }
 
     pub fn whole(id: NsId) -> Self {

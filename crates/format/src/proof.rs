@@ -4,7 +4,7 @@
 //! shape. One proof serves any number of items, and holds only the hashes that they don't imply.
 
 use crate::ids::Hash;
-use crate::merkle::node_hash;
+use crate::merkle::{node_hash, parents};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug)]
@@ -25,8 +25,9 @@ impl ItemTree {
     pub fn new(leaves: Vec<Hash>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let up = |pair: &[Hash]| pair.get(1).map_or(pair[0], |right| node_hash(&pair[0], right));
-            levels.push(level.chunks(2).map(up).collect());
+            let mut up = parents(level);
+            up.extend(level.as_chunks::<2>().1);
+            levels.push(up);
         }
         Self { levels }
     }

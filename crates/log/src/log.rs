@@ -14,6 +14,8 @@ pub struct Log {
     network: NsId,
     ns: NsId,
     tree: Frontier,
+    /// The entries that have numbers, and are not in the tree yet.
+    unplanted: Seq,
     policy_hash: Hash,
     policy: Option<Box<Policy>>,
     old_through: Seq,
@@ -31,7 +33,15 @@ impl Log {
         tree: Frontier,
         policy_entries: impl IntoIterator<Item = Entry>,
     ) -> Self {
-        let mut log = Self { network, ns, tree, policy_hash: Hash::default(), policy: None, old_through: 0 };
+        let mut log = Self {
+            network,
+            ns,
+            tree,
+            unplanted: 0,
+            policy_hash: Hash::default(),
+            policy: None,
+            old_through: 0,
+        };
         policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
         log
     }
@@ -103,12 +113,28 @@ impl Log {
 
     /// Gives an accepted write its number, and shows `completed` each subtree that it completes.
     pub fn append(&mut self, write: &Hashed, time: Time, completed: impl FnMut(Subtree, &Hash)) -> Seq {
-        let seq = self.size() + 1;
-        let leaf = leaf_hash(seq, time, &write.hash);
-        let kept = self.entry_for(write);
-        self.tree.push_subtree(0, leaf, completed);
+        let seq = self.number(write, time);
+        self.plant(time, &[write.hash], completed);
+        seq
+    }
+
+    /// Adds to the tree all the writes that [`Log::number`] has taken, by their hashes. They share one time.
+    pub fn plant(&mut self, time: Time, writes: &[Hash], completed: impl FnMut(Subtree, &Hash)) {
+        assert_eq!(
+            std::mem::take(&mut self.unplanted),
+            writes.len() as Seq,
+            "each numbered write is planted"
+        );
+        self.tree.extend(time, writes, completed);
+    }
+
+    /// The first half of [`Log::append`], after which the next write can be judged. The tree and the head are not to be
+    /// used until [`Log::plant`].
+    pub fn number(&mut self, write: &Hashed, time: Time) -> Seq {
+        let (seq, kept) = (self.size() + 1, self.entry_for(write));
+        self.unplanted += 1;
         match kept {
-            Some(Cow::Borrowed(write)) => self.fold(write, seq, &leaf),
+            Some(Cow::Borrowed(kept)) => self.fold(kept, seq, &leaf_hash(seq, time, &write.hash)),
             Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),
             None => {}
         }
@@ -138,7 +164,7 @@ impl Log {
     }
 
     pub fn size(&self) -> Seq {
-        self.tree.size()
+        self.tree.size() + self.unplanted
     }
 
     pub fn tree(&self) -> &Frontier {

@@ -8,7 +8,7 @@
 //! compared, so the length of a message says nothing about what they hold. A general compressor would leak that.
 
 use borsh::BorshDeserialize;
-use keelway_format::{DecodeError, Write};
+use keelway_format::{DecodeError, Plain, Write};
 use std::time::Duration;
 
 /// The two ends remember one key for each value of a key's first two bytes, which takes 2 MiB at each.
@@ -21,56 +21,10 @@ const PLAIN: u8 = 1;
 const NEW_NAMESPACE: u8 = 2;
 const KNOWN_KEY: u8 = 4;
 
-/// An encoded write with an automatic ID, one signer and a payload, and nothing else.
-struct Plain<'a> {
-    ns: &'a [u8; 32],
-    deadline: u64,
-    nonce: &'a [u8; 8],
-    payload: &'a [u8],
-    key: &'a [u8; 32],
-    signature: &'a [u8; 64],
-}
-
 fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Option<&'a [u8; N]> {
     let (first, rest) = bytes.split_first_chunk()?;
     *bytes = rest;
     Some(first)
-}
-
-fn take_zeros<const N: usize>(bytes: &mut &[u8]) -> Option<()> {
-    (*take(bytes)? == [0; N]).then_some(())
-}
-
-impl<'a> Plain<'a> {
-    /// The zeros are the first variants, the type of key and the absent options that make a write plain.
-    fn parse(mut bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
-        let rest = &mut bytes;
-        let ns = take(rest)?;
-        take_zeros::<1>(rest)?;
-        let (deadline, nonce) = (u64::from_le_bytes(*take(rest)?), take(rest)?);
-        take_zeros::<4>(rest)?;
-        let len = u32::from_le_bytes(*take(rest)?);
-        let payload = rest.split_off(..len as usize)?;
-        take_zeros::<3>(rest)?;
-        Some((Self { ns, deadline, nonce, payload, key: take(rest)?, signature: take(rest)? }, bytes))
-    }
-
-    fn encode(&self, out: &mut Vec<u8>) {
-        let (deadline, len) = (self.deadline.to_le_bytes(), (self.payload.len() as u32).to_le_bytes());
-        let parts: [&[u8]; 10] = [
-            self.ns,
-            &[0],
-            &deadline,
-            self.nonce,
-            &[0; 4],
-            &len,
-            self.payload,
-            &[0; 3],
-            self.key,
-            self.signature,
-        ];
-        parts.into_iter().for_each(|part| out.extend_from_slice(part));
-    }
 }
 
 fn put_number(mut number: u64, out: &mut Vec<u8>) {
@@ -146,9 +100,9 @@ impl Packer {
         out.push(u8::from(!self.memory.keys.is_empty()));
         put_counted(head, &mut out);
         while !rest.is_empty() {
-            if let Some((plain, after)) = Plain::parse(rest) {
+            if let Some(plain) = Plain::take(&mut rest) {
                 self.pack_plain(&plain, &mut out);
-                (rest, self.writes.0) = (after, self.writes.0 + 1);
+                self.writes.0 += 1;
                 continue;
             }
             let mut after = rest;
@@ -170,7 +124,7 @@ impl Packer {
         out.extend_from_slice(&plain.ns[..if is_new_namespace { 32 } else { 0 }]);
         // The sign goes to the lowest bit, so that a small step back is a small number too.
         put_number((step << 1) ^ (step.cast_signed() >> 63).cast_unsigned(), out);
-        out.extend_from_slice(plain.nonce);
+        out.extend_from_slice(&plain.nonce.to_le_bytes());
         put_counted(plain.payload, out);
         out.extend_from_slice(&plain.key[..if is_known_key { 2 } else { 32 }]);
         out.extend_from_slice(plain.signature);
@@ -201,7 +155,7 @@ impl Unpacker {
             }
             let step = take_number(rest)?;
             memory.deadline = memory.deadline.wrapping_add((step >> 1) ^ (step & 1).wrapping_neg());
-            let (nonce, payload) = (take(rest)?, take_counted(rest)?);
+            let (nonce, payload) = (u64::from_le_bytes(*take(rest)?), take_counted(rest)?);
             let key = if flags & KNOWN_KEY != 0 { *memory.slot(*take(rest)?)? } else { *take(rest)? };
             if let Some(slot) = memory.slot([key[0], key[1]]) {
                 *slot = key;

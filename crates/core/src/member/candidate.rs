@@ -8,10 +8,12 @@ use crate::batch::{Batch, Op, Section};
 use crate::host::Host;
 use crate::member::checks::{self, Unchecked};
 use crate::spaces::{Tip, WARM_WRITES};
-use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt, Verdict};
+use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_store::Growth;
+
+const MISPLACED: &str = "a write is in the wrong section, or lacks its payload";
 
 /// One worker's share of a batch's writes.
 #[derive(Clone, Copy)]
@@ -25,7 +27,7 @@ pub(crate) struct Part {
 pub(crate) fn decode(batch: &Batch, part: Part) -> Option<Vec<Hashed>> {
     let share = batch.write_count().div_ceil(part.of);
     let writes = batch.decode_pieces(part.number * share..(part.number + 1) * share).ok()?;
-    Some(writes.into_iter().map(Hashed::new).collect())
+    Some(Hashed::all(writes).collect())
 }
 
 pub(crate) struct Candidate {
@@ -37,8 +39,12 @@ pub(crate) struct Candidate {
 
 enum Stage {
     Fresh,
-    Verifying { token: u64, parts: Vec<Option<Vec<Hashed>>> },
-    Verified(Vec<Hashed>),
+    Verifying {
+        token: u64,
+        parts: Vec<Option<Vec<Hashed>>>,
+    },
+    /// The parts stay apart, since joining them would copy every write.
+    Verified(Vec<Vec<Hashed>>),
     Invalid(&'static str),
 }
 
@@ -118,11 +124,7 @@ impl Candidate {
         }
         parts[part.number] = writes;
         if parts.iter().all(Option::is_some) {
-            let whole = parts.drain(..).flatten().reduce(|mut whole, part| {
-                whole.extend(part);
-                whole
-            });
-            self.stage = Stage::Verified(whole.unwrap_or_default());
+            self.stage = Stage::Verified(parts.drain(..).flatten().collect());
         }
     }
 
@@ -134,8 +136,10 @@ impl Candidate {
             Stage::Verified(writes) => writes,
         };
         let sections = || {
-            self.batch.sections().scan(&writes[..], |rest, (section, at)| {
-                Some((section, at, rest.split_off(..section.writes())?))
+            self.batch.sections().scan(writes.iter().flatten(), |rest, (section, at)| {
+                let own = rest.clone().take(section.writes());
+                section.writes().checked_sub(1).map(|last| rest.nth(last));
+                Some((section, at, own))
             })
         };
         let mut ready = true;
@@ -150,14 +154,15 @@ impl Candidate {
                     mark("core.namespace_contended");
                     return Check::Contended;
                 }
-                Some(_) => ready &= host.spaces.prepare(section.ns, committee, writes.iter()),
+                Some(_) => ready &= host.spaces.prepare(section.ns, committee, writes),
             }
         }
         if !ready {
             return Check::Waiting;
         }
         let is_old = host.spaces.skipped_0_3 && !self.is_copy;
-        let mut effects = Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(writes.len() + 1)) };
+        let mut effects =
+            Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(self.batch.write_count() + 1)) };
         let era = (!self.is_copy).then(|| host.directory.era_at(&committee));
         for (section, at, writes) in sections() {
             if host.is_decreed_away(section.ns, committee) {
@@ -188,10 +193,10 @@ fn is_behind(section: &Section, tip: &Tip) -> bool {
 }
 
 /// Does over what the leader did for one section, whose writes start at `at` in the batch.
-fn repeat(
+fn repeat<'a>(
     section: &Section,
     at: usize,
-    writes: &[Hashed],
+    mut writes: impl Iterator<Item = &'a Hashed> + Clone,
     (committee, era): (Prefix, Option<Era>),
     tip: &mut Tip,
     effects: &mut Effects,
@@ -202,35 +207,40 @@ fn repeat(
         effects.leaves = None;
         return Ok(());
     }
-    let (accepted, judged) = writes.split_at(section.accepted.count as usize);
-    let (held, accepted) = accepted.split_at((tip.applied + 1).saturating_sub(section.first) as usize);
-    if !held.is_empty() {
+    let held = (tip.applied + 1).saturating_sub(section.first) as usize;
+    if held > 0 {
         mark("core.section_partly_held");
         effects.leaves = None;
     }
-    if section.first + held.len() as u64 != tip.log.size() + 1 {
+    if section.first + held as u64 != tip.log.size() + 1 {
         return Err("it skips or reuses a number");
     }
-    if writes.iter().any(|write| write.body.ns != ns) || accepted.iter().any(|write| write.is_stripped()) {
-        return Err("a write is in the wrong section, or lacks its payload");
+    let mut skipped = 0;
+    for write in writes.by_ref().take(held) {
+        skipped += (write.body.ns == ns).then(|| write.encoded_len()).ok_or(MISPLACED)?;
     }
 
-    let mut leaves = effects.leaves.as_mut();
-    let mut state = |leaf: Hash| leaves.as_mut().map(|leaves| leaves.push(leaf));
-    let mut growing = tip.grow(committee, ns, time);
-    for (nth, write) in accepted.iter().enumerate() {
+    let count = section.accepted.count as usize - held;
+    let mut growing = tip.grow(committee, ns, time, count);
+    for nth in 0..count {
         if nth % WARM_WRITES == 0 {
-            growing.tip.warm(accepted[nth..].iter());
+            growing.tip.warm(writes.clone());
         }
+        let write =
+            writes.next().filter(|write| write.body.ns == ns && !write.is_stripped()).ok_or(MISPLACED)?;
         if !growing.tip.allows(write, time, era) && rule("core.followers_repeat_checks") {
             return Err("it accepts a write that the namespace does not");
         }
-        state(Receipt { ns, write: write.hash, verdict: Verdict::Saved(growing.append(write)) }.leaf());
+        growing.append(write);
     }
-    let skipped: usize = held.iter().map(|write| write.encoded_len()).sum();
-    effects.growths.extend(growing.finish(at + skipped, section.accepted.len as usize - skipped));
-    let mut is_stated = true;
-    for write in judged {
+    let len = section.accepted.len as usize - skipped;
+    effects.growths.extend(growing.finish(at + skipped, len, effects.leaves.as_mut()));
+    let (mut leaves, mut is_stated) = (effects.leaves.as_mut(), true);
+    let mut state = |leaf: Hash| leaves.as_mut().map(|leaves| leaves.push(leaf));
+    for write in writes {
+        if write.body.ns != ns {
+            return Err(MISPLACED);
+        }
         match tip.judge(write, time, era.unwrap_or_default()) {
             Decision::Final(verdict) => _ = state(Receipt { ns, write: write.hash, verdict }.leaf()),
             // Up to 0.3.0 these were settled whoever signed. The batch may be committed, so it stands, unsigned.

@@ -7,9 +7,11 @@
 //! have later deadlines than those before.
 
 use foldhash::HashMap;
+use hashbrown::HashTable;
 use keelway_format::{Bucket, Fingerprint, IdKey, Seen, Seq};
 use keelway_marks::mark;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
 /// While a lookup is out, up to this many other IDs stay. It is more than any batch needs.
 const OTHERS_KEPT: usize = 1 << 16;
@@ -17,46 +19,76 @@ const OTHERS_KEPT: usize = 1 << 16;
 /// However short of memory, a namespace keeps this many of its latest buckets, which new writes fall in.
 const BUCKETS_KEPT: usize = 4;
 
-/// A bucket gets another table for each so many IDs.
-const IDS_PER_TABLE: usize = 1500;
+/// A bucket's rows lie in chunks of this many. With more than one chunk, it has [`TABLES`] tables.
+const CHUNK_ROWS: usize = 1024;
+const TABLES: usize = 16;
 
-/// One bucket's IDs. A herd puts 100,000 in a bucket, and one table would stop the node each time
-/// it doubled. So it grows by splitting one small table at a time, which is linear hashing.
+/// Half of a fingerprint's keyed hash beside its row, so that a table grows without touching the rows.
+#[derive(Clone, Copy)]
+struct Slot {
+    tag: u32,
+    row: u32,
+}
+
+impl Slot {
+    /// A table reads both ends of a hash.
+    fn hash(&self) -> u64 {
+        u64::from(self.tag) << 32 | u64::from(self.tag)
+    }
+}
+
+/// One bucket's IDs, of which a herd brings 100,000. Rows are only appended, and a new ID reads none of them. So only
+/// the small tables must stay in the cache, and none is large enough to stop the node when it doubles.
 #[derive(Default)]
 struct Tables {
-    tables: Vec<HashMap<Fingerprint, Seen>>,
+    tables: Vec<HashTable<Slot>>,
+    chunks: Vec<Vec<(Fingerprint, Seen)>>,
     len: usize,
     /// The latest entry that has its ID here.
     last: Seq,
 }
 
 impl Tables {
-    fn place(fingerprint: Fingerprint, tables: usize) -> usize {
-        let span = tables.next_power_of_two();
-        let at = usize::from(u16::from_le_bytes([fingerprint.0[0], fingerprint.0[1]])) & (span - 1);
-        if at < tables { at } else { at - span / 2 }
+    fn place(&self, slot: Slot) -> usize {
+        (slot.tag >> 20) as usize & self.tables.len().saturating_sub(1)
     }
 
-    fn get(&self, fingerprint: Fingerprint) -> Option<Seen> {
-        self.tables.get(Self::place(fingerprint, self.tables.len().max(1)))?.get(&fingerprint).copied()
+    fn find(&self, fingerprint: Fingerprint, tag: u32) -> Option<(usize, usize)> {
+        let sought = Slot { tag, row: 0 };
+        let row = |slot: &Slot| (slot.row as usize / CHUNK_ROWS, slot.row as usize % CHUNK_ROWS);
+        let is_it = |slot: &Slot| slot.tag == tag && self.chunks[row(slot).0][row(slot).1].0 == fingerprint;
+        self.tables.get(self.place(sought))?.find(sought.hash(), is_it).map(row)
     }
 
-    fn insert(&mut self, fingerprint: Fingerprint, seen: Seen) {
-        let new = self.tables.len();
-        if self.len >= new * IDS_PER_TABLE {
-            let source = self.tables.get_mut(new & ((new + 1).next_power_of_two() / 2).saturating_sub(1));
-            let moves = |id: &Fingerprint, _: &mut Seen| Self::place(*id, new + 1) == new;
-            let moved = source.map(|source| {
-                let mut moved = HashMap::with_capacity_and_hasher(IDS_PER_TABLE, Default::default());
-                moved.extend(source.extract_if(moves));
-                moved
-            });
-            self.tables.reserve_exact(1);
-            self.tables.push(moved.unwrap_or_default());
-        }
-        let at = Self::place(fingerprint, self.tables.len());
+    fn get(&self, fingerprint: Fingerprint, tag: u32) -> Option<Seen> {
+        self.find(fingerprint, tag).map(|(chunk, at)| self.chunks[chunk][at].1)
+    }
+
+    fn insert(&mut self, fingerprint: Fingerprint, tag: u32, seen: Seen) {
         self.last = self.last.max(seen.seq);
-        self.len += usize::from(self.tables[at].insert(fingerprint, seen).is_none());
+        if let Some((chunk, at)) = self.find(fingerprint, tag) {
+            return self.chunks[chunk][at].1 = seen;
+        }
+        if self.len == 0 {
+            (self.tables, self.chunks) = (vec![HashTable::new()], vec![Vec::with_capacity(1)]);
+        } else if self.len.is_multiple_of(CHUNK_ROWS) {
+            self.chunks.push(Vec::with_capacity(CHUNK_ROWS));
+        }
+        if self.len == CHUNK_ROWS {
+            let tables = (0..TABLES).map(|_| HashTable::with_capacity(4 * CHUNK_ROWS / TABLES)).collect();
+            std::mem::replace(&mut self.tables, tables)
+                .into_iter()
+                .flatten()
+                .for_each(|slot| self.file(slot));
+        }
+        self.chunks[self.len / CHUNK_ROWS].push((fingerprint, seen));
+        self.file(Slot { tag, row: self.len as u32 });
+        self.len += 1;
+    }
+
+    fn file(&mut self, slot: Slot) {
+        let at = self.place(slot);
+        self.tables[at].insert_unique(slot.hash(), slot, Slot::hash);
     }
 }
 
@@ -80,6 +112,11 @@ impl Ids {
         ids
     }
 
+    /// Writers choose their IDs, so the hash is keyed.
+    fn tag(&self, key: &IdKey) -> u32 {
+        self.others.hasher().hash_one(u128::from_le_bytes(key.fingerprint.0)) as u32
+    }
+
     fn recent_bucket(&self, key: &IdKey) -> Option<Bucket> {
         key.bucket.filter(|bucket| *bucket >= self.horizon)
     }
@@ -91,7 +128,7 @@ impl Ids {
     /// Meaningful if [`Ids::knows`].
     pub fn get(&self, key: &IdKey) -> Option<Seen> {
         match self.recent_bucket(key) {
-            Some(bucket) => self.recent.get(&bucket)?.get(key.fingerprint),
+            Some(bucket) => self.recent.get(&bucket)?.get(key.fingerprint, self.tag(key)),
             None => match self.others.get(key)? {
                 Other::Known(seen) => *seen,
                 Other::Asked(_) => None,
@@ -100,8 +137,9 @@ impl Ids {
     }
 
     pub fn insert(&mut self, key: IdKey, seen: Seen) {
+        let tag = self.tag(&key);
         match self.recent_bucket(&key) {
-            Some(bucket) => self.recent.entry(bucket).or_default().insert(key.fingerprint, seen),
+            Some(bucket) => self.recent.entry(bucket).or_default().insert(key.fingerprint, tag, seen),
             None => drop(self.others.insert(key, Other::Known(Some(seen)))),
         }
     }
@@ -140,7 +178,7 @@ impl Ids {
             (self.horizon, count) = (Bucket(bucket.0 + 1), count.saturating_sub(oldest.len));
             if oldest.last > indexed {
                 for (fingerprint, seen) in
-                    oldest.tables.into_iter().flatten().filter(|(_, seen)| seen.seq > indexed)
+                    oldest.chunks.into_iter().flatten().filter(|(_, seen)| seen.seq > indexed)
                 {
                     self.insert(IdKey { bucket: Some(bucket), fingerprint }, seen);
                 }
@@ -189,15 +227,14 @@ mod tests {
 
     #[test]
     fn every_id_is_found_as_its_bucket_splits() {
-        let id = |seq: Seq| {
-            Fingerprint(u128::from(seq.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)).to_le_bytes())
-        };
-        let (mut tables, count) = (Tables::default(), 21 * IDS_PER_TABLE as Seq);
+        let id = |seq: Seq| Fingerprint(u128::from(seq).to_le_bytes());
+        let tag = |seq: Seq| ((seq / 2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let (mut tables, count) = (Tables::default(), 30 * CHUNK_ROWS as Seq + 7);
         for seq in 0..count {
-            assert_eq!(tables.get(id(seq)), None);
-            tables.insert(id(seq), Seen { seq, content: [0; 24] });
+            assert_eq!(tables.get(id(seq), tag(seq)), None);
+            tables.insert(id(seq), tag(seq), Seen { seq, content: [0; 24] });
         }
-        assert!((0..count).all(|seq| tables.get(id(seq)).is_some_and(|seen| seen.seq == seq)));
-        assert!(tables.tables.iter().all(|table| (1..2 * IDS_PER_TABLE).contains(&table.len())));
+        assert!((0..count).all(|seq| tables.get(id(seq), tag(seq)).is_some_and(|seen| seen.seq == seq)));
+        assert!(tables.tables.iter().all(|table| (1..3000).contains(&table.len())));
     }
 }

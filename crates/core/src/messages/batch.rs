@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::{
     Action, Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
-    encode_into,
 };
 use std::ops::Range;
 
@@ -56,13 +55,17 @@ impl Writes {
         self.bytes.len()
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     /// Adds a write to `stretch`, which is the last so far.
     pub fn push(&mut self, write: &Write, stretch: &mut Stretch) {
         if stretch.count.is_multiple_of(PIECE_WRITES) {
             self.pieces.push(Stretch::default());
         }
         let before = self.bytes.len();
-        encode_into(write, &mut self.bytes);
+        write.put(&mut self.bytes);
         for stretch in self.pieces.last_mut().into_iter().chain([stretch]) {
             stretch.count += 1;
             stretch.len += (self.bytes.len() - before) as u32;
@@ -226,12 +229,16 @@ impl Batch {
 
     /// The writes of the pieces that start at these places, counted in writes from 0.
     pub(crate) fn decode_pieces(&self, places: Range<usize>) -> Result<Vec<Write>, DecodeError> {
-        let (mut writes, mut place, mut at) = (Vec::new(), 0, self.writes_at);
+        let (mut place, mut at) = (0, self.writes_at);
+        let mut writes =
+            Vec::with_capacity(places.len().saturating_add(PIECE_WRITES as usize).min(self.write_count()));
+        // The payloads get a count of references that no other worker shares.
+        let data = Bytes::from_owner(self.data.clone());
         for piece in &self.header.pieces {
             if places.contains(&place) {
-                let mut bytes = &self.data[at..][..piece.len as usize];
+                let mut bytes = &data[at..][..piece.len as usize];
                 for _ in 0..piece.count {
-                    writes.push(Write::deserialize(&mut bytes)?);
+                    writes.push(Write::take(&mut bytes, &data)?);
                 }
                 if !bytes.is_empty() {
                     return Err(DecodeError("a batch has stray bytes".into()));

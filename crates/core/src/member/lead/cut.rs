@@ -22,7 +22,7 @@ use keelway_format::{
 };
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
-use keelway_peer::{Ask, Question, What, is_revocation};
+use keelway_peer::{Ask, OVERHEAD_BYTES, Question, What, is_revocation};
 use keelway_raft::Index;
 use keelway_store::Growth;
 use std::sync::Arc;
@@ -83,6 +83,10 @@ impl Draft {
 
     fn settle(&mut self, ask: &Ask, write: &Hashed, verdict: Verdict) {
         let position = self.state(&Receipt { ns: write.body.ns, write: write.hash, verdict });
+        self.tell(ask, position, verdict);
+    }
+
+    fn tell(&mut self, ask: &Ask, position: u32, verdict: Verdict) {
         self.answers.push(ask.asker, ask.tag, Answer::Verdict { position, verdict });
         self.answers.gateway = Some(ask.asker.gateway);
     }
@@ -250,7 +254,9 @@ impl Lead {
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
-        let (mut growing, mut taken) = (tip.grow(committee, ns, time), 0);
+        let expected_bytes = queue.size().1.min(share);
+        draft.writes.reserve(expected_bytes);
+        let (mut growing, mut taken) = (tip.grow(committee, ns, time, expected_bytes / OVERHEAD_BYTES), 0);
         let mut has_invitation = false;
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
@@ -304,7 +310,12 @@ impl Lead {
                     has_other |= !is_revocation(write);
                     has_invitation |= write.body.action.invitation().is_some();
                     let seq = growing.append(write);
-                    draft.settle(&ask, write, Verdict::Saved(seq));
+                    // Its receipt is stated with the others, below.
+                    draft.tell(
+                        &ask,
+                        draft.leaves.len() as u32 + section.accepted.count - 1,
+                        Verdict::Saved(seq),
+                    );
                 }
                 // The first is free, so that one namespace's flood cannot deny the others their answers.
                 Decision::Final(verdict) if judged.is_empty() || self.affords(verdict, tuning, now) => {
@@ -317,7 +328,7 @@ impl Lead {
                 Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
             }
         }
-        draft.growths.extend(growing.finish(start, section.accepted.len as usize));
+        draft.growths.extend(growing.finish(start, section.accepted.len as usize, Some(&mut draft.leaves)));
         for (ask, write) in judged {
             if let Decision::Final(verdict) = tip.judge(&write, time, era) {
                 draft.writes.push(&write.stripped(), &mut section.judged);

@@ -1,7 +1,9 @@
 //! One namespace in memory, which judges writes and takes entries.
 
 use crate::ids::Ids;
-use keelway_format::{Era, Hashed, IdKey, NsId, Prefix, Refusal, Seq, Time, Verdict};
+use keelway_format::{
+    Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
+};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
@@ -83,12 +85,13 @@ impl Tip {
         self.writer == committee || self.log.size() == self.applied
     }
 
-    /// Starts on the next entries. The extent's place and checksum are filled in when it is applied.
-    pub fn grow(&mut self, committee: Prefix, ns: NsId, time: Time) -> Growing<'_> {
+    /// Starts on about `count` entries. The extent's place and checksum are filled in when it is applied.
+    pub fn grow(&mut self, committee: Prefix, ns: NsId, time: Time, count: usize) -> Growing<'_> {
         self.writer = committee;
         let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
-        let (subtrees, ids, policy) = Default::default();
-        Growing { tip: self, growth: Growth { ns, tree: Default::default(), extent, subtrees, ids, policy } }
+        let ((tree, subtrees, policy), ids) = (Default::default(), Vec::with_capacity(count));
+        let growth = Growth { ns, tree, extent, subtrees, ids, policy };
+        Growing { tip: self, growth, hashes: Vec::with_capacity(count) }
     }
 
     pub(super) fn weight(&self) -> usize {
@@ -101,6 +104,8 @@ impl Tip {
 pub(crate) struct Growing<'a> {
     pub tip: &'a mut Tip,
     growth: Growth,
+    /// Of the appended writes, which enter the tree together.
+    hashes: Vec<Hash>,
 }
 
 impl Growing<'_> {
@@ -108,11 +113,8 @@ impl Growing<'_> {
     pub fn append(&mut self, write: &Hashed) -> Seq {
         let (time, growth) = (self.growth.extent.time, &mut self.growth);
         growth.policy.extend(self.tip.log.policy_entry(write, time));
-        let seq = self.tip.log.append(write, time, |subtree, hash| {
-            if subtree.level >= TILE_LEVEL {
-                growth.subtrees.push((subtree, *hash));
-            }
-        });
+        let seq = self.tip.log.number(write, time);
+        self.hashes.push(write.hash);
         for (key, seen) in write.rows_at(seq) {
             self.tip.ids.insert(key, seen);
             growth.ids.push((key, seen));
@@ -122,7 +124,19 @@ impl Growing<'_> {
     }
 
     /// `at` and `len` place the appended writes in their batch. None if there were none.
-    pub fn finish(mut self, at: usize, len: usize) -> Option<Growth> {
+    /// The leaves of their receipts are added to `items`.
+    pub fn finish(mut self, at: usize, len: usize, items: Option<&mut Vec<Hash>>) -> Option<Growth> {
+        let (ns, Extent { first, time, .. }) = (self.growth.ns, self.growth.extent);
+        self.tip.log.plant(time, &self.hashes, |subtree, hash| {
+            if subtree.level >= TILE_LEVEL {
+                self.growth.subtrees.push((subtree, *hash));
+            }
+        });
+        self.growth.subtrees.sort_unstable_by_key(|(one, _)| ((one.index + 1) << one.level, one.level));
+        if let Some(items) = items {
+            let receipt = |(nth, &write)| Receipt { ns, write, verdict: Verdict::Saved(first + nth as Seq) };
+            items.extend(item_leaves(self.hashes.iter().enumerate().map(receipt)));
+        }
         (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
         (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
     }

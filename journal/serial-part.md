@@ -1,0 +1,47 @@
+# The part of a write that one thread must do
+
+## The problem
+
+One namespace should take 500,000 writes a second. That leaves 2 µs a write on a thread that cannot be spread, and the aim is 1. A leader's turns took [3.6 µs](write-path.md#the-peak).
+
+This is a profile of a release build, in µs for each saved write of 64 bytes, on three members and four gateways with IFMA. The host was overloaded, and saved 48,000 a second of the 120,000 offered, so the figures are high. The floors are estimates.
+
+| | Leader | A follower | Floor |
+|---|---|---|---|
+| Signatures | 9.4 | 7.7 | 4.2, in jobs of 2,048 |
+| The kernel | 2.9 | 2.1 | 0.5 |
+| Copying | 2.4 | 1.3 | 0.1: 220 bytes, six times |
+| SHA-256 | 1.2 | 1.2 | 0.25: 16 blocks, sixteen at a time |
+| All else | 4.3 | 3.6 | 0.4: two look-ups and an answer |
+
+No item under "all else" is over 0.4. The cause is that every stage handles each write by itself, as a struct of several hundred bytes that is moved from queue to queue.
+
+## What came after 0.2.0
+
+These come from comparing the code, and were not timed apart.
+
+| By | Added to each write |
+|---|---|
+| 0.4.0 | A follower decodes it, and encodes it again for the leader. Its answer travels in a manifest. It is packed once for each link, with a look-up in a table of 2 MiB (0.36 µs on the leader above). Credit counts it at the gateway and the leader. Its policy is looked up for a closing time |
+| 0.5.0 | A check of the era, and a ticket's loan |
+
+## What changed
+
+| Change | Why this way |
+|---|---|
+| A write's four hashes, its leaf, its receipt and both trees are hashed sixteen at a time (`format/hashes.rs`) | The library that checks signatures has such a kernel for AVX-512. Hashing the trees on workers instead would put one more hop between a batch and its signature |
+| A log gives numbers first, and grows its tree a level at a time at the end of the section | Judging a write needs only the size and the policy |
+| A plain write is read and written without the general codec, and a follower's payloads are slices of the batch (`format/plain.rs`) | It saves an allocation for each write |
+| A follower's checked parts are not joined | That copied every write on the one thread |
+| New IDs are appended to chunks, behind tables of 8-byte slots | A table that split moved 48 bytes for each ID |
+
+**None of these gains has been measured yet**, and neither has the highest rate.
+
+The table of rights keeps SipHash, since [whoever grants chooses the keys](rights.md).
+
+## Not built
+
+- The leader still queues, credits and answers each write by itself.
+- A batch is still packed for each link. Packing it once would give up the [keys that a link remembers](packing-writes.md).
+- IDs and rights are still looked up on the one thread.
+- Receipts are built, sent and checked as before.
