@@ -27,6 +27,8 @@ use std::{sync::Arc, time::Duration};
 const SIGN_TOGETHER: usize = 64;
 /// About what an open write takes beside its action.
 const OVERHEAD_BYTES: usize = 768;
+/// How many writes are remembered after they were given up.
+const MOST_GIVEN_UP: usize = 1024;
 
 pub(crate) struct Open {
     id: Id,
@@ -52,6 +54,8 @@ pub(crate) struct Writes {
     stirred: BTreeSet<Id>,
     unsigned: Vec<Tag>,
     brakes: Brakes,
+    /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
+    given_up: BTreeMap<Tag, (NsId, Hash)>,
     bytes: usize,
 }
 
@@ -132,11 +136,13 @@ impl Writes {
     pub fn judged(&mut self, link: &mut Link, view: &mut View, reply: Verdicts) -> Result<(), Fault> {
         let Verdicts { verdicts, proof, certificate } = reply;
         let receipts = verdicts.iter().map(|judged| {
-            let (write, hash) = self.calls.get(judged.tag)?.what.signed.as_ref()?;
-            Some((judged.position, Receipt { ns: write.body.ns, write: *hash, verdict: judged.verdict }))
+            let open = self.calls.get(judged.tag).and_then(|call| call.what.signed.as_ref());
+            let open = open.map(|(write, hash)| (write.body.ns, *hash));
+            let (ns, write) = open.or_else(|| self.given_up.remove(&judged.tag))?;
+            Some((judged.position, Receipt { ns, write, verdict: judged.verdict }))
         });
         let Some(receipts) = receipts.collect::<Option<Vec<_>>>() else {
-            // The proof takes in a write that is no longer open, so it cannot be checked. Asking
+            // The proof takes in a write that is forgotten, so it cannot be checked. Asking
             // again gets the others one of their own.
             mark("protocol.verdict-for-closed-write");
             verdicts.iter().for_each(|judged| self.retry(link, judged.tag, Doubt::NoAnswer, 0));
@@ -406,6 +412,11 @@ impl Writes {
         let call = self.calls.remove(tag)?;
         if call.stage() == Stage::Sent && receipt.is_none() {
             link.send(Request::Cancel { tag });
+            let signed = call.what.signed.as_ref().filter(|_| rule("client-remembers-given-up-writes"));
+            self.given_up.extend(signed.map(|(write, hash)| (tag, (write.body.ns, *hash))));
+            if self.given_up.len() > MOST_GIVEN_UP {
+                self.given_up.pop_first();
+            }
         }
         if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
             self.brakes.closed(link, write.body.ns, tag);

@@ -41,6 +41,8 @@ import type { Owed } from "./watch.js";
 const OPEN_BYTES = 256 << 20;
 /** About what an open write takes beside its payload. */
 const OVERHEAD_BYTES = 1024;
+/** How many writes are remembered after they were given up. */
+const MOST_GIVEN_UP = 1024;
 /** How often a draft is signed again for a wrong clock. */
 export const RESIGNINGS = 3;
 /** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
@@ -103,6 +105,8 @@ export class Writes {
       return this.isOpen(write);
     },
   );
+  /** The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others. */
+  private readonly givenUp = new Map<number, { ns: string; write: Signed["hash"] }>();
   private weight = 0;
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   isClosed = false;
@@ -205,15 +209,16 @@ export class Writes {
   /** Takes verdicts whose certificate's signatures are checked. */
   judged({ verdicts, proof, certificate }: ReplyOf<"verdicts">): void {
     const writes = verdicts.flatMap(({ tag }) => this.open.get(tag) ?? []).filter((write) => write.signed);
-    if (writes.length < verdicts.length) {
-      // The proof takes in a write that is no longer open. Asking again gets the others one of their own.
+    const items = verdicts.flatMap(({ tag, verdict }) => {
+      const open = this.open.get(tag);
+      const known = open?.signed ? { ns: open.ns, write: open.signed.hash } : this.givenUp.get(tag);
+      this.givenUp.delete(tag);
+      return known ? { ...known, verdict } : [];
+    });
+    if (items.length < verdicts.length) {
+      // The proof takes in a write that is forgotten. Asking again gets the others one of their own.
       return writes.forEach((write) => this.retry(write, "timeout"));
     }
-    const items = verdicts.map(({ verdict }, at) => ({
-      ns: writes[at]!.ns,
-      write: writes[at]!.signed!.hash,
-      verdict,
-    }));
     const leaves = items.map((item, at) => ({ position: verdicts[at]!.position, hash: receiptLeaf(item) }));
     const [about, era] = [new Set(items.map(({ ns }) => ns)), eraOf(certificate.statement)];
     checkCovers(certificate, proof, about, leaves);
@@ -431,7 +436,11 @@ export class Writes {
   }
 
   private delist(write: OpenWrite): void {
-    if (write.sentAt !== undefined) this.link.send({ kind: "cancel", tag: write.tag });
+    if (write.sentAt !== undefined) {
+      this.link.send({ kind: "cancel", tag: write.tag });
+      this.givenUp.set(write.tag, { ns: write.ns, write: write.signed!.hash });
+      if (this.givenUp.size > MOST_GIVEN_UP) this.givenUp.delete(this.givenUp.keys().next().value!);
+    }
     this.open.delete(write.tag);
     this.weight -= write.weight;
     if (write.brake !== "held") this.brakes.closed(write);

@@ -202,7 +202,17 @@ fn a_node_that_only_declines_or_swallows_is_left_and_alone_gives_unknown() {
 }
 
 #[test]
-fn a_proof_shared_with_a_write_that_timed_out_is_asked_for_again() {
+fn a_proof_shared_with_a_write_that_timed_out_is_asked_for_again_only_if_that_is_forgotten() {
+    assert_eq!(proofs_for_a_hasty_and_a_patient_write(), 1);
+    let forgetful = keelway_marks::without_rule(
+        "client-remembers-given-up-writes",
+        proofs_for_a_hasty_and_a_patient_write,
+    );
+    assert_eq!(forgetful, 2);
+}
+
+fn proofs_for_a_hasty_and_a_patient_write() -> usize {
+    let (sent, proofs) = std::sync::mpsc::channel();
     let mut world = World::new(&["bad"]);
     let (hasty, patient) = (world.signed(Action::data("a")), world.signed(Action::data("b")));
     let hasty = world.command(Command::Submit { write: hasty, timeout: Duration::from_millis(100) });
@@ -211,11 +221,16 @@ fn a_proof_shared_with_a_write_that_timed_out_is_asked_for_again() {
     let mut held = None;
     world.tamper = Box::new(move |reply| match &reply {
         Reply::Verdicts(both) if both.verdicts.len() == 2 => held.replace(reply).into_iter().collect(),
-        _ => held.take().into_iter().chain([reply]).collect(),
+        _ => {
+            let replies = Vec::from_iter(held.take().into_iter().chain([reply]));
+            _ = sent.send(replies.iter().filter(|reply| matches!(reply, Reply::Verdicts(_))).count());
+            replies
+        }
     });
     world.run();
     assert_eq!(world.outcomes(&[hasty, patient]), [Outcome::Unknown(Doubt::NoAnswer), Outcome::Saved(3)]);
     assert_eq!((world.faults(), world.log().len()), (vec![], 3));
+    proofs.try_iter().sum()
 }
 
 #[test]
