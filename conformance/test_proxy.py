@@ -216,4 +216,4 @@ def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Ne
         lines = proxy.http.get("/v1/ns/room/entries?from=2").text.splitlines()
         assert sorted(json.loads(line)["data"].encode() for line in lines) == sorted(payloads)
         peak_kib = int(Path(f"/proc/{proxy.pid}/status").read_text().split("VmHWM:")[1].split()[0])
-        assert peak_kib < 768 << 10
+        assert peak_kib < 640 << 10

@@ -38,6 +38,18 @@ The cursor file of an app is appended to in the same way.
 `COPY` inside a transaction is the fast way in. But a worker that freezes there keeps its locks, and its successor waits for ever: no time-out ends a session in the middle of a message.
 So the fence, the rows and the places go in one statement, with arrays. The server has all of it or none.
 
+## Speed
+
+`examples/settle/bench.py 200000 1000` books a backlog of uneven lots with three workers, from their start, and checks every row. The target is 100,000 a second, and **it was not reached**.
+The host had a load of about 78 on 32 cores, and the command line was a `dev` build. A run with 400,000 bids in 5,000 lots gave no figure within its 75 s, set-up included.
+
+| Workers | Bids a second, in two runs | Processor µs a bid: workers | PostgreSQL's sessions | Nodes |
+|---|---|---|---|---|
+| The Python example | 25,763 and 28,952 | 31.7 | 6.5 | 12.1 |
+| `keelway pipe` | 28,896 and 36,951 | 12.2 | 11.6 | 9.4 |
+
+Three sessions at 11.6 µs allow 260,000 a second, so the database is not the bound. Three Python workers at 31.7 µs, start-up included, would be near the target if each had a core. It needs a run on a calm host.
+
 ## What went wrong
 
 - A worker that was done renewed its lease for ever, because it looked for the end only in turns in which it had not renewed. Three tests hung.

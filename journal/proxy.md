@@ -17,6 +17,18 @@ Each caller used to hold a reader, a page and its JSON for as long as it liked.
 | Put all reads in one of the client's groups, which share a budget | One stalled caller's pages stop all the others |
 | That, and close a slow caller's read, to open it again at its cursor | Chosen. A reader is polled only while answers have room, and answers count until the socket has taken them |
 
+With callers that ask for 12 entries of 1 MB and read nothing, the proxy's peak memory was:
+
+| | 200 callers | 600 callers |
+|---|---|---|
+| Before, after 10 s on a host that was too busy to serve them all | 815 MiB | 755 MiB |
+| The first budget, after 10 s | 871 MiB | 1,251 MiB |
+| Now, until one more caller has read everything | 433 MiB | Not measured |
+
+So the first budget cured nothing, though its test passed. By reading, there were two causes, which were mended together. A reader kept its last page, to work out a cursor from. And the client reckons an unseen page at 256 KiB, so 64 MiB let it ask for 512 MiB.
+
+Stalled callers are cut off only some dozens at a time, 2 s apart. Behind 200 of them the test of one honest read took 35 s, and behind 600 it had not ended after 80 s. Serving first the callers that have been taking their answers would cure that.
+
 ## A receipt's time
 
 A receipt's item holds no time, and adding one would change every certificate's items, for which clients of 0.4.0 compute the hashes. So the time is fetched when a receipt is saved, and the write path pays nothing.

@@ -6,7 +6,7 @@ use crate::exit::Exit;
 use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
 use anyhow::{Context as _, Result, bail};
-use keelway_client::{Access, Client, Options, Read, ReadError, Start, Trust};
+use keelway_client::{Access, Client, Options, Read, ReadError, Start, Trust, Tuning};
 use keelway_format::{Directory, Era, FirstPolicy, NsId, SecretKey, Seq};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
@@ -124,6 +124,11 @@ impl Context {
 
     /// Connects in the background. Requests wait for that, up to their time-out.
     pub fn client(&self) -> Result<&Client> {
+        self.client_with(Tuning::default())
+    }
+
+    /// The first call's tuning holds.
+    pub fn client_with(&self, tuning: Tuning) -> Result<&Client> {
         if let Some(client) = self.client.get() {
             return Ok(client);
         }
@@ -143,6 +148,7 @@ impl Context {
         let client = Client::start(Options {
             accept_era: self.accept_era(),
             timeout: self.global.timeout,
+            tuning,
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;

@@ -114,6 +114,11 @@ impl Place {
         {
             tree.push(entry.leaf());
         }
-        Cursor { root: Some(tree.root()), ..self.cursor }
+        self.cursor.root = Some(tree.root());
+        if entries.len() == 0 {
+            // One of many readers may now wait long for its next page.
+            (self.page, self.walk) = (None, None);
+        }
+        self.cursor
     }
 }

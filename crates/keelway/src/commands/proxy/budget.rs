@@ -5,6 +5,7 @@
 
 use crate::exit::Exit;
 use axum::body::Bytes;
+use keelway_client::Tuning;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -24,6 +25,11 @@ const CONNECTIONS: usize = 4096;
 const LARGE_READS: usize = 32;
 /// How long a caller may take nothing while others wait for room.
 const STALL: Duration = Duration::from_secs(2);
+
+/// Pages can turn out eight times as large as the client had reckoned, so it reads less far ahead than others do.
+pub fn tuning() -> Tuning {
+    Tuning { all_read_ahead_bytes: 16 << 20, ..Tuning::default() }
+}
 
 pub struct Budget {
     /// A permit for each byte.

@@ -133,10 +133,11 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
     let (sender, parts) = mpsc::channel(1);
     let pumping = tokio::spawn(async move {
         loop {
+            // The reader lets go of its last page once it has worked out the cursor.
+            read.from = Start::After(reader.cursor());
             let place = match timeout(SLOW, sender.reserve()).await {
                 Ok(place) => place?,
                 Err(_) => {
-                    read.from = Start::After(reader.cursor());
                     drop(reader);
                     let place = sender.reserve().await?;
                     reader = call.client.read(read.clone()).await?;
