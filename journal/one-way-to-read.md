@@ -31,6 +31,23 @@ Two first attempts failed in the simulator:
 - **A relay that was blamed changed places with a leaf.** A node that no gateway can reach then blames one good relay after another, and becomes a relay again. Now the member serves both itself, up to 16 of them.
 - **A gateway relayed for any member,** so that its leaves would not miss a page as its last reader left. Then any member could make any node send copies. It now relays only for its own source.
 
+## Measured
+
+200 late readers behind four gateways each read 5,000 private entries of 64 bytes, and then follow. Three pairs of runs took turns on a host at a load of 70. The new build had the `dev` profile and the old one `quick`, so only the bytes are exact.
+
+| | Before | After |
+|---|---|---|
+| MiB between nodes | 138, 137, 137 | 4, 4, 4 |
+| A reader's entries a second | 1,200, 2,300, 1,400 | 5,800, 5,100, 3,800 |
+| A writer's p99 in ms | 663, 270, 780 | 178, 134, 350 |
+
+The floor is one copy for each gateway, which is 3 to 4 MiB. The gain from encoding a live page once was not measured apart, and relays were measured only by their copies in the simulator.
+
+A fifth of `restless-crowd.toml` left readers 12 to 23 s behind on that host, with either build. On a calmer host the old build had a p99 of 110 ms, and its profile was flat: the readers took 51% of the processor time and the nodes' socket threads 42%.
+At [about 33 µs for both ends of a delivery](relays.md#50000-readers-on-one-host), one price for 50,000 readers takes 50 ms of 32 cores, and fills do not change that.
+
 ## Not built
+
+Recent pages have a limit of their own, beside [the budget for clients](readers-memory.md). New connections are not paced.
 
 A live page is encoded once for all of a node's clients, but is still [packed](packing-writes.md) for each link. Packing it once would lose the table of keys that each link keeps, and make a bid of 64 bytes 171 on the wire in place of 141. Bytes are what links between machines run out of first, so that needs a measurement there.
