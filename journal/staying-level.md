@@ -50,6 +50,16 @@ The floods last 2 s of a 4 s run, and come through two gateways from 200 connect
 Neighbours gained nothing, and may have lost a little, since the leader is now kept fuller.
 The impatient herd gained nothing either. Its callers give up and write again themselves, which no brake sees, and what holds it to about 55,000 a second has not been traced.
 
+I guessed that it was proofs. A client dropped a whole proof if one write in it had been given up, and sent the others again. Clients now remember the hashes of 1,024 such writes.
+In later runs the herd's longest wait went from 10.3, 7.8 and 7.4 s to 8.3, 7.4 and 7.0. Each pair is better, but the gain is within the noise, so that was not the main cause.
+The same herd on open connections, with no retries, takes 4.9, 4.6 and 4.3 s at one request a write.
+
+## After an outage
+
+All 15 nodes were killed for 10 s at 40,000 bids a second from 2,000 connections, and the load went on for 5 s after they were started. Every bid was saved, and the nodes got 1.01 requests for each.
+The bids of the last second still had a p99 of 1.6, 1.8 and 1.9 s, so waits are not normal within 5 s. A longer load was not run.
+The longest wait was 14.3 s in all three runs, and also in one run of the older build at half the rate. That points to a timer, perhaps in the clients' dials, and is the next thing to trace.
+
 ## Failover
 
 A leader was killed at 40,000 bids a second, with three sites by proxy, five members, six gateways and three readers.
@@ -63,5 +73,7 @@ I guessed that the wait was mostly the gateways' credit, which starts again from
 
 Writers gained about 20 ms and readers lost more, so it was reverted. The likely cause is that the whole backlog lands before the follows are granted again, and readers must then fetch it as ranges.
 The second column also has the new backlog, so the two were not told apart.
+
+In one site, on a later build, a killed leader cost writers at most 60, 78 and 60 ms, and readers 94, 111 and 90.
 
 Members still drop their unanswered writes at a change of leader. Keeping them would save one round trip between a gateway and its nearest member, which is a millisecond or two within a site. That is an estimate, and it was not built.
