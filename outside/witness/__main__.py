@@ -40,6 +40,7 @@ NEEDED_OF = {
     ],
     "surges": [BY_FOLLOWERS["receipts"]],
     "oddities": ["refused: bad_signature", "not_yet: not_entitled", "changes: trim"],
+    "lots": ["not_yet: over_rate", "not_yet: over_size", "bids that only an extension let in"],
     "councils": ["changes: set_owners", "changes: delete", "refused: deleted", "floors set by a retention"],
 }
 NEEDED_OF_FAULT = {
@@ -83,7 +84,8 @@ def arguments() -> argparse.Namespace:
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
-    args.extras = args.sdks + args.sideshows
+    # An earlier release does not know the rules of lots.
+    args.extras = args.sdks + [one for one in args.sideshows if not (one == "lots" and args.upgrade_from)]
     if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
         parser.error("give --binary or KEELWAY_BIN, and --network and --urls together or not at all")
     return args

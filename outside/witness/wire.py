@@ -3,10 +3,10 @@
 import base64
 import hashlib
 import struct
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
 from nacl.exceptions import BadSignatureError
@@ -37,6 +37,10 @@ class Change(IntEnum):
     DELETE = 10
     SET_RETENTION = 11
     SET_PLACEMENT = 12
+    RESUME = 13
+    SET = 14
+    GRANT_ROLES = 15
+    APP_GRANT = 16
 
 
 class Cursor:
@@ -128,13 +132,17 @@ class Key:
         signature = self.sign(b"invit", invitation_digest(ns, guest, False, expires))
         return b"\0" + self.public + b"\0" + u64(expires) + signature
 
+    def invite_to_app(self, app: bytes, guest: bytes, expires: int) -> bytes:
+        signature = self.sign(b"invit", invitation_digest(app, guest, False, expires, is_app=True))
+        return b"\0" + self.public + b"\2" + app + b"\0" + u64(expires) + signature
+
 
 def token_text(token: bytes) -> str:
     return base64.urlsafe_b64encode(token).decode().rstrip("=")
 
 
-def invitation_digest(ns: bytes, guest: bytes, may_read: bool, expires: int) -> bytes:
-    return digest(11, ns, b"\0", guest, bytes([may_read]), u64(expires))
+def invitation_digest(ns: bytes, guest: bytes, may_read: bool, expires: int, is_app: bool = False) -> bytes:
+    return digest(26 if is_app else 11, ns, b"\0", guest, bytes([may_read]), u64(expires))
 
 
 @dataclass(frozen=True, slots=True)
@@ -173,6 +181,13 @@ class Invitation:
     may_read: bool
     expires: int
     signature: bytes
+    app: bytes | None = None
+
+    @staticmethod
+    def read(cursor: Cursor) -> "Invitation":
+        issuer, scope = cursor.key(), cursor.int(1)
+        app, may_read = (cursor.hash(), cursor.int(1)) if scope == 2 else (None, scope)
+        return Invitation(issuer, bool(may_read), cursor.int(8), cursor.take(64), app)
 
     def last_moment(self) -> int:
         is_new = INVITATION_VERSION_1 <= self.expires < 2 * INVITATION_VERSION_1
@@ -185,6 +200,10 @@ class PolicyChange:
     keys: Sequence[bytes] = ()
     value: int | None = None
     """A grant's role, a setting, a threshold, a floor, or the number after which a revoked key's grants fall."""
+    roles: Sequence[Role] = ()
+    """Of a grant of several."""
+    settings: Mapping[str, Any] = field(default_factory=dict)
+    """What a `Set` or a `Resume` names."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -219,8 +238,48 @@ class Write:
         return digest(0, u64(seq), u64(time), self.hash)
 
 
+def _read_setting(cursor: Cursor) -> tuple[str, object]:
+    def number(size: int) -> Callable[[], object]:
+        return lambda: cursor.maybe(lambda: cursor.int(size))
+
+    def flag() -> bool:
+        return bool(cursor.int(1))
+
+    def rate() -> tuple[int, int] | None:
+        return cursor.maybe(lambda: (cursor.int(8), cursor.int(8)))
+
+    def hashed() -> bytes | None:
+        return cursor.maybe(cursor.hash)
+
+    kinds: list[tuple[str, Callable[[], object]]] = [
+        *[("public", flag), ("open", flag), ("close_at", number(8)), ("recovery", hashed)],
+        *[("max_age_ms", number(8)), ("max_bytes", number(8)), ("own_committee", flag), ("members", number(1))],
+        *[("sites", lambda: cursor.many(cursor.blob)), ("max_payload", number(4)), ("writes_per_key", rate)],
+        *[("bytes_per_key", rate), ("extend_ms", number(8)), ("close_by", number(8)), ("app", hashed)],
+    ]
+    if (kind := cursor.int(1)) >= len(kinds):
+        raise Malformed(f"a setting of kind {kind}")
+    name, read = kinds[kind]
+    return name, read()
+
+
+def _read_predecessor(cursor: Cursor) -> WriteId | None:
+    """Reads an `Order`. Which signing it names is passed over."""
+    if (kind := cursor.int(1)) < 2:
+        return WriteId.read(cursor) if kind else None
+    cursor.int(8)
+    return cursor.maybe(lambda: (WriteId.read(cursor), cursor.maybe(lambda: cursor.int(8)))[0])
+
+
 def _read_change(cursor: Cursor) -> PolicyChange:
     match cursor.int(1):
+        case Change.RESUME:
+            return PolicyChange(Change.RESUME, value=cursor.int(4), settings={"shut": not cursor.int(1)})
+        case Change.SET:
+            return PolicyChange(Change.SET, settings=dict(cursor.many(lambda: _read_setting(cursor))))
+        case Change.GRANT_ROLES | Change.APP_GRANT as kind:
+            roles = cursor.many(lambda: Role(cursor.int(1)))
+            return PolicyChange(Change(kind), cursor.many(cursor.key), roles=roles)
         case Change.GRANT:
             role = cursor.int(1)
             return PolicyChange(Change.GRANT, cursor.many(cursor.key), role)
@@ -262,7 +321,7 @@ def _read_first_policy(cursor: Cursor) -> FirstPolicy:
 def read_write(cursor: Cursor) -> Write:
     data, start = cursor.data, cursor.at
     ns, write_id = cursor.hash(), WriteId.read(cursor)
-    after, expect_seq = cursor.maybe(lambda: WriteId.read(cursor)), cursor.maybe(lambda: cursor.int(8))
+    after, expect_seq = _read_predecessor(cursor), cursor.maybe(lambda: cursor.int(8))
     action_at = cursor.at
     action: bytes | FirstPolicy | PolicyChange
     invitation, invitation_bytes = None, b"\0"
@@ -272,7 +331,7 @@ def read_write(cursor: Cursor) -> Write:
         action = cursor.blob()
         content, invitation_at = payload_hash(action), cursor.at
         if cursor.int(1):
-            invitation = Invitation(cursor.key(), bool(cursor.int(1)), cursor.int(8), cursor.take(64))
+            invitation = Invitation.read(cursor)
             invitation_bytes = data[invitation_at : cursor.at]
     else:
         action = _read_first_policy(cursor) if kind == 1 else _read_change(cursor)
@@ -346,6 +405,12 @@ def set_owners(threshold: int, keys: Sequence[bytes]) -> bytes:
 
 def close_at(time: int) -> bytes:
     return bytes([2, Change.CLOSE_AT]) + maybe(u64(time))
+
+
+def lot_rules(close_at: int, extend_ms: int, close_by: int, max_payload: int, writes_a_day: int, app: bytes) -> bytes:
+    values = {2: u64(close_at), 9: u32(max_payload), 10: u64(writes_a_day) + u64(86_400_000)}
+    values |= {12: u64(extend_ms), 13: u64(close_by), 14: app}
+    return bytes([2, Change.SET]) + u32(len(values)) + b"".join(bytes([n]) + maybe(one) for n, one in values.items())
 
 
 def retain(max_age_ms: int | None) -> bytes:

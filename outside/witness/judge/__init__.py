@@ -109,6 +109,9 @@ def judge(events: Iterable[Event]) -> Verdict:
             (by_old_build if is_old else found).append(Trouble(promise, f"{ns[:12]}: {what}"))
         changes = (entry.write.action for entry in namespace.log if isinstance(entry.write.action, PolicyChange))
         counts.update(f"changes: {Change(change.kind).name.lower()}" for change in changes)
+        if close_at := namespace.policy.settings.get("close_at"):
+            late = (entry.time >= close_at for entry in namespace.log if isinstance(entry.write.action, bytes))
+            counts["bids that only an extension let in"] += sum(late)
         if namespace.policy.retentions:
             counts["floors set by a retention"] += len({floor.seq for floor in history.floors})
         expelled = (seen for seen in history.seen if bytes.fromhex(seen.reader) in namespace.policy.revoked_at)

@@ -36,7 +36,8 @@ def identity(write: Write) -> Identity:
 def signed_soundly(raw: bytes) -> bool:
     write = read_write(Cursor(raw))
     if invitation := write.invitation:
-        signed = invitation_digest(write.ns, write.signer, invitation.may_read, invitation.expires)
+        target, is_app = invitation.app or write.ns, invitation.app is not None
+        signed = invitation_digest(target, write.signer, invitation.may_read, invitation.expires, is_app)
         if not holds(invitation.issuer, b"invit", signed, invitation.signature):
             return False
     shares = zip(write.keys, write.signatures, strict=True)
@@ -105,7 +106,7 @@ class Namespace:
             if (first := self.seq_of.setdefault(identity(write), entry.seq)) != entry.seq:
                 yield "exactly-once", f"{name} has the signer and ID of entry {first}"
             time = entry.time
-            self.policy.apply(entry.seq, write)
+            self.policy.apply(entry)
 
     def _origins(self) -> Iterator[tuple[str, str]]:
         """Each entry was sent by somebody who was not told `refused`, and is after all that was known then."""
@@ -154,7 +155,8 @@ class Namespace:
             case "conflict":
                 return names(taken_by_other)
             case "closed":
-                return self.policy.closed_at is not None
+                has_come = self.policy.closing_time() < self.wall_ms(refusal.done) + CLOCK_STEP_MS
+                return self.policy.closed_at is not None or has_come
             case "deleted":
                 return names(self.policy.deleted_at)
             case "expired" if refusal.id.startswith("auto-"):

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from math import inf
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ..proofs import Entry
 from ..wire import Change, FirstPolicy, PolicyChange, Role, Write
@@ -12,6 +12,8 @@ Spell = tuple[int, float]
 NONE, INVITER, ADMIN, OWNER = range(4)
 RANKS = {Role.READER: NONE, Role.WRITER: NONE, Role.INVITER: INVITER, Role.ADMIN: ADMIN}
 BY_ADMINS = (Change.CLOSE, Change.CLOSE_AT, Change.SET_PLACEMENT)
+OWNERS_SETTINGS = {"public", "open", "recovery", "max_age_ms", "max_bytes"}
+OF_CLOSING = {"close_at", "extend_ms", "close_by"}
 
 
 class Grant(NamedTuple):
@@ -42,8 +44,16 @@ class Policy:
         """The number and floor of each trim, and of the deletion."""
         self.retentions: list[Retention] = []
         self.closed_at: int | None = None
-        self.closing_time: int | None = None
+        self.settings: dict[str, Any] = {}
+        self.last_data: float | None = None
+        """The last data entry's time, once an extension has been set."""
+        self.is_catalog = False
         self.deleted_at: int | None = None
+
+    def closing_time(self) -> float:
+        close_at, extend_ms, close_by = (self.settings.get(name) for name in ("close_at", "extend_ms", "close_by"))
+        extended = max(inf if close_at is None else close_at, self.last_data + extend_ms if extend_ms else 0)
+        return float(min(extended, inf if close_by is None else close_by))
 
     def _standing(self, key: bytes) -> list[Grant]:
         return [grant for grant in self.grants.get(key, ()) if self._stands(grant)]
@@ -79,10 +89,14 @@ class Policy:
         rank = self._rank(write.keys)
         if change.kind == Change.REVOKE:
             return all(self._may_revoke(write.signer, rank, key) for key in change.keys)
-        if any(key in self.revoked_at for key in change.keys):
+        if change.kind != Change.APP_GRANT and any(key in self.revoked_at for key in change.keys):
             return False
         if change.kind == Change.GRANT:
             return rank > RANKS[Role(change.value or 0)]
+        if change.kind == Change.GRANT_ROLES:
+            return all(rank > RANKS[role] for role in change.roles)
+        if change.kind == Change.SET:
+            return rank >= (OWNER if OWNERS_SETTINGS & change.settings.keys() else ADMIN)
         return rank >= (ADMIN if change.kind in BY_ADMINS else OWNER)
 
     def reading_spells(self, key: bytes) -> list[Spell]:
@@ -102,18 +116,31 @@ class Policy:
             return None if sound else "the first policy is not the ID's, or not its owners'"
         if self.deleted_at is not None:
             return f"after the deletion at {self.deleted_at}"
+        if self.settings.get("shut") and self._rank(write.keys) != OWNER:
+            return "not its owners', while the namespace is shut"
         if isinstance(action, PolicyChange):
+            moves_close = action.kind == Change.CLOSE_AT or OF_CLOSING & action.settings.keys()
+            if moves_close and (self.closed_at is not None or entry.time >= self.closing_time()):
+                return "a change of the closing time after the close"
             return None if self._may_change(write, action) else "a change by signers who lack the right"
         if self.closed_at is not None:
             return f"data after the close at {self.closed_at}"
-        if self.closing_time is not None and entry.time >= self.closing_time:
+        if entry.time >= self.closing_time():
             return "data after the closing time"
+        if (most := self.settings.get("max_payload")) is not None and len(action) > most:
+            return f"data of over {most} bytes"
         if invitation := write.invitation:
+            is_named = invitation.app == self.settings.get("app") != write.ns and not self.is_catalog
+            if invitation.app and not is_named:
+                return "an invitation of an app that the namespace does not name"
             valid = self._rank([invitation.issuer]) >= INVITER and invitation.last_moment() >= entry.time
             return None if valid else "an invitation that is not valid"
         return None if self._may_write(write.keys) else "data by a key that is no writer"
 
-    def apply(self, seq: int, write: Write) -> None:
+    def apply(self, entry: Entry) -> None:
+        seq, write = entry.seq, entry.write
+        if isinstance(write.action, bytes) and self.last_data is not None:
+            self.last_data = entry.time
         if isinstance(write.action, FirstPolicy) and seq == 1:
             owners = PolicyChange(Change.SET_OWNERS, write.action.owners, write.action.threshold)
             for change in (owners, *write.action.changes):
@@ -125,7 +152,19 @@ class Policy:
             self.grants[write.signer].append(Grant(seq, Role.WRITER, issuer, self._rank([issuer]) == OWNER))
 
     def _change(self, seq: int, write: Write, change: PolicyChange) -> None:
+        self.settings.update(change.settings)
+        if self.settings.get("extend_ms") and self.last_data is None:
+            self.last_data = -inf
         match change.kind:
+            case Change.SET:
+                for name, kind in (("public", Change.SET_PUBLIC), ("max_age_ms", Change.SET_RETENTION)):
+                    if name in change.settings:
+                        self._change(seq, write, PolicyChange(kind, value=change.settings[name]))
+            case Change.GRANT_ROLES:
+                for role in change.roles:
+                    self._change(seq, write, PolicyChange(Change.GRANT, change.keys, role))
+            case Change.APP_GRANT:
+                self.is_catalog = True
             case Change.GRANT:
                 grant = Grant(seq, Role(change.value or 0), write.signer, self._rank(write.keys) == OWNER)
                 for key in change.keys:
@@ -145,7 +184,7 @@ class Policy:
             case Change.CLOSE:
                 self.closed_at = self.closed_at or seq
             case Change.CLOSE_AT:
-                self.closing_time = change.value
+                self.settings["close_at"] = change.value
             case Change.TRIM:
                 self.trims.append((seq, min(seq, change.value or 0)))
             case Change.DELETE:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from . import cli, council, hall, http, oddities, readers, retention, typescript_sdk, writers
+from . import cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -83,6 +83,10 @@ def odd_writers(client: Client) -> list[Awaitable[None]]:
     return [oddities.forgers(client), oddities.ledger(client)]
 
 
+def bidders_of_lots(client: Client) -> list[Awaitable[None]]:
+    return [lots.lots(client) for _ in range(4)]
+
+
 def governors(client: Client) -> list[Awaitable[None]]:
     return [council.councils(client), retention.retention(client)]
 
@@ -116,6 +120,7 @@ SDKS: dict[str, Parts] = {
 SIDESHOWS: dict[str, Parts] = {
     "hall": ([hall_writers, ushers], []),
     "oddities": ([odd_writers], []),
+    "lots": ([bidders_of_lots], []),
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
 }
