@@ -33,10 +33,23 @@ Up to 0.4.0 each leader went by its own node's count. A node follows many leader
 - A loan is never given back or stored. It lapses, and what the member counts meanwhile is taken off its loans, so that room is not counted twice near the limit.
 - The overdrafts of all nodes together are 1/128 of the limit on bytes, which members keep back. With 10 GiB and 1,200 nodes that is 70 kB for each leader, so a quiet app asks nothing. Namespaces have no overdraft, so their limit is exact.
 - A quarter of a flood's writes timed out as busy in the first test. Two guesses at wasted loans changed nothing. The limit had been reached in a tenth of a second, and the gateway was slowing a key that is over its quota, as it always has.
-- A leader counted only- A leader counted only a write's payload until it was committed. It now counts what the members will.
+- A leader counted only a write's payload until it was committed. It now counts what the members will.
 - A voter that is silent for a second is passed over, or one dead node would stop every creation. It can then pass the limit when it catches up.
 - A leader that restarts forgets its overdrafts, and so can run them again.
 - Any strict limit for each node lets a member stop an app by saying that it is full. That is a stall and loses nothing, and a lying member could already cause one by taking the lead.
+
+## What a node can still be made to hold
+
+A node does not lend what a move or a repair brings it, or what is written while it is silent or behind. Three cures were weighed, and none was built.
+
+| Cure | Why not |
+|---|---|
+| A newcomer declines a committee that would take it past a limit | It blocks a repair for all the committee's other apps |
+| A leader holds a silent member to the room that it last had | A dead node that was nearly full stops the app until it is replaced, whatever the app trims |
+| A member that is behind lets no loan lapse | Loans are four times the demand, so one slow member stops the app with most of its room unused |
+
+What stays has a bound. A committee writes only while a majority answers, and those members lend no more than the limit. So a node holds at most the limit for each of its committees, and once it has caught up it stops them all.
+`a_node_that_was_away_holds_one_limit_for_each_committee_and_then_stops_both` and `a_move_passes_a_limit_by_what_it_brings_and_no_more` show it.
 
 ## What it lacks
 Counts never fall, since the store does not say whose bytes a trim has freed. Catch-up does not carry tickets, so a new member limits an app only once it has seen one.

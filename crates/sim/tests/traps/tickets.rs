@@ -367,6 +367,32 @@ fn a_follower_of_two_leaders_comes_to_the_limit_on_bytes_and_no_further() {
 }
 
 #[test]
+fn a_node_that_was_away_holds_one_limit_for_each_committee_and_then_stops_both() {
+    for (while_away, held) in [(30, 20), (14, 14)] {
+        holds(|| {
+            let (mut world, apps) = two_leaders(10, 1 << 30)?;
+            world.kill(C);
+            flood(&mut world, creations(&apps[..while_away]))?;
+            world.start(C);
+            world.run_for(ms(10_000))?;
+            expect(flood(&mut world, creations(&apps[while_away..]))?.0 == held, "the bound holds")
+        });
+    }
+}
+
+#[test]
+fn a_move_passes_a_limit_by_what_it_brings_and_no_more() {
+    holds(|| {
+        let (mut world, apps) = two_leaders(10, 1 << 30)?;
+        let second = "80/1".parse().expect("it is a prefix");
+        world.move_to(second, &[D, E, F])?;
+        flood(&mut world, creations(&apps[..14]))?;
+        world.move_to(second, &[D, E, C])?;
+        expect(flood(&mut world, creations(&apps[14..]))?.0 == 14, "the bound holds")
+    });
+}
+
+#[test]
 fn a_member_that_is_down_stops_no_write() {
     holds(|| {
         let (mut world, apps) = two_leaders(100, 1 << 30)?;
