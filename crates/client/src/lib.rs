@@ -22,6 +22,7 @@
 //! ID, retries, and moves to another node by itself. All those decisions are `keelway-protocol`'s;
 //! this crate gives it sockets, timers and threads.
 
+mod app;
 mod app_reader;
 mod bulk;
 mod changes;
@@ -48,6 +49,7 @@ mod upgrade;
 mod window;
 mod writer;
 
+pub use app::{App, AppChange, AppError, Listing};
 pub use app_reader::{AppBatch, AppReader, Turn};
 pub use bulk::bulk_order;
 pub use changes::Changes;

@@ -31,6 +31,9 @@ pub struct Report {
     /// A file for `verify`, in Base64, if the proxy was asked for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
+    /// How long until the key's rate allows this write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_ms: Option<u64>,
     #[serde(skip)]
     pub exit: Exit,
     /// Whether the command has `--id`. Those that do not are simply repeated.
@@ -62,6 +65,11 @@ impl Report {
             takes_id: true,
             keys: None,
             receipt: None,
+            retry_ms: if let Outcome::NotYet(NotYet::OverRate { retry_ms }) = written.outcome {
+                Some(retry_ms)
+            } else {
+                None
+            },
             exit: written.outcome.into(),
         }
     }

@@ -4,13 +4,14 @@
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, saved, WriteError, type Written } from "keelway";
+import { type Client, type ClosingState, saved, type Settings, WriteError, type Written } from "keelway";
 import { fold, type Lot, type Price } from "./rules.js";
 
 /** Prices are published no more often than this, however fast bids come. */
 const PUBLISH_EVERY_MS = 50;
 
 export interface Room {
+  app: string;
   bids: string;
   prices: string;
 }
@@ -26,19 +27,29 @@ async function insist(write: () => Promise<Written>): Promise<number> {
   }
 }
 
-/** Makes a lot's two namespaces and publishes its first price. `inviter` may let bidders in. */
+/** A bid fits in this, and a person bids no faster. So no bidder can flood a lot, or fill the house's ticket. */
+const BIDDERS_LIMITS: Settings = {
+  maxPayload: 1000,
+  writesPerKey: { amount: 20, perMs: 4000 },
+  bytesPerKey: { amount: 1_000_000, perMs: 86_400_000 },
+};
+
+/** Makes a lot's two namespaces and publishes its first price. `inviter` may let bidders into all the house's lots. */
 export async function openLot(client: Client, name: string, lot: Lot, inviter: string): Promise<Room> {
-  const [bids, prices] = await Promise.all([client.create(`${name}/bids`), client.create(`${name}/prices`)]);
-  saved(await client.grant(bids, inviter, { role: "inviter" }));
-  // The committee enforces the closing time, even if the auctioneer is down then.
-  saved(await client.change(bids, { kind: "close_at", time: lot.closesAt }));
-  saved(await client.change(prices, { kind: "set_public", public: true }));
+  const house = client.app(await client.create("auction-house"));
+  await house.grant(inviter, { role: "inviter" });
+  // The prices are no part of the app, so that its invitations do not count there.
+  const [bids, prices] = await Promise.all([house.create(`${name}/bids`), client.create(`${name}/prices`)]);
+  // The committee extends and closes the lot, even if the auctioneer is down then.
+  const close = { closeAt: lot.closesAt, extendMs: lot.extendMs, closeBy: lot.closesBy };
+  saved(await client.set(bids, { ...close, ...BIDDERS_LIMITS }));
+  saved(await client.set(prices, { public: true }));
   const first: Price = { lot, through: 0, bids: 0, leads: [], closed: false };
   saved(await client.write(prices, JSON.stringify(first)));
-  return { bids, prices };
+  return { app: house.catalog, bids, prices };
 }
 
-/** Puts the end of bidding in the log, where it has a place among the bids. */
+/** Ends the bidding before its time. */
 export const hammer = (client: Client, { bids }: Room): Promise<number> =>
   insist(() => client.change(bids, { kind: "close" }, { id: "hammer" }));
 
@@ -59,11 +70,19 @@ export async function conduct(client: Client, room: Room): Promise<Price> {
   let { price } = last;
   if (price.closed) return price;
 
+  let closing: ClosingState | undefined;
+  /** A lot is shown as closed only once its last bid is folded in. */
+  const present = (): Price => ({
+    ...price,
+    lot: { ...price.lot, closesAt: closing?.closesAt ?? price.lot.closesAt },
+    closed: closing?.closed === true && closing.lastSeq <= price.through,
+  });
   const publish = async () => {
     while (!last.price.closed) {
       await sleep(PUBLISH_EVERY_MS, undefined, { signal: stop.signal });
-      const [now, expectSeq] = [price, last.seq + 1];
-      if (now.through <= last.price.through) continue;
+      const [now, expectSeq] = [present(), last.seq + 1];
+      const isNews = now.closed || now.lot.closesAt > last.price.lot.closesAt;
+      if (now.through < last.price.through + (isNews ? 0 : 1)) continue;
       // With `expectSeq`, a second auctioneer cannot publish an older price after a newer.
       const write = () =>
         client.write(room.prices, JSON.stringify(now), { id: `price ${expectSeq}`, expectSeq });
@@ -79,15 +98,16 @@ export async function conduct(client: Client, room: Room): Promise<Price> {
   const stop = new AbortController();
   const reader = await client.read(room.bids, { from: price.through + 1, follow: true });
   const read = async () => {
-    for await (const entry of reader) if ((price = fold(price, entry)).closed) break;
+    for await (const entry of reader) price = fold(price, entry);
   };
-  const closeOnTime = async () => {
-    await sleep(Math.max(0, price.lot.closesAt - client.time()), undefined, { signal: stop.signal });
-    await hammer(client, room);
+  const watch = async () => {
+    for await (const state of client.closing(room.bids)) {
+      if (stop.signal.aborted) return;
+      closing = state;
+    }
   };
   try {
-    const finished = Promise.all([read(), publish()]);
-    await Promise.race([finished, closeOnTime().then(() => finished)]);
+    await Promise.race([publish(), Promise.all([read(), watch()])]);
     return last.price;
   } finally {
     stop.abort();

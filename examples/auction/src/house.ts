@@ -11,10 +11,14 @@ const LOT = {
   step: 10,
 };
 
+/** However long bids keep coming, a lot ends this long after its time. */
+const OVERTIME_MS = 600_000;
+
 /** `options.key` owns the lot. The web server gets a key of its own, which ranks only as an inviter. */
-export async function openHouse(options: Options, seconds: number, port: number) {
+export async function openHouse(options: Options, seconds: number, port: number, extendSeconds = 0) {
   const [client, inviter] = await Promise.all([connect(options), Key.generate()]);
-  const lot = { ...LOT, closesAt: client.time() + 1000 * seconds };
+  const [closesAt, extendMs] = [client.time() + 1000 * seconds, 1000 * extendSeconds];
+  const lot = { ...LOT, closesAt, ...(extendMs > 0 && { extendMs, closesBy: closesAt + OVERTIME_MS }) };
   const room = await openLot(client, `lot-${lot.closesAt}`, lot, inviter.public);
   const venue = { urls: [options.urls].flat(), network: options.network, ...room };
   const server = await serve(venue, inviter, () => client.time(), port);

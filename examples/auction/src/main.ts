@@ -16,12 +16,14 @@ const program = new Command("start")
   .description("Runs one lot with simulated bidders, and serves its page.")
   .option("--bidders <count>", "simulated bidders", upTo(200), 8)
   .option("--seconds <count>", "when the lot closes", upTo(86_400), 180)
+  .option("--extend <seconds>", "how long a bid keeps the lot open", upTo(600), 10)
   .option("--port <number>", "the page's port, on loopback", upTo(65_535), 8080)
   .option("--profile <name>", "use this profile's network and key, and start no nodes")
   .parse();
-const { bidders, seconds, port, ...chosen } = program.opts<{
+const { bidders, seconds, extend, port, ...chosen } = program.opts<{
   bidders: number;
   seconds: number;
+  extend: number;
   port: number;
   profile?: string;
 }>();
@@ -30,7 +32,7 @@ const fail = (error: Error) => program.error(`error: ${error.message}`);
 const { options, nodes } = chosen.profile
   ? { options: await profile(chosen.profile).catch(fail), nodes: [] }
   : await startDevnet(5).catch(fail);
-const house = await openHouse(options, seconds, port).catch(fail);
+const house = await openHouse(options, seconds, port, extend).catch(fail);
 console.log(`Bid at ${house.url} in the next ${seconds} s.`);
 if (nodes.length > 0) console.log("The auction goes on if you kill any two of its nodes:");
 for (const { url, pid } of nodes) console.log(`  ${url}  kill -9 ${pid}`);

@@ -25,7 +25,11 @@ export interface Lot {
   description: string;
   opening: number;
   step: number;
+  /** With the extensions so far. */
   closesAt: number;
+  /** The lot stays open for this long after each write of a bidder, but never past `closesBy`. */
+  extendMs?: number;
+  closesBy?: number;
 }
 
 /** A bid that took the lead. The name is the bidder's own claim; the key is proved. */
@@ -49,6 +53,8 @@ export interface Price {
 export interface Venue {
   urls: string[];
   network: string;
+  /** The house's catalog. One invitation is for all its lots. */
+  app: string;
   bids: string;
   prices: string;
 }
@@ -67,7 +73,7 @@ export function parseBid(text: string): Bid | undefined {
 
 /** Of two equal bids, the one with the lower number leads. */
 export function fold(price: Price, entry: Pick<Entry, "seq" | "kind" | "text" | "signer">): Price {
-  const next = { ...price, through: entry.seq, closed: price.closed || entry.kind === "close" };
+  const next = { ...price, through: entry.seq };
   const bid = entry.kind === "data" ? parseBid(entry.text) : undefined;
   if (!bid) return next;
   next.bids++;

@@ -49,7 +49,10 @@ export async function serve(venue: Venue, inviter: Key, time: () => number, port
       if (!asked.success)
         return response.status(400).json({ message: 'send {"key": PUBLIC_KEY}, as 64 hexadecimal digits' });
       response.json({
-        invitation: await invite(inviter, venue.bids, asked.data.key, { expires: time() + INVITATION_MS }),
+        invitation: await invite(inviter, venue.app, asked.data.key, {
+          app: true,
+          expires: time() + INVITATION_MS,
+        }),
       });
     },
   );

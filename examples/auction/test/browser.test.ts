@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
-import { connect } from "keelway";
+import { connect, saved } from "keelway";
 import { chromium, type Page } from "playwright-core";
 import which from "which";
 import { fetchVenue } from "../src/bidder.js";
@@ -69,6 +69,20 @@ async function picture(page: Page, name: string): Promise<void> {
     await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
 }
 
+test("a late bid extends the lot, and the page shows the new time and then the close", async (t) => {
+  const house = await openHouse(options, 120, 0, 500);
+  t.after(house.close);
+  const page = await visit(t, house.url, "Bidder A");
+  await bid(page, 450);
+  await page.locator("#clock", { hasText: /^[78]:\d\d left/ }).waitFor();
+  saved(await auditor.set(house.room.bids, { closeAt: auditor.time() }));
+  await bid(page, 500);
+  await numberOf(page, 500);
+  saved(await auditor.set(house.room.bids, { extendMs: 1000 }));
+  await page.locator("#clock", { hasText: "Closed" }).waitFor();
+  assert.equal((await house.result).leads[0]?.amount, 500);
+});
+
 test("a bid that is on its way survives a reload, with a wrong clock, and counts once", async (t) => {
   const house = await open(t);
   const page = await visit(t, house.url, "Bidder A");
@@ -78,7 +92,7 @@ test("a bid that is on its way survives a reload, with a wrong clock, and counts
     const node = socket.connectToServer();
     node.onMessage((message) => isSwallowing || socket.send(message));
   });
-  await page.clock.setFixedTime(Date.now() - 3_600_000);
+  await page.clock.setSystemTime(Date.now() - 3_600_000);
   await page.reload();
   await page.getByLabel("Your name").fill("Bidder A");
   await bid(page, 450);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { test } from "node:test";
-import { type Client, connect, Key, saved } from "keelway";
+import { type Client, connect, invite, Key, saved } from "keelway";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { simulateCrowd } from "../src/crowd.js";
 import { startDevnet } from "../src/devnet.js";
@@ -83,6 +83,27 @@ test("a restarted auctioneer goes on though its predecessor's last price lands l
   t.mock.method(client, "write", late, { times: 1 });
   const { closed, leads } = await conduct(client, room);
   assert.deepEqual([closed, leads.map(({ name }) => name)], [true, ["only"]]);
+});
+
+test("an invitation and a ban reach a later lot, and a bidder can neither flood it nor write its prices", async (t) => {
+  const client = await connect(options);
+  t.after(() => client.close());
+  const [desk, guest, cheat] = await Promise.all([Key.generate(), Key.generate(), Key.generate()]);
+  const lot = { title: "", description: "", opening: 100, step: 10, closesAt: client.time() + 600_000 };
+  const { app } = await openLot(client, "earlier", lot, desk.public);
+  await client.app(app).revoke(cheat.public);
+  const room = await openLot(client, "later", lot, (await Key.generate()).public);
+  const write = async (ns: string, key: Key, data: string) => {
+    const invitation = await invite(desk, app, key.public, { app: true, expires: lot.closesAt });
+    const written = await client.write(ns, data, { key, invitation });
+    return written.outcome === "saved" ? "saved" : written.reason;
+  };
+  assert.equal(await write(room.bids, guest, "bid"), "saved");
+  assert.equal(await write(room.bids, cheat, "bid"), "revoked");
+  assert.equal(await write(room.prices, guest, "price"), "not_entitled");
+  assert.equal(await write(room.bids, guest, "x".repeat(1001)), "over_size");
+  const flood = await Promise.all(Array.from({ length: 100 }, () => write(room.bids, guest, "bid")));
+  assert.ok(flood.includes("over_rate"));
 });
 
 test("names keep the joiners that their scripts and emoji need", () => {

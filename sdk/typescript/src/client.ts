@@ -1,14 +1,16 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
 import { AppReader, ofLater, type Plan } from "./app-reader.js";
+import { App } from "./app.js";
 import { settledBy } from "./clock.js";
+import { type ClosingState, watchClosing } from "./closing.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
-import { changeFor, type Settings } from "./format/settings.js";
+import { changeFor, grantOf, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
-import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
+import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { GroupLog, type Lag } from "./group/log.js";
@@ -253,11 +255,7 @@ export class Client {
     keys: string | string[],
     options: Bulk & { role?: Role | Role[] } = {},
   ): Promise<Written> {
-    const roles = [...new Set([options.role ?? "writer"].flat())].sort(
-      (a, b) => ROLES.indexOf(a) - ROLES.indexOf(b),
-    );
-    const grant = (keys: string[]): Change =>
-      roles.length === 1 ? { kind: "grant", role: roles[0]!, keys } : { kind: "grant_roles", roles, keys };
+    const grant = (keys: string[]) => grantOf([options.role ?? "writer"].flat(), keys);
     return this.inParts(ns, keys, grant, options);
   }
 
@@ -360,6 +358,16 @@ export class Client {
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
   async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
     return (await this.wholePolicy(ns, options)).entries;
+  }
+
+  /** When the namespace closes, then each new time, and last that it has closed. Leave the loop to stop. */
+  closing(ns: string, options: AccessOptions = {}): AsyncGenerator<ClosingState, void> {
+    return watchClosing(this, this.id(ns), options);
+  }
+
+  /** The app with this catalog. `create` makes a catalog, as it does any namespace. */
+  app(catalog: string, options: { key?: Signer; timeoutMs?: number } = {}): App {
+    return new App(this, this.id(catalog), { key: this.signer(options), timeoutMs: options.timeoutMs });
   }
 
   /** Who orders a namespace, on the node's word. */

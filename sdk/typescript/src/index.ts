@@ -12,10 +12,13 @@ export {
   type WorkerOptions,
   type WriteOptions,
 } from "./client.js";
+export type { App } from "./app.js";
+export type { ClosingState } from "./closing.js";
+export { Closing } from "./format/closing.js";
 export type { Entry } from "./format/page.js";
 export { parseKey, printKey } from "./format/printed.js";
 export type { Settings } from "./format/settings.js";
-export type { Change, Decree, Grants, NodeInfo, Owners, Role, Write } from "./format/types.js";
+export type { Change, Decree, Grants, NodeInfo, Owners, Rate, Role, Write } from "./format/types.js";
 export type { Signer } from "./format/write.js";
 export { type Claim, shareOf } from "./group/ledger.js";
 export type { Lag } from "./group/log.js";

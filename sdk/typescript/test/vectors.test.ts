@@ -7,6 +7,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
 import { checkCovers, checkHead, Directory, headLeaf, receiptLeaf } from "../src/format/directory.js";
+import { Closing } from "../src/format/closing.js";
 import { toHex } from "../src/format/hash.js";
 import { Entry, OpenPage, policyEntries, policyHash, provesPolicy } from "../src/format/page.js";
 import { isPoint, isUsable, message, verify } from "../src/format/signature.js";
@@ -147,6 +148,30 @@ test("every kind of write is signed and hashed to the same tree", async () => {
     tree.push(entry.leaf());
     if (body.action.kind !== "data" || body.action.invitation) policy.push(entry);
     assert.deepEqual([entry.leaf(), tree.root(), policyHash(policy)].map(toHex), [leaf, root, policy_hash]);
+  }
+});
+
+test("a lot's rules are signed alike, and give the same closing times", async () => {
+  const closing = new Closing();
+  const lot = vectors<{
+    app: string;
+    entries: { seq: number; time: number; closes_at: number | null; write: Texts<"bytes"> }[];
+  }>("rules");
+  for (const { seq, time, closes_at, write } of lot.entries) {
+    const { signers, ...body } = roundTrip(types.Write, write.bytes);
+    const entry = new Entry(body.ns, seq, time, new Input(hexToBytes(write.bytes)));
+    assert.equal(signers.kind, "key");
+    assert.equal(bytesToHex((await sign(body, keyOf(entry.signer))).bytes), write.bytes);
+    assert.equal(await flaw(hexToBytes(write.bytes), ids.network.id), undefined);
+    closing.see(entry);
+    assert.equal(closing.closesAt, closes_at);
+    const invitation = body.action.kind === "data" && body.action.invitation;
+    if (!invitation) continue;
+    const terms = { expires: lot.entries[0]!.time + 60_000, mayRead: true, app: true };
+    assert.deepEqual(
+      parseInvitation(await invite(keyOf(invitation.issuer), lot.app, entry.signer, terms)),
+      invitation,
+    );
   }
 });
 

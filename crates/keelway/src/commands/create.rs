@@ -6,14 +6,17 @@
 use super::change::Proposing;
 use super::closing::Waits;
 use super::ns::{self, Settings};
-use super::{catalog::Catalog, lines, proposal, repeats::Asked, steps, sweep, ticket};
+use super::{lines, proposal, repeats::Asked, steps, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
-use keelway_client::{Client, Outcome, Written};
-use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Setting, Time, limits};
+use keelway_client::{App, AppError, Client, Outcome, ReadError, Written};
+use keelway_format::{
+    Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Seq, Setting, Time, limits,
+};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -23,7 +26,7 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 pub struct Args {
     /// Any text of up to 255 bytes, or - for one name on each line of standard input
     name: String,
-    /// List it in this app's catalog, which is created if need be
+    /// List it in this app's catalog, which is created if need be, and give it the app's roles and bans
     #[arg(long, conflicts_with = "propose")]
     app: Option<String>,
     /// An operator's ticket, or its file. It is kept for later commands
@@ -66,7 +69,9 @@ struct Creator<'a> {
     flags: &'a Settings,
     /// When the closing time in `settings` was worked out.
     began: Instant,
-    catalog: Option<Catalog>,
+    app: Option<App>,
+    /// Whether the key has turned out not to be a reader of the app's catalog.
+    is_blind: AtomicBool,
 }
 
 /// How far one name has come: the first step that is not saved, or else the last.
@@ -116,7 +121,8 @@ impl Args {
             settings,
             flags: &self.settings,
             began,
-            catalog: None,
+            app: None,
+            is_blind: false.into(),
         };
         if let Some(app) = &self.app {
             let catalog = context.ns(app)?;
@@ -136,13 +142,13 @@ impl Args {
                     return report.show(out);
                 }
             }
-            creator.catalog = Some(Catalog::open(context, catalog).await?);
+            creator.app = Some(creator.client.app(catalog, &creator.signer.key));
         }
         if self.name == "-" {
             return unknown_if_unheard(creator.create_all(out).await);
         }
         signals::defer()?;
-        let (ns, report) = creator.list(creator.create(self.name.clone()).await?).await;
+        let (ns, report) = creator.list(creator.create(self.name.clone()).await?).await?;
         if report.exit != Exit::Done {
             return report.show(out);
         }
@@ -162,16 +168,49 @@ impl Args {
 
 impl Creator<'_> {
     async fn create(&self, name: String) -> Result<Made> {
-        let Self { context, client, signer, .. } = self;
-        let (ns, pending) = client.create(&signer.key, &name);
-        let (mut written, mut step) = (pending.await, None);
-        if written.saved().is_ok() && !self.settings.is_empty() {
-            let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
-            let asked = Asked { context, ns, key: &signer.key, waits: self.flags.waits() };
-            (written, step) =
-                (asked.create(&settings).await?, Some("it exists, but its settings are not saved"));
+        let (ns, pending) = self.client.create(&self.signer.key, &name);
+        let mut made = Made { name, ns, written: pending.await, step: None };
+        if self.app.is_none() {
+            self.set(&mut made, 2).await?;
         }
-        Ok(Made { name, ns, written, step })
+        Ok(made)
+    }
+
+    async fn set(&self, made: &mut Made, next: Seq) -> Result<()> {
+        if made.written.saved().is_ok() && !self.settings.is_empty() {
+            let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
+            let asked = Asked {
+                context: self.context,
+                ns: made.ns,
+                key: &self.signer.key,
+                waits: self.flags.waits(),
+            };
+            (made.written, made.step) =
+                (asked.create(&settings, next).await?, Some("it exists, but its settings are not saved"));
+        }
+        Ok(())
+    }
+
+    /// A setting can let others write, so those come after the app's bans.
+    async fn join(&self, app: &App, made: &mut Made) -> Result<()> {
+        let (copied, step) = match app.list(made.ns, &made.name).await {
+            Ok(_) if self.is_blind.load(Relaxed) => return self.set(made, 2).await,
+            Ok(seq) => (app.copy_rights(made.ns, seq).await, "it exists, but lacks the app's roles and bans"),
+            unlisted => (unlisted, "it exists, but is not in the app's catalog"),
+        };
+        match copied {
+            Ok(next) => self.set(made, next).await?,
+            Err(AppError::Read(ns, ReadError::NotReader)) if ns == app.catalog() => {
+                if !self.is_blind.swap(true, Relaxed) {
+                    print::note(
+                        "This key may not read the catalog, so the app's roles and bans are not copied.",
+                    );
+                }
+                self.set(made, 2).await?;
+            }
+            Err(error) => (made.written, made.step) = (error.written()?, Some(step)),
+        }
+        Ok(())
     }
 
     /// A wait counts from each namespace's own creation, however slowly the names come.
@@ -185,17 +224,14 @@ impl Creator<'_> {
     }
 
     /// Adds it to the app's catalog, if there is one, and reports.
-    async fn list(&self, Made { name, ns, mut written, mut step }: Made) -> (NsId, Report) {
-        let Self { client, signer, .. } = self;
-        if let (Some(catalog), Ok(_)) = (&self.catalog, written.saved()) {
-            let listed = catalog.add(client, signer, ns, &name).await;
-            if listed.saved().is_err() {
-                (written, step) = (listed, Some("it exists, but is not in the app's catalog"));
-            }
+    async fn list(&self, mut made: Made) -> Result<(NsId, Report)> {
+        if let (Some(app), Ok(_)) = (&self.app, made.written.saved()) {
+            self.join(app, &mut made).await?;
         }
+        let (Made { name, ns, written, step }, signer) = (made, &self.signer);
         let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         // A repeated creation has another ID each time, and prints the same.
-        let catalog = self.catalog.as_ref().map(|catalog| catalog.ns);
+        let catalog = self.app.as_ref().map(App::catalog);
         let whole = || steps::id(&self.settings, self.flags.waits(), catalog);
         report.id = written.saved().err().and_then(|_| whole().or(report.id.take()));
         report.message = match (written.outcome, report.message, step) {
@@ -205,7 +241,7 @@ impl Creator<'_> {
             (_, Some(why), Some(step)) => Some(format!("{step}: {why}")),
             (_, message, _) => message,
         };
-        (ns, report)
+        Ok((ns, report))
     }
 
     /// Each name gets a result, in order. One that fails does not hold up the rest.
@@ -231,7 +267,7 @@ impl Creator<'_> {
         };
         let results =
             sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async { self.create(name?).await })
-                .map(|made| async { anyhow::Ok(self.list(made?).await) })
+                .map(|made| async { self.list(made?).await })
                 .buffered(sweep::IN_FLIGHT)
                 .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);

@@ -101,7 +101,7 @@ impl UserCommand {
             Self::Read(args) => args.run(context, out).await,
             Self::Grant(args) => args.run(context, out).await,
             Self::Revoke(args) => args.run(context, out).await,
-            Self::Invite(args) => args.run(context, out),
+            Self::Invite(args) => args.run(context, out).await,
             Self::Token(args) => args.run(context, out),
             Self::Ticket(command) => command.run(context, out).await,
             Self::App(command) => command.run(context, out).await,

@@ -47,10 +47,10 @@ impl Asked<'_> {
     }
 
     /// Saves a creation's settings as one entry, less those that an earlier run has saved. So a repeat undoes no
-    /// change that came after the creation.
-    pub async fn create(&self, settings: &[Setting]) -> Result<Written> {
-        // Entry 2 can follow no other run's, so a new namespace needs no look at its policy.
-        let mut written = self.send_created(settings.to_vec(), Some(2)).await?;
+    /// change that came after the creation. `next` is the number that follows the creation's other entries.
+    pub async fn create(&self, settings: &[Setting], next: Seq) -> Result<Written> {
+        // That entry can follow no other run's settings, so a new namespace needs no look at its policy.
+        let mut written = self.send_created(settings.to_vec(), Some(next)).await?;
         let mut sent = None;
         while matches!(written.outcome, Outcome::Refused(_) | Outcome::NotYet(NotYet::NotEntitled)) {
             let entries = match self.policy().await {

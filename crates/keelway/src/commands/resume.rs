@@ -1,6 +1,6 @@
 //! `keelway ns resume`: the owners' consent to go on after a recovery.
 
-use super::catalog::{Listing, listings};
+use super::catalog::listings;
 use super::change::Delivery;
 use super::sweep;
 use crate::context::{Context, Signer};
@@ -8,7 +8,7 @@ use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{Outcome, Read, ReadError, Start};
+use keelway_client::{Listing, Outcome, Read, ReadError, Start};
 use keelway_format::{Change, Era, NsId, Refusal};
 use serde_json::json;
 

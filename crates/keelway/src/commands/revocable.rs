@@ -25,10 +25,14 @@ impl Ungranted {
         self.0.is_empty()
     }
 
+    pub fn strike_keys<'a>(&mut self, keys: impl IntoIterator<Item = &'a PublicKey>) {
+        keys.into_iter().for_each(|key| _ = self.0.remove(key));
+    }
+
     /// Strikes off the keys that this namespace has granted or revoked. An open one has granted all.
     pub fn strike(&mut self, log: &Log) -> Result<()> {
         let Some(policy) = log.policy() else { return Ok(()) };
-        policy.holders().for_each(|key| _ = self.0.remove(key));
+        self.strike_keys(policy.holders());
         if self.0.len() <= KEYS_SHOWN {
             let public: Vec<_> = self.0.iter().map(|key| SecretKey::from_seed(key.0).public()).collect();
             if let Some(key) = policy.holders().find(|key| public.contains(key)) {

@@ -4,10 +4,10 @@ use super::change::Delivery;
 use super::revocable::{self, Ungranted};
 use crate::context::{Context, Signer};
 use crate::values::{self, RoleName, When};
-use crate::{exit::Exit, keys::KeyList, print::Out, report::Report};
+use crate::{exit::Exit, keys::KeyList, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{Outcome, ReadError, Written};
-use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, limits};
+use keelway_client::{AppError, Outcome, ReadError, Written};
+use keelway_format::{Change, Grants, Invitation, NotYet, NsId, PublicKey, Role, limits};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -30,9 +30,12 @@ pub struct Granting {
 }
 
 impl Granting {
+    pub fn roles(&self) -> Vec<Role> {
+        self.role.iter().map(|&role| role.into()).collect()
+    }
+
     pub fn changes(&self, keys: &[PublicKey]) -> Vec<Change> {
-        let grant =
-            |keys: &[PublicKey]| Change::grant(self.role.iter().map(|&role| role.into()), keys.into());
+        let grant = |keys: &[PublicKey]| Change::grant(self.roles(), keys.into());
         keys.chunks(limits::KEYS_PER_CHANGE).map(grant).collect()
     }
 }
@@ -123,6 +126,9 @@ pub struct Invite {
     ns: String,
     #[command(flatten)]
     keys: KeyList,
+    /// NS is an app: invite the keys to all its namespaces, later ones too
+    #[arg(long)]
+    app: bool,
     /// Let the keys read too
     #[arg(long)]
     read: bool,
@@ -132,11 +138,25 @@ pub struct Invite {
 }
 
 impl Invite {
-    pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
+    pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, issuer) = (context.ns(&self.ns)?, context.signer()?);
+        let guests = self.keys.read(&context.home, out)?;
+        if self.app
+            && let Err(error) = context.client()?.app(ns, &issuer.key).take_invitations().await
+        {
+            match &error {
+                // The grant that made this key an inviter of the app has done it.
+                AppError::Write(at, written)
+                    if *at == ns && written.outcome == Outcome::NotYet(NotYet::NotEntitled) => {}
+                _ => print::note(format_args!(
+                    "Some of the app's namespaces may not take this yet, since {error}"
+                )),
+            }
+        }
+        let sign = if self.app { Invitation::sign_for_app } else { Invitation::sign };
         let expires = self.expires.time(values::local_time());
-        for guest in self.keys.read(&context.home, out)? {
-            let text = Invitation::sign(&issuer.key, ns, guest, self.read, expires).to_string();
+        for guest in guests {
+            let text = sign(&issuer.key, ns, guest, self.read, expires).to_string();
             out.result(&json!({"ns": ns, "key": guest, "invitation": text, "expires": expires.0}), &text)?;
         }
         Ok(Exit::Done)

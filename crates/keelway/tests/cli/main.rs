@@ -16,6 +16,7 @@ mod proposals;
 mod relay;
 mod released;
 mod repeats;
+mod rooms;
 mod shell;
 mod signals;
 mod slips;

@@ -11,7 +11,7 @@
  *   health: Partial<Record<Health, number>>, committees: Committee[], hottest: Hot[], series: Series[],
  *   warnings: string[]}} Overview
  * @typedef {{name: string, last_seq: number, first_seq: number, owners: string[], threshold: number,
- *   recovery: string | null, public: boolean, open: boolean, closed: boolean, close_at: string | null,
+ *   recovery: string | null, public: boolean, open: boolean, closed: boolean | null, closes_at: string | null,
  *   deleted_at: number | null, max_age_ms: number | null, max_bytes: number | null, own_committee: boolean,
  *   key_count: number, keys: {key: string, roles: string[], revoked_at: number | null}[]}} Policy
  * @typedef {{seq: number, time: number, kind: string, signer: string | null, data?: string, data_b64?: string}} Entry

@@ -61,7 +61,7 @@ export class NamespaceView {
     if (this.#known?.hash !== head.policy_hash || Date.now() > this.#known.until) {
       /** @type {Policy} */
       const policy = await get(`${path}/policy`, token);
-      const closesAt = policy.close_at && !policy.closed ? Date.parse(policy.close_at) : Infinity;
+      const closesAt = policy.closes_at && !policy.closed ? Date.parse(policy.closes_at) : Infinity;
       this.#known = { policy, hash: head.policy_hash, until: Math.min(closesAt, Date.now() + POLICY_EVERY_MS) };
     }
     const { policy } = this.#known;
@@ -190,7 +190,7 @@ function payload({ kind, data, data_b64 }) {
 
 /** @type {(policy: Policy, place: Place, committee: string, nodes: NodeRow[]) => Element} */
 function settings(policy, { members, leader }, committee, nodes) {
-  const closing = policy.close_at ? `, until ${policy.close_at}` : "";
+  const closing = policy.closes_at ? `, until ${policy.closes_at}` : "";
   const kept = [
     policy.max_age_ms !== null && `for ${counted(policy.max_age_ms / 1000, "second")}`,
     policy.max_bytes !== null && `up to ${counted(policy.max_bytes, "byte")}`,

@@ -1,6 +1,6 @@
 /** The single fields of a policy, as programs give and read them. */
 
-import { type Change, type Setting, SETTING_NAMES } from "./types.js";
+import { type Change, type Role, ROLES, type Setting, SETTING_NAMES } from "./types.js";
 
 /** Fields of a policy with their new values. `null` clears a field, and one that is left out stays as it is. */
 export type Settings = { [One in Setting as One["kind"]]?: One["value"] };
@@ -50,4 +50,14 @@ export function settingsOf(change: Change): Settings {
     default:
       return {};
   }
+}
+
+/** Each role once, as a change lists them. */
+export const inOrder = (roles: Role[]): Role[] =>
+  [...new Set(roles)].sort((a, b) => ROLES.indexOf(a) - ROLES.indexOf(b));
+
+/** The one change that gives each key all these roles. */
+export function grantOf(given: Role[], keys: string[]): Change {
+  const roles = inOrder(given);
+  return roles.length === 1 ? { kind: "grant", role: roles[0]!, keys } : { kind: "grant_roles", roles, keys };
 }

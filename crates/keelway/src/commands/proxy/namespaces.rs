@@ -1,7 +1,7 @@
 //! Creating namespaces, and changing their settings.
 
 use super::call::{Answer, As, Body, Call, Failures, Ns, Outcomes, usage};
-use crate::commands::{catalog::Catalog, change::spare_roster, create::checked_name, ns, repeats::Asked};
+use crate::commands::{change::spare_roster, create::checked_name, ns, repeats::Asked};
 use crate::report::Report;
 use axum::Json;
 use keelway_client::Changes;
@@ -89,13 +89,19 @@ pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Cre
     let (Call { client, signer, .. }, context) = (&call, &call.proxy.context);
     let (ns, created) = client.create(&signer.key, checked_name(&name)?);
     let (mut written, settings) = (created.await, settings.unwrap_or_default().list());
-    if written.saved().is_ok() && !settings.is_empty() {
-        written =
-            Asked { context, ns, key: &signer.key, waits: Default::default() }.create(&settings).await?;
-    }
+    let mut next = 2;
+    // A setting can let others write, so those come after the app's bans.
     if let (Some(app), Ok(_)) = (app, written.saved()) {
-        let listed = Catalog::open(context, context.ns(&app)?).await?.add(client, signer, ns, &name).await;
-        written = if listed.saved().is_ok() { written } else { listed };
+        let app = client.app(context.ns(&app)?, &signer.key);
+        match async { app.copy_rights(ns, app.list(ns, &name).await?).await }.await {
+            Ok(seq) => next = seq,
+            Err(error) => written = error.written()?,
+        }
+    }
+    if written.saved().is_ok() && !settings.is_empty() {
+        written = Asked { context, ns, key: &signer.key, waits: Default::default() }
+            .create(&settings, next)
+            .await?;
     }
     Ok(Report::new(&written, None, Some(&signer.name)).about(ns, &name))
 }

@@ -1,0 +1,37 @@
+/** When a namespace closes, worked out from its entries as its committee does. */
+
+import type { Entry } from "./page.js";
+import type { Settings } from "./settings.js";
+
+/** Give it a namespace's entries in order. Data that later data follows may be left out. */
+export class Closing {
+  #settings: Settings = {};
+  #isEnded = false;
+  /** Data from before the first extension was set does not count. */
+  #heedsData = false;
+  #lastData = -Infinity;
+
+  see(entry: Pick<Entry, "kind" | "time" | "settings">): void {
+    const { kind } = entry;
+    if (kind === "data") {
+      if (this.#heedsData) this.#lastData = entry.time;
+      return;
+    }
+    Object.assign(this.#settings, entry.settings);
+    this.#heedsData ||= Boolean(this.#settings.extendMs);
+    this.#isEnded ||= kind === "close";
+  }
+
+  /** The closing time, unless more data extends it. */
+  get closesAt(): number | null {
+    const { closeAt, extendMs, closeBy } = this.#settings;
+    const extended = Math.max(closeAt ?? Infinity, extendMs ? this.#lastData + extendMs : 0);
+    const time = Math.min(extended, closeBy ?? Infinity);
+    return time < Infinity ? time : null;
+  }
+
+  /** Whether data stamped `time` comes too late. */
+  isClosed(time: number): boolean {
+    return this.#isEnded || time >= (this.closesAt ?? Infinity);
+  }
+}
