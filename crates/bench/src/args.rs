@@ -137,6 +137,7 @@ impl Auction {
             keys = [{{ name = 'bidders', of = 'auction', count = {bidders} }}]
             [[namespaces]]
             name = 'auction'
+            closes = true
             [[writes]]
             name = 'bids'
             to = 'auction'

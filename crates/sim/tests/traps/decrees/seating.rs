@@ -102,26 +102,37 @@ fn a_decree_that_overtakes_a_half_loaded_seed_replaces_it() {
 
 #[test]
 fn a_member_sits_only_once_its_seed_would_outlast_a_crash() {
-    needs("core.seeds_are_synced", "holds its seed", || {
-        let mut stage = staged(two_committees(7), right())?;
-        stage.lose(&[B, C])?;
-        let (plan, mut rounds) = (stage.plan_with(PlanInputs::default())?, None);
-        let heir = *stage.heirs(&plan, left()).iter().find(|node| **node != A).expect("it has three");
-        let slow_index = |world: &mut World, steps: &[&Step]| {
-            if rounds.is_none() && steps.iter().any(|step| matches!(step, Step::Load { .. })) {
-                world.hold(heir, keelway_core::Lane::Index);
-                rounds = Some(0..10);
-            }
-            Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
-        };
-        _ = Meddler(&mut stage, slow_index).apply_plan(&plan)?;
-        stage.restart(heir);
-        stage.release(heir);
-        expect(
-            stage.replica(heir, left()).is_none() || stage.held(heir, stage.app.ns).0 > 0,
-            "a member holds its seed",
-        )?;
-        stage.apply(&plan)?;
-        stage.end_in(1, G, &["first"])
-    });
+    for is_survivor in [false, true] {
+        needs("core.seeds_are_synced", "holds its seed", || {
+            let mut stage = staged(two_committees(7), right())?;
+            stage.lose(&[B, C])?;
+            let (plan, mut rounds) = (stage.plan_with(PlanInputs::default())?, None);
+            let heir = *stage
+                .heirs(&plan, left())
+                .iter()
+                .find(|node| (**node == A) == is_survivor)
+                .expect("it has three");
+            let ns = stage.app.ns;
+            let slow_index = |world: &mut World, steps: &[&Step]| {
+                // The survivor's turn comes once it has forgotten what it held.
+                if rounds.is_none()
+                    && world.held(heir, ns).0 == 0
+                    && steps.iter().any(|step| matches!(step, Step::Load { .. }))
+                {
+                    world.hold(heir, keelway_core::Lane::Index);
+                    rounds = Some(0..10);
+                }
+                Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
+            };
+            _ = Meddler(&mut stage, slow_index).apply_plan(&plan)?;
+            stage.restart(heir);
+            stage.release(heir);
+            expect(
+                stage.replica(heir, left()).is_none() || stage.held(heir, stage.app.ns).0 > 0,
+                "a member holds its seed",
+            )?;
+            stage.apply(&plan)?;
+            stage.end_in(1, G, &["first"])
+        });
+    }
 }
