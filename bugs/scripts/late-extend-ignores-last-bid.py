@@ -1,4 +1,4 @@
-"""`ns set --extend` must keep a namespace open for that long after its last data, as its help says.
+"""`ns set --extend` must keep a namespace open for that long after its last data.
 
 A bid is saved, and the extension is set after it, before the closing time. With --control it is set before the bid.
 """

@@ -41,7 +41,7 @@ impl Policy {
         let unruled = || PyValueError::new_err(format!("the policy so far governs entries 2 to {next}"));
         Ok(match self.0.may_write_at(&parse(key)?, at.unwrap_or(next)).ok_or_else(unruled)? {
             Yes => true,
-            Before(_) | WhileOpen => at.is_some_and(|at| at < next) || self.1.closed != Some(true),
+            Before(_) | WhileOpen => at.is_some_and(|at| at < next) || self.1.closed == Some(false),
             NotWriter | Frozen { .. } | Shut { .. } | Revoked { .. } | Closed | Deleted { .. } => false,
         })
     }

@@ -175,7 +175,10 @@ impl MayWrite {
             answer = closed.map_or(WhileOpen, |is_closed| if is_closed { Closed } else { Yes });
         }
         let (exit, reason, text) = match answer {
-            WhileOpen => (Exit::Done, Some("while_open"), "yes, unless the soft close had come".into()),
+            WhileOpen => {
+                let text = "not known: the soft close may have come, which depends on the last data's time";
+                (Exit::NotYet, Some("maybe_closed"), text.into())
+            }
             Yes => (Exit::Done, None, "yes".into()),
             Before(time) => (Exit::Done, Some("before_closing"), format!("yes, if stamped before {time}")),
             NotWriter => {

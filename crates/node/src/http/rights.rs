@@ -54,7 +54,7 @@ async fn answer(
     let (may_write, reason, detail) = match answer {
         MayWrite::Yes => (true, None, None),
         MayWrite::Before(time) => (true, Some("before_closing"), Some(("closes", time.0))),
-        MayWrite::WhileOpen => (true, Some("while_open"), None),
+        MayWrite::WhileOpen => (false, Some("maybe_closed"), None),
         MayWrite::NotWriter => (false, Some("not_writer"), None),
         MayWrite::Frozen { era } => (false, Some("frozen"), Some(("era", era.into()))),
         MayWrite::Shut { era } => (false, Some("shut"), Some(("era", era.into()))),
