@@ -6,8 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
-| [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
 | [A first `--extend` ignores the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
 | [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
@@ -16,6 +14,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
+| [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 
 ## Open after a failed attempt
@@ -30,6 +29,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
+| [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
+| [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
 | [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
 | [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |

@@ -32,7 +32,8 @@ pub enum Turn {
     Claimed(Claim),
 }
 
-/// Verified entries of one or more namespaces, each in its own order.
+/// Verified entries of one or more namespaces, each in its own order. A read from `Last` or `Next` may give one with no
+/// entries, whose cursors say where it starts.
 #[derive(Clone, Debug, Default)]
 pub struct AppBatch {
     pub entries: Vec<Entry>,
@@ -209,7 +210,7 @@ impl AppReader {
                 Err(failure) => self.failure = Some(failure),
             }
         }
-        if !entries.is_empty() {
+        if !self.moved.is_empty() {
             let cursors = self.moved.drain().map(|(_, cursor)| cursor).collect();
             Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, claim: None })))
         } else if let Some((ns, error)) = self.failure.take() {

@@ -29,7 +29,7 @@ const CAN_PASS: ReadError["code"][] = [
 /** Verified entries of one or more namespaces, each in its own order. */
 export interface AppBatch {
   entries: Entry[];
-  /** By namespace, the places that they have moved. */
+  /** By namespace, the places that they have moved. A start at "last" or "next" is one, and may come with no entries. */
   cursors: Map<string, string>;
 }
 
@@ -74,6 +74,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private readonly listed = new Map<string, Span["from"]>();
   private covers: (ns: string) => boolean = () => false;
   private places = new Map<string, Place>();
+  /** The starting places that no batch has given yet. */
+  private readonly starts = new Map<string, string>();
   private readonly parts = new Map<string, Part>();
   private readonly running = new Set<Part>();
   private catalog: Reader | undefined;
@@ -140,7 +142,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal All that has come. */
   take(): AppBatch | undefined {
     if (this.failure) throw this.failure;
-    const [pages, cursors] = [[] as Entry[][], new Map<string, string>()];
+    const [pages, cursors] = [[] as Entry[][], new Map(this.starts)];
+    this.starts.clear();
     for (
       let feed, bytes = 0;
       bytes < BATCH.bytes && cursors.size < BATCH.namespaces && (feed = this.rota.next());
@@ -162,7 +165,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
         this.failed(ns, part, error as Error);
       }
     }
-    if (pages.length > 0) return { entries: pages.flat(), cursors };
+    if (cursors.size > 0) return { entries: pages.flat(), cursors };
     return this.failure && this.take();
   }
 
@@ -201,7 +204,10 @@ export class AppReader implements AsyncIterable<AppBatch> {
     feed.start().then(
       () => {
         if (part.feed !== feed) return;
-        if (from === "last" || from === "next") this.places.set(ns, feed.place);
+        if (from === "last" || from === "next") {
+          this.places.set(ns, feed.place);
+          this.starts.set(ns, printPlace(ns, feed.place));
+        }
         Object.assign(part, { hasStarted: true, failures: 0 });
         this.rota.wake(feed);
       },

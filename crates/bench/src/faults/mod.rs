@@ -63,6 +63,8 @@ pub struct Injector<'a> {
     known: Mutex<BTreeMap<NsId, Seats>>,
     events: Mutex<Vec<Event>>,
     outages: Mutex<Vec<Outage>>,
+    /// Shared while faults are undone. A kill waits for that, or a node that it ended would seem to have failed to start.
+    undoing: std::sync::RwLock<()>,
     load_ended: (Mutex<bool>, Condvar),
 }
 
@@ -80,6 +82,7 @@ impl<'a> Injector<'a> {
             known: Mutex::default(),
             events: Mutex::default(),
             outages: Mutex::default(),
+            undoing: Default::default(),
             load_ended: Default::default(),
         };
         run.workload.faults.iter().try_for_each(|fault| injector.seats(injector.ns(fault)).map(drop))?;
@@ -97,7 +100,9 @@ impl<'a> Injector<'a> {
         };
         let (names, (strike, undo)) = (self.names(&targets), verbs(fault));
         let role = if targets == [seats.leader()] { self.leadership(fault, &seats) } else { String::new() };
+        let alone = matches!(fault.act, Act::Kill | Act::Reboot | Act::Wipe).then(|| self.undoing.write());
         self.note(clock, format!("{strike} {role}{names}"), || self.strike(nth, &targets, &seats));
+        drop(alone);
         if let Some(undo) = undo {
             let from = clock.now();
             let until = fault.lasts.map_or(Moment(u64::MAX), |lasts| window.at(fault.at + lasts));
@@ -110,6 +115,7 @@ impl<'a> Injector<'a> {
                 let outage = Outage { ns: self.ns(fault), from, to: clock.now() };
                 self.outages.lock().expect("no fault panicked").push(outage);
             }
+            let _undoing = self.undoing.read();
             self.note(clock, format!("{undo} {names}"), || self.undo(nth, &targets));
         }
     }

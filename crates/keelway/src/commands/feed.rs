@@ -53,6 +53,10 @@ impl Feed {
         let shown = path.as_deref().unwrap_or(Path::new("")).display();
         let parse = |text: &str| text.parse::<Cursor>().with_context(|| format!("in {shown}"));
         let origin = if is_app {
+            // An earlier run has begun, though it may have saved no place.
+            if !text.is_empty() && matches!(read.from, Start::Last | Start::Next) {
+                read.from = Start::Earliest;
+            }
             // A last line with no end was cut short by a crash.
             let lines =
                 text.split_inclusive('\n').filter(|line| line.ends_with('\n') && !line.trim().is_empty());
@@ -107,7 +111,10 @@ impl Feed {
                 (None, _) => return Ok(None),
                 (Some(Turn::Entries(batch)), _) => {
                     self.moved.clone_from(&batch.cursors);
-                    return Ok(Some(batch));
+                    if !batch.entries.is_empty() {
+                        return Ok(Some(batch));
+                    }
+                    self.save()?;
                 }
                 (Some(Turn::Failed(ns, error)), _) => {
                     print::note(format_args!("error: namespace {ns}: {error}"));
@@ -173,7 +180,8 @@ struct PlaceFile {
 impl PlaceFile {
     fn replace(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {
         self.lines = Some(cursors.len());
-        files::replace(&self.path, Self::text(cursors))
+        // An empty file would mean that no run has begun.
+        files::replace(&self.path, if cursors.len() == 0 { "\n".into() } else { Self::text(cursors) })
     }
 
     fn append(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {

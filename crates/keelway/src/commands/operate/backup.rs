@@ -71,7 +71,10 @@ fn set_aside(network: NsId, output: &Output) -> Result<Option<String>> {
     let kept = output.path.with_extension(format!("{time}.kwb"));
     let (file, name) = (output.path.display(), kept.display().to_string());
     std::fs::rename(&output.path, &kept).with_context(|| format!("cannot rename {file} to {name}"))?;
-    print::note(format_args!("{file} held entries that the node no longer has, so it is kept as {name}."));
+    print::note(format_args!(
+        "{file} held entries that the node no longer has, so it is kept as {name}. Delete that once their \
+         present members have backups."
+    ));
     Ok(Some(name))
 }
 
