@@ -212,5 +212,6 @@ mod tests {
         deferred.cancel(Session(3), 5, ms(9000));
         push(&mut deferred, 3, &[5]);
         assert_eq!(drain(&mut deferred), [3, 6, 5]);
+        assert_eq!(deferred.bytes(Session(3)), (0, 0));
     }
 }
