@@ -109,7 +109,12 @@ impl Ledger {
                 member.until = time.plus_ms(member.lease_ms.into()).0;
                 let shares = member.shares;
                 self.set_places(places.into_iter().filter(|cursor| shares.covers(cursor.ns)));
-                shares.iter().filter(|_| done).for_each(|share| self.done_at[usize::from(share)] = seq);
+                // Those that it owes to a newcomer are for that one to finish, from its own places.
+                let due = self.due(&worker);
+                shares
+                    .iter()
+                    .filter(|share| done && due.iter().any(|kept| kept == *share))
+                    .for_each(|share| self.done_at[usize::from(share)] = seq);
             }
             Some(Record::Leave { worker }) => drop(self.workers.remove(&worker)),
             Some(Record::Seek { places }) => {
@@ -290,5 +295,16 @@ mod tests {
                 (None, None)
             );
         }
+    }
+
+    #[test]
+    fn a_worker_does_not_call_done_the_shares_that_it_owes_a_newcomer() {
+        let mut ledger = Ledger::default();
+        for (seq, worker, shares) in [(1, "a", Shares::ALL), (2, "b", Shares::NONE)] {
+            ledger.take(seq, Time(0), Some(Record::Claim { worker: worker.into(), lease_ms: 1000, shares }));
+        }
+        let save = Record::Save { worker: "a".into(), fence: 1, places: Vec::new(), done: true };
+        ledger.take(3, Time(0), Some(save));
+        assert_eq!(ledger.done_at.iter().filter(|at| **at == 3).count(), 32);
     }
 }

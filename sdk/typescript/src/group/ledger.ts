@@ -141,7 +141,9 @@ export class Ledger {
       if (member?.fence !== record.fence) return;
       member.until = time + member.lease_ms;
       this.setPlaces(record.places.filter((cursor) => member.shares.includes(shareOf(cursor))));
-      if (record.done) for (const share of member.shares) this.doneAt[share] = seq;
+      // Those that it owes to a newcomer are for that one to finish, from its own places.
+      const kept = this.due(record.worker).filter((share) => member.shares.includes(share));
+      if (record.done) for (const share of kept) this.doneAt[share] = seq;
     } else if (record?.op === "leave") {
       this.workers.delete(record.worker);
     } else if (record?.op === "seek") {
