@@ -1,6 +1,7 @@
 """A node sits on a busy committee and on a quiet one. The busy one loses its majority, and the quiet one keeps all its members.
 How long does a read of the quiet namespace's 10 MB take, through a gateway at that node's site?
 --control kills one member of the busy committee in place of two."""
+
 import asyncio
 import time
 
@@ -36,7 +37,10 @@ def scene(net: Net) -> tuple[bool, str]:
         at, errors = answer.get("next", at), errors + (code != 200)
         print(f"{time.monotonic() - began:.1f} s: {code} {answer.get('code', '')}, next {at}", flush=True)
     took = time.monotonic() - began
-    return took > 5, f"in a committee with all its members, a write took {wrote:.1f} s, and a read of {at - 1} entries {took:.1f} s with {errors} errors"
+    return (
+        took > 5,
+        f"in a committee with all its members, a write took {wrote:.1f} s, and a read of {at - 1} entries {took:.1f} s with {errors} errors",
+    )
 
 
 main(scene)
