@@ -67,6 +67,6 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 140000000..140030000 | `c301069` | 140000499, likewise |
 | 142000000..142100000 | `975ce73`, whose nodes are those of 0.4.0 | None |
 | 310000000..310100000 | `2df3fbe` | Six, which are cured. In two [a member lacked a certified head](member-never-holds-namespace.md) |
-| 320000000..320020000 | `7ec3a6b` | 320009858, [a fill below a floor](fills-outlast-rights.md). The host was too busy for the other 80,000 |
+| 320000000..320030000 | `7ec3a6b` | 320009858, [a fill below a floor](fills-outlast-rights.md). The host was too busy for the other 70,000 |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
