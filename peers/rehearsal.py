@@ -21,7 +21,7 @@ from trials import Json
 from trials.summary import RESULTS, by_second, merged, violations
 
 SITES = ["a", "a", "b", "b", "c"]
-PORTS = 32
+PORTS = 41
 Done = subprocess.CompletedProcess[str]
 
 

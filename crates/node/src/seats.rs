@@ -2,6 +2,7 @@
 
 use keelway_core::{Charted, ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
+use keelway_roster::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,9 +15,13 @@ const LISTED_CLOCK_FAULTS: usize = 32;
 pub struct Seats {
     pub node: PublicKey,
     pub time: u64,
-    pub version: u16,
-    /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
-    pub peer_protocol: u16,
+    /// The highest version that it speaks, and the lowest.
+    pub version: Version,
+    #[serde(default)]
+    pub oldest_version: Version,
+    /// No release that is older than this can open its data.
+    #[serde(default)]
+    pub data_version: Version,
     /// Drawn at each start, and never 0 in an answer.
     pub process: u32,
     /// Whether `ok-to-stop` has lately said that it may stop.
@@ -41,6 +46,8 @@ pub struct Seats {
 pub struct Seat {
     pub committee: Prefix,
     pub generation: u64,
+    #[serde(default)]
+    pub version: Version,
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
     /// The members that it is on its way to, if they are others.
@@ -74,6 +81,7 @@ impl Seats {
         let Status {
             node,
             version,
+            data_version,
             roster_size,
             disk_full,
             mut clock_faults,
@@ -96,6 +104,7 @@ impl Seats {
                 committee,
                 unreached: unreached.remove(&committee),
                 generation: replica.generation,
+                version: replica.version,
                 votes: is_voter && !replica.learners.contains(&node),
                 aim: if replica.aim == replica.members { Vec::new() } else { replica.aim },
                 members: replica.members,
@@ -115,7 +124,8 @@ impl Seats {
             node,
             time: time.0,
             version,
-            peer_protocol: crate::peers::PROTOCOL,
+            oldest_version: *keelway_core::VERSIONS.start(),
+            data_version,
             process: 0,
             stopping: false,
             others_stopping: Vec::new(),
@@ -128,6 +138,11 @@ impl Seats {
             traffic,
             seats,
         }
+    }
+
+    /// Whether the two nodes speak a common version.
+    pub fn can_talk_to(&self, other: &Self) -> bool {
+        self.oldest_version.max(other.oldest_version) <= self.version.min(other.version)
     }
 
     /// The same, with no more than `limit` seats listed. With `from`, they are those from that committee on, in order.

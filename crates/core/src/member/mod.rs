@@ -11,6 +11,7 @@ pub(crate) mod committees;
 pub(crate) mod doubts;
 pub(crate) mod frontend;
 pub(crate) mod heads;
+pub(crate) mod heirs;
 pub(crate) mod hottest;
 pub(crate) mod ids;
 pub(crate) mod lead;

@@ -13,3 +13,4 @@ mod parameters;
 mod ports;
 mod support;
 mod unread;
+mod versions;

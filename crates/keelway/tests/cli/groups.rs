@@ -75,6 +75,8 @@ fn an_apps_places_are_kept_in_a_file_whose_last_line_may_be_torn() {
     let mut got = shell.data(pipe);
     got.sort();
     assert_eq!((got, shell.ok(pipe)), (vec!["one".into(), "two".into()], String::new()));
+    shell.ok(r#"sort -t: -k3 places > sorted; printf %s "$(<sorted)" > places"#);
+    assert_eq!(shell.ok(pipe), "");
 }
 
 #[test]
@@ -181,4 +183,114 @@ fn a_webhook_gets_a_batch_again_until_it_takes_it() {
     shell.fails(1, &pipe, "400");
     shell.ok(&format!("{pipe}; {pipe}"));
     assert_eq!(*bodies.lock().unwrap(), vec![shell.ok("keelway read --app house --json") + "\n"; 5]);
+}
+
+#[test]
+fn a_writer_of_the_catalog_lists_only_what_it_created() {
+    let shell = with_lots(1);
+    let vault =
+        shell.ok("keelway key new seller >&2; keelway grant house seller >&2; keelway ns create vault");
+    shell.ok(&format!(r#"keelway write house '{{"ns": "{vault}", "name": "vault"}}' --key seller"#));
+    let granted = shell.exits(0, "keelway app grant house seller --role reader");
+    assert!(granted.stderr.contains("neither owns the catalog nor created"), "{}", granted.stderr);
+    shell.ok("keelway read lot1 --key seller");
+    shell.fails(5, "keelway read vault --key seller", "private");
+}
+
+#[test]
+fn a_key_that_one_lot_has_revoked_costs_the_others_no_grant_there() {
+    let shell = with_lots(1);
+    shell.ok("keelway key new cheat; keelway key new bob; keelway revoke lot1 cheat --ungranted");
+    shell.exits(3, "keelway app grant house cheat bob");
+    shell.ok("keelway write lot1 bid --key bob");
+}
+
+#[test]
+fn a_group_ends_only_after_what_was_listed_before_its_last_worker_started() {
+    let shell = with_lots(1);
+    let pipe = "keelway pipe --app house --group g --lease 5m --exec";
+    let first = shell.start(&format!("{pipe} 'echo 1; until [ -e go ]; do sleep 0.1; done'"));
+    first.next();
+    shell.ok("seq -f later%g 40 | keelway ns create - --app house");
+    let second = shell.start(&format!("{pipe} true"));
+    await_lag(&shell, ".workers | length == 2");
+    shell.ok("touch go");
+    assert_eq!([first, second].map(|worker| worker.finish().1), [Some(0); 2]);
+    assert_eq!(shell.json(0, "keelway pipe --app house --group g --lag")["lag"], 0);
+}
+
+#[test]
+fn a_ban_makes_grants_fall_in_a_namespace_that_had_let_them_stand() {
+    let shell = with_lots(1);
+    shell.ok("keelway key new desk; keelway key new bob; keelway ns create late; keelway grant late desk --role inviter
+        keelway grant late bob --key desk; keelway revoke late desk --grants stand; keelway write late bid --key bob
+        keelway app revoke house desk --grants fall --ungranted; keelway ns create late --app house");
+    shell.exits(5, "keelway write late bid --key bob");
+}
+
+#[test]
+fn an_inviter_of_the_catalog_bans_no_admin_of_the_app() {
+    let shell = with_lots(1);
+    shell.ok("keelway key new desk; keelway key new boss; keelway app grant house boss --role admin
+        keelway grant house desk --role inviter; keelway grant house boss --key desk
+        keelway revoke house boss --key desk; keelway ns create late --app house; keelway ns close late --key boss");
+}
+
+#[test]
+fn a_trim_before_a_groups_first_commit_is_reported() {
+    let shell = with_lots(1);
+    let pipes = ["--app house", "lot1"].map(|source| format!("keelway pipe {source} --group g --exec"));
+    pipes.iter().for_each(|pipe| shell.fails(1, &format!("{pipe} false"), "exit status"));
+    shell.ok("seq 5 | keelway write lot1 --lines; keelway ns trim lot1 --below 5");
+    pipes.iter().for_each(|pipe| shell.fails(5, &format!("{pipe} cat"), "trimmed"));
+}
+
+#[test]
+fn an_inviter_of_the_catalog_bans_no_writer_of_the_app_though_it_once_owned_it() {
+    let shell = with_lots(1);
+    shell.ok("for name in desk heir boss bob; do keelway key new $name; done
+        keelway app grant house boss --role admin; keelway app grant house bob
+        keelway grant house desk dev --role inviter; keelway ns rotate house heir
+        keelway grant house bob --key desk; keelway revoke house bob --key desk
+        keelway grant house boss; keelway revoke house boss");
+    let late = create_as_heir(&shell);
+    shell.ok(&format!("keelway write {late} bid --key bob; keelway ns close {late} --key boss"));
+}
+
+fn create_as_heir(shell: &Shell) -> String {
+    let house = text(&shell.json(0, "keelway ns show house")["ns"]);
+    shell.ok(&format!("keelway ns create late --app {house} --key heir"))
+}
+
+#[test]
+fn an_owner_invites_to_new_namespaces_only_while_it_owns_the_catalog() {
+    let shell = with_lots(1);
+    shell.ok("for name in heir bob cat; do keelway key new $name; done; keelway invite --app house bob >bob
+        keelway app grant house dev --role reader; keelway ns rotate house heir");
+    let late = create_as_heir(&shell);
+    shell.exits(5, &format!("keelway write {late} bid --key bob --invitation bob"));
+    shell.exits(5, &format!("keelway write {late} bid"));
+    shell.ok(&format!(
+        "keelway read {late}; keelway invite --app $(keelway ns show house --json | jq -r .ns) cat --key heir >cat
+        keelway write {late} bid --key cat --invitation cat"
+    ));
+}
+
+#[test]
+fn the_proxy_keeps_a_worker_whose_caller_hangs_up_on_an_idle_call() {
+    let shell = with_lots(1);
+    shell.ok("keelway pipe --app house --group g --exec true");
+    let proxy = shell.start("keelway proxy --json --timeout 5m");
+    let started = proxy.next().unwrap();
+    let (url, token) = (text(&started["url"]), text(&started["token"]));
+    let post = format!("--noproxy '*' -H 'Authorization: Bearer {token}' {url}/v1/workers");
+    // One curl makes both calls, so that no process has to start between them. Exit code 28 is its time-out.
+    let answers = shell.exits(
+        28,
+        &format!(
+            r#"worker=$(curl -sS {post} -d '{{"group": "g", "app": "house", "follow": true, "lease_ms": 5000}}' | jq -r .worker)
+            curl -s -m 5.5 -d {{}} {post}/$worker --next -m 1 -d {{}} {post}/$worker"#
+        ),
+    );
+    assert_eq!(answers.stdout, "");
 }

@@ -1,6 +1,7 @@
 //! The binary, driven as a script would drive it, against real node processes on loopback.
 
 mod apps;
+mod archives;
 mod auction_house;
 mod basics;
 mod exports;
@@ -11,6 +12,7 @@ mod input;
 mod moves;
 mod output;
 mod pipes;
+mod prices;
 mod printed;
 mod proposals;
 mod relay;

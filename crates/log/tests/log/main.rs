@@ -1,4 +1,5 @@
 mod audit;
+mod closing;
 mod cost;
 mod eras;
 mod forks;

@@ -14,8 +14,6 @@ mod strangers;
 mod tls;
 mod twin;
 
-pub(crate) use tls::VERSION as PROTOCOL;
-
 pub use connection::serve;
 pub use twin::give_way_to_twin;
 
@@ -29,6 +27,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
+use keelway_roster::Version;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -127,7 +126,13 @@ impl Link {
 }
 
 impl Peers {
-    pub fn new(key: &SecretKey, network: NsId, config: &Config, sockets: Arc<Sockets>) -> Result<Self> {
+    pub fn new(
+        key: &SecretKey,
+        network: NsId,
+        version: Version,
+        config: &Config,
+        sockets: Arc<Sockets>,
+    ) -> Result<Self> {
         Ok(Self {
             sockets,
             me: key.public(),
@@ -135,7 +140,7 @@ impl Peers {
             seems_alone: Default::default(),
             suspects_twin: Notify::new(),
             rumoured_address: Mutex::default(),
-            tls: tls::Tls::new(key, network)?,
+            tls: tls::Tls::new(key, network, *keelway_core::VERSIONS.start()..=version)?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
             hints: RwLock::default(),

@@ -64,7 +64,9 @@ class Batches:
             if isinstance(turn, ReadError):
                 self._on_error(turn)
             elif len(turn) == 3:
-                return _batch(*turn)
+                batch = _batch(*turn)
+                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
+                    return batch
             elif isinstance(places := self._own_places(turn), Iterable):
                 self._turns.resume(list(places))
             else:
@@ -79,7 +81,9 @@ class Batches:
             if isinstance(turn, ReadError):
                 self._on_error(turn)
             elif len(turn) == 3:
-                return _batch(*turn)
+                batch = _batch(*turn)
+                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
+                    return batch
             else:
                 places = self._own_places(turn)
                 self._turns.resume(list(await places if isinstance(places, Awaitable) else places))
