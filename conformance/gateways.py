@@ -53,15 +53,13 @@ class Liar:
     def __init__(
         self, url: str, down: Change = bytes, answer: Callable[[bytes], bytes | None] = lambda _: None
     ) -> None:
-        self.node, self.down, self.answer = url.replace("http", "ws", 1), down, answer
+        self.node, self.down, self.answer = url.replace("http", "ws", 1) + "/v1/socket", down, answer
         server = serve(self._serve, "127.0.0.1", 0, max_size=None, ping_interval=None)
         self.url = f"http://127.0.0.1:{server.socket.getsockname()[1]}"
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
     def _serve(self, client: ServerConnection) -> None:
-        assert client.request
-        url = self.node + client.request.path
-        with connect(url, max_size=None, proxy=None) as node, suppress(ConnectionClosed):
+        with connect(self.node, max_size=None, proxy=None) as node, suppress(ConnectionClosed):
             threading.Thread(target=self._pass_down, args=(node, client), daemon=True).start()
             while True:
                 message = client.recv(decode=False)

@@ -4,7 +4,6 @@ import base64
 import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -16,7 +15,6 @@ from pathlib import Path
 from shutil import copy
 from tempfile import mkdtemp
 from typing import Any
-from urllib.parse import urlsplit
 
 import keelway
 
@@ -24,8 +22,6 @@ Json = dict[str, Any]
 
 HERE = Path(__file__).parent
 BINARY = Path(os.environ["KEELWAY_BIN"])
-# `keelway dev` takes its ports from a block of this many, if nobody listens on any of them.
-BLOCK_PORTS = 64
 ADAPTERS = {
     "rust": [str(BINARY.with_name("keelway-conformance"))],
     "python": [sys.executable, str(HERE / "python/adapter.py")],
@@ -55,28 +51,16 @@ class Network:
     def __init__(self, home: Path) -> None:
         self.home = home
         self.frozen: list[int] = []
-        self.claim: socket.socket | None = None
 
     def start(self) -> None:
         [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5")
         (self.home / "keys/dev.key").write_text(OWNER.seed)
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]
-        self._claim_ports()
-
-    def _claim_ports(self) -> None:
-        """Keeps other networks off its ports while all its nodes are down."""
-        port = urlsplit(self.urls[0]).port or 0
-        while not self.claim:
-            # A network that is looking for free ports holds this one for a moment.
-            with suppress(OSError):
-                self.claim = socket.create_server(("127.0.0.1", port - port % BLOCK_PORTS))
 
     def stop(self) -> None:
         self.thaw()
         self.cli("dev", "stop")
-        if self.claim:
-            self.claim.close()
 
     def cli(self, *args: str, timeout: str = "30s") -> list[Json]:
         command = [str(BINARY), *args, "--json", "--home", str(self.home), "--timeout", timeout]

@@ -3,9 +3,7 @@
 import signal
 import subprocess
 
-import pytest
-
-from rig import ADAPTERS, ALICE, BINARY, BOB, OWNER, Client, Connect, Json, Network
+from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Json, Network
 
 LONG_LEASE_MS = 600_000
 
@@ -58,37 +56,6 @@ def test_an_app_is_read_past_a_bad_namespace_and_followed(network: Network, conn
     for ns in private, later:
         client.call("grant", ns, keys=[ALICE.public], roles=["reader"])
     assert batches(client, len(kept(private, later)))["entries"] == kept(private, later)
-
-
-@pytest.mark.parametrize("in_group", [False, True])
-def test_trims_drop_nothing_unsaid_after_the_first_read(
-    network: Network, connect: Connect, in_group: bool
-) -> None:
-    [old], client = create_lots(network, "old"), connect()
-    house, places = client.create("house"), dict[str, str]()
-
-    def run() -> tuple[list[str], list[str]]:
-        if in_group:
-            client.call("join", house, group="g", lease_ms=LONG_LEASE_MS)
-        else:
-            client.call(
-                "read_app", house, OWNER, **({"resume": "\n".join(places.values())} if places else {})
-            )
-        taken = batches(client)
-        places.update((cursor[:64], cursor) for cursor in taken["cursors"])
-        return taken["entries"], sorted(taken["failed"])
-
-    client.call("grant", house, keys=[ALICE.public], roles=["writer"])
-    client.write(house, b'{"ns": "%s", "name": "vault"}' % client.create("vault").encode(), ALICE)
-    assert run() == ([f"{old}:1"], [])
-
-    create_lots(network, "unseen")
-    floor = client.write(house, b"null")["seq"]
-    [later] = create_lots(network, "later")
-    network.cli("ns", "trim", house, "--below", str(floor))
-    network.cli("ns", "trim", later, "--below", str(client.write(later, b"lost")["seq"] + 1))
-    client.write(old, b"bid")
-    assert run() == ([f"{old}:2"], sorted([house, later]))
 
 
 def test_a_batch_comes_again_until_it_is_committed(network: Network, connect: Connect) -> None:
@@ -169,35 +136,6 @@ def test_fences_rise_across_a_recovery_that_loses_claims(network: Network, conne
     network.recover(backup)
     network.cli("ns", "resume", group)
     assert first < lost < fence()
-
-
-@pytest.mark.parametrize("in_group", [False, True])
-def test_a_namespace_that_a_recovery_lost_with_its_listing_is_reported(
-    network: Network, any_client: Connect, in_group: bool
-) -> None:
-    [kept], clients = create_lots(network, "kept"), [any_client(language=name) for name in ADAPTERS]
-    house = clients[0].create("house")
-    backup = network.back_up(house, kept)
-    lost = create_lots(network, *range(3))
-
-    def run(client: Client, places: list[str]) -> Json:
-        if in_group:
-            client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=places)
-        else:
-            client.call("read_app", house, OWNER, **({"resume": "\n".join(places)} if places else {}))
-        return batches(client)
-
-    places = run(clients[0], [])["cursors"]
-    network.recover(backup)
-    network.cli("ns", "resume", "--app", house)
-    for client in clients:
-        assert sorted(run(client, places)["failed"]) == sorted(lost)
-
-    # Its listing gets a number that the readers had passed before the recovery.
-    [later] = create_lots(network, "later")
-    network.cli("ns", "trim", later, "--below", str(clients[0].write(later, b"unseen")["seq"] + 1))
-    for client in clients:
-        assert sorted(run(client, places)["failed"]) == sorted([*lost, later])
 
 
 def test_snapshots_pass_between_clients(network: Network, connect: Connect) -> None:

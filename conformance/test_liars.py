@@ -12,7 +12,7 @@ YEAR_MS = 365 * 86_400_000
 # The first bytes of messages, as docs/formats.md numbers them.
 WRITE, QUERY = b"\0", b"\1"
 HELLO, DECLINED = b"\0", b"\3"
-SEQ_AHEAD, OUTDATED = b"\1\3", b"\1\x0e"
+SEQ_AHEAD = b"\1\3"
 UNAVAILABLE, TOKEN_TIME = b"\3", b"\5"
 
 
@@ -73,20 +73,6 @@ def test_a_gateway_that_only_declines_is_left(network: Network, connect: Connect
 
     client = connect([Liar(network.urls[0], answer=answer).url, network.urls[1]])
     assert fate(client.write(client.create(), b"bid")) == 2
-
-
-def test_a_later_node_can_tell_the_client_to_upgrade(network: Network, connect: Connect) -> None:
-    honest = connect()
-    newer, plain = honest.create("newer"), honest.create("plain")
-
-    def answer(message: bytes) -> bytes | None:
-        is_of_newer = message[:1] in (WRITE, QUERY) and message[9:41] == bytes.fromhex(newer)
-        return DECLINED + message[1:9] + OUTDATED if is_of_newer else None
-
-    client = connect([Liar(network.urls[0], answer=answer).url])
-    assert fate(client.write(newer, b"bid")) == "not_yet: outdated"
-    assert client.read(newer) == "outdated"
-    assert fate(client.write(plain, b"bid")) == 2
 
 
 def test_nothing_is_refused_because_a_gateway_calls_its_id_unused(network: Network, connect: Connect) -> None:

@@ -6,6 +6,7 @@ from gateways import Gateway, Liar
 from rig import Connect, Network, fate, numbered
 
 BYTES_PER_S = 300_000
+LOCATED = b"\7"
 
 
 def test_a_backlog_comes_down_one_connection(network: Network, connect: Connect) -> None:
@@ -26,12 +27,10 @@ def test_the_largest_write_goes_up_one_connection(network: Network, connect: Con
 
 
 def test_a_client_with_one_url_outlives_that_node(network: Network, connect: Connect) -> None:
-    located, heard = threading.Event(), bytearray()
+    located = threading.Event()
 
     def watch(message: bytes) -> bytes:
-        heard.extend(message)
-        # The founding policy names every node once, and the answer to the client's question names it again.
-        if heard.count(network.urls[1].encode()) > 1:
+        if message.startswith(LOCATED):
             located.set()
         return message
 

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from importlib import import_module
 from io import BytesIO
-from itertools import islice
 from pathlib import Path
 from typing import Any, get_type_hints
 from urllib.parse import urlsplit
@@ -136,9 +135,6 @@ def test_it_lends_only_what_its_flags_allow(network: Network) -> None:
             "grant": keys,
             "revoke": keys,
             "invite": keys,
-            "app_grant": keys,
-            "app_revoke": keys,
-            "app_invite": keys,
             "token": {},
             "set_": {"public": True},
             "trim": {"below": 2},
@@ -157,8 +153,6 @@ def test_settings_batches_and_pages(network: Network) -> None:
             proxy.fate("create", body={"name": "room", "settings": {"public": True, "max_bytes": 10**9}}) == 2
         )
         assert proxy.fate("set_", "room", body={"max_bytes": None, "max_age_ms": 10**9}) == 3
-        assert "no node" in proxy("set_", "room", body={"sites": ["nowhere"]})["error"]
-        assert "another namespace" in proxy("read", "room", cursor=f"{network.id}:1")["error"]
         policy = proxy("policy", "room")
         assert (policy["public"], policy["max_bytes"], policy["max_age_ms"]) == (True, None, 10**9)
 
@@ -175,39 +169,6 @@ def test_settings_batches_and_pages(network: Network) -> None:
         assert pages[-1]["last_seq"] == 505
         proved = proxy("verify", body=proxy("export", "room", from_=7, to=9))
         assert (proved["first_seq"], proved["last_seq"]) == (7, 9)
-
-
-def test_an_apps_rights_and_its_latest_prices(network: Network) -> None:
-    with running(network, "--admin", "--all-keys") as proxy:
-        for name in "alice", "bob", "stranger":
-            proxy("new_key", body={"name": name})
-        proxy("create", body={"name": "house"})
-        proxy("create", body={"name": "early", "app": "house"})
-        assert proxy("app_grant", "house", body={"keys": ["alice"]})["outcome"] == "saved"
-        assert (
-            proxy.fate("app_grant", "house", body={"keys": ["bob"]}, key="alice") == "not_yet: not_entitled"
-        )
-        [invitation] = proxy("app_invite", "house", body={"keys": ["bob"]})
-        proxy("create", body={"name": "late", "app": "house"})
-        for lot in "early", "late":
-            assert proxy("write", lot, body=b"100", key="alice")["outcome"] == "saved"
-            first = proxy("read", lot, latest_ms=0)
-            for amount in b"110", b"120":
-                assert (
-                    proxy("write", lot, body=amount, key="bob", invitation=invitation)["outcome"] == "saved"
-                )
-            entries = first["entries"] + proxy("read", lot, latest_ms=0, cursor=first["cursor"])["entries"]
-            assert [(entry["data"], entry["skipped"]) for entry in entries] == [("100", 0), ("120", 1)]
-        with proxy.http.stream("GET", "/v1/apps/house/entries?latest_ms=10") as prices:
-            assert [json.loads(line)["data"] for line in islice(prices.iter_lines(), 2)] == ["120", "120"]
-
-        assert "granted" in proxy("app_revoke", "house", body={"keys": ["stranger"]})["error"]
-        assert proxy("app_revoke", "house", body={"keys": ["bob"]})["outcome"] == "saved"
-        proxy("create", body={"name": "last", "app": "house"})
-        for lot in "early", "late", "last":
-            assert (
-                proxy.fate("write", lot, body=b"130", key="bob", invitation=invitation) == "refused: revoked"
-            )
 
 
 def test_a_worker_gets_its_turn_again_until_it_is_done(network: Network) -> None:
@@ -237,22 +198,6 @@ def test_a_worker_gets_its_turn_again_until_it_is_done(network: Network) -> None
                 proxy("next_turn", worker, body={"done": claimed["turn"], "places": places})["kind"] == kind
             )
             proxy("leave", worker)
-
-
-def test_a_stream_says_why_it_cannot_start(network: Network) -> None:
-    network.cli("ns", "create", "room")
-    backup = network.back_up("room")
-    with running(network) as proxy:
-        assert proxy.fate("write", "room", body=b"lost") == 2
-        cursor = proxy("read", "room", from_="2")["cursor"]
-        network.recover(backup)
-        network.cli("ns", "resume", "room")
-        assert proxy.fate("write", "room", body=b"new") == 3
-        for follow in False, True:
-            answer = proxy.http.get("/v1/ns/room/entries", params={"cursor": cursor, "follow": follow})
-            assert (answer.status_code, "go on from the cursor" in answer.text) == (502, True)
-        network.cli("ns", "trim", "room", "--below", "3")
-        assert "read from 3" in proxy.http.get("/v1/ns/room/entries?from=2").json()["error"]
 
 
 def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Network) -> None:

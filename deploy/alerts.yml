@@ -119,7 +119,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }}: It tells {{ $value | humanize }} requests a second to come back later"
-          action: "Find the hot namespace in the console, and see docs/monitoring.md. Clients retry by themselves."
+          action: "Find the hot namespace in the console, and see docs/limits.md. Clients retry by themselves."
 
       - alert: KeelwayConnectionsRefused
         expr: rate(keelway_refused_clients_total[5m]) > 1

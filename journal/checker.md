@@ -40,6 +40,6 @@ so a second creation would have looked like a changed entry. Entry 1 is matched 
 
 ## Limits
 
-- The policy is a second reading of `crates/log/README.md`. It catches a slip in the real one, not a mistake in the rules.
+- The policy is a second reading of `docs/rights.md`. It catches a slip in the real one, not a mistake in the rules.
 - Claims about trimmed entries are compared only with each other.
 - The record has no times. That a committee without a majority gives out no number is checked by the benchmark, which knows when it killed whom.

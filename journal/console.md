@@ -40,9 +40,3 @@ Anybody who has a namespace's ID can ask for its size and members. Listing the I
 
 Members who all answer can still have no leader. With the three members of a committee cut off from each other, the overview said "no leader" and named all three,
 where a count of who answers would have called it healthy. That was a run with the benchmark's partitions, and no test repeats it.
-
-## Stalled namespaces
-
-With a majority down, a stalled namespace looked like an idle one, and its page waited 10 s for a committee that could not answer. The overview knew the cause all along, so the page now finds an ID's committee there, by its longest prefix.
-
-No node lists namespaces, and a shared committee may have thousands. So the page gives the range of IDs, and names those that it has seen. `ns show` asks the nodes in the same way, but only after its time-out, since scripts use it to wait for a committee.

@@ -65,7 +65,7 @@ The members are now two thirds of the cost, and the next thing to profile.
 ## A thousand gateways
 
 Gateways with 33 bids a second still bundle nothing, but the tick gathers them at the members: with 300 such gateways each member fell from 147 µs a bid to 70. All other nodes together fell only from 572 to 461.
-[Steering and gathering](hubs.md) were built and measured later.
+Gathering for neighbours would add two hops to save part of the members' share, so it is not built. Steering clients would save the gateways' share, down to the 90 µs above. It needs a hint in every client, and is not built either.
 
 ## Where Tidewell's seconds go
 

@@ -59,4 +59,4 @@ Three sessions at 11.6 µs allow 260,000 a second, so the database is not the bo
 
 - A worker that hangs in a batch and still renews keeps its shares. A limit on a batch's time would instead repeat every slow batch for ever.
 - One client follows at most 65,536 namespaces, and a group's first worker takes all the shares until a second comes.
-- A worker runs on Tokio, so the simulator cannot run it. The outside check judges real workers through its faults, and the ledger has seeded properties and a fuzz target.
+- The simulator does not run groups. They are tested on real processes, and their ledger by seeded properties.

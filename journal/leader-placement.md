@@ -25,15 +25,3 @@ Medians were 39 to 52 ms in seven runs before, and 37 to 42 in three after, with
 Placement chooses among the members that there are. It does not move a seat to a better site.
 
 The first version moved the lead twice a second among equal members when delays jittered. [A script](scripts-for-members.md) found that.
-
-## Three round trips were too few
-
-The leader first chose from three surveys, judging itself by its shortest trips and others by their second shortest. Where each delay varies by half, that picked the second-best site on two seeds in eight, and moved again
-later. On separate machines a handover in mid-auction held bids for 300 ms, which alone sets the p99 of a run of 20 s. The script that showed this had been loosened, wrongly: the product was at fault.
-
-A leader now surveys 32 times in its first 0.64 s. It picks the member by the mean of the trips without their slowest eighth, and hands over only if that member also gains by the shortest trips.
-I first kept judging the leader by its shortest trips against the others' usual ones. On machines that other tenants slow, the usual trip is several milliseconds over the shortest, so a badly placed leader would have stayed.
-
-The first version of this still moved the lead on other seeds. The leader sent its own echoes behind its surveys, which made its trips 3 to 4 ms longer than an equal's in the simulator.
-It also took the mean of only the quicker half, which throws away too much of what tells two sites apart.
-One of 32 placements or more still misses under such jitter, so the script for it demands most of them, as it did before.

@@ -2,7 +2,7 @@
 
 The path through members and credit had been tried on the auction and in the simulator. This is its first trial on one host against 0.2.0 (`a8c4829`).
 The host was a 32-core EPYC without IFMA, where the auction and its generator take 25 cores. Each build ran its own generator.
-Figures here are single runs unless several are listed. The three alternating runs are in [the figures of each release](figures-of-releases.md).
+Figures here are single runs unless several are listed. The three alternating runs are in [the performance page](../docs/performance.md).
 
 ## The auction was five times slower
 

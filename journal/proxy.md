@@ -27,11 +27,7 @@ With callers that ask for 12 entries of 1 MB and read nothing, the proxy's peak 
 
 So the first budget cured nothing, though its test passed. By reading, there were two causes, which were mended together. A reader kept its last page, to work out a cursor from. And the client reckons an unseen page at 256 KiB, so 64 MiB let it ask for 512 MiB.
 
-Stalled callers were then cut off, but only some dozens at a time, 2 s apart. Behind 600 of them one honest read had not ended after 80 s.
-Serving first those that have been taking their answers would not help, since a socket takes megabytes for a caller that reads nothing. So a slow caller's answer now moves to a file, and nobody is cut off or waits for its room.
-
-With both builds side by side on a host at a load of 190, one honest read behind 200 stalled callers had no entry after 45 s before, and all 12 after 33 s now. The peak memory was 410 and 486 MiB. The old build had the `quick` profile, and the new one `dev`.
-That is only part of a cure: a second read just afterwards had nothing within 8 s. By reading, each stalled caller still gets its turn until its socket is full. A small send buffer should shorten that, and has not been tried.
+Stalled callers are cut off only some dozens at a time, 2 s apart. Behind 200 of them the test of one honest read took 35 s, and behind 600 it had not ended after 80 s. Serving first the callers that have been taking their answers would cure that.
 
 ## A receipt's time
 

@@ -43,6 +43,6 @@ A revocation is for ever, so each rank got the least reach that does its job.
 - A former owner has no rank, so an admin would outrank it, and could revoke it with `Fall` to topple the other admins. Only owners revoke a key that was ever an owner.
 
 ## How it is checked
-`keelway-check` has a naive policy that was written from `crates/log/README.md` and shares no code with this one. Each run puts 256 random histories of 200 writes through both, and
+`keelway-check` has a naive policy that was written from `docs/rights.md` and shares no code with this one. Each run puts 256 random histories of 200 writes through both, and
 after every write judges each earlier refusal again. They agreed from the first run, which by itself says little, so eight rules were broken in turn, such as
 `<` for `<=` in `FallAfter` and `any` for `all` in an inviter's reach. The histories caught all eight, each within 2 s.

@@ -33,7 +33,7 @@ The wish was new namespaces only. Nothing can mark one cheaply:
 | **In the store's row for the namespace, and in the remains of a trim** | Chosen. It takes no bytes while the last entry is data |
 
 A member that copies trimmed remains may get the time of a later entry than they cover. That is harmless: the namespace was truly open until that entry, so no verdict before it can differ.
-Rows of 0.4.0 lack the time, so data from before the first extension counts as of the entry that sets it. At first it did not count, which [closed a lot early](bugs/late-extend-ignores-last-bid.md).
+Data from before the first extension does not count, because rows of 0.4.0 lack the time, and members would disagree.
 A reader of policy entries alone has only bounds. The random histories found one wrong answer there: `may-write` judged a writer by the lower bound, and called it no writer.
 
 The storms set soft closes and limits. `check` repeats the close and the payload limit naively, and `sim/rooms.rs` holds each `Closed` to the true time and each key to one amount for each term.

@@ -142,7 +142,7 @@ Threads are the nearest limit: before idle workers were left to end, the same se
 | `rolling-restart` of all 200, in 27 s | shared with a build | 967 ms |
 | `revocation-race`, 9.9 million entries in all | shared with a build | 447 ms |
 
-On `29934d1`, quiet, one run each, again with every bid saved and no promise broken. All but the last had 10,000 quiet namespaces. Kills and freezes are in [the figures of each release](figures-of-releases.md).
+On `29934d1`, quiet, one run each, again with every bid saved and no promise broken. All but the last had 10,000 quiet namespaces. Kills and freezes are in [the current figures](../docs/performance.md).
 
 | Workload | Longest wait for a receipt |
 |---|---|

@@ -20,7 +20,6 @@ One profile of half that load on 10 nodes, before any change, in a release build
 - **Small batches that one turn starts are checked in one job** (`member/checks.rs`), up to 128 writes. None waits for company, and a forgery spoils only its own batch.
 - **An update checks its heads' certificates as one batch of signatures.** Signatures took 18 µs a write on the index's threads.
 - **A scattered update waits for more,** up to 2 s or 4,096 namespaces, while entries keep coming. It used to go out after 500 writes, so nearly every write paid for its namespace's summary, extents and head.
-- **A job loads its namespaces in the order of their IDs,** and an update its certificates, so that neighbours share their reads. Its own gain was not measured.
 - **A steady leader lets its commit index ride on the next append.** After 5 ms it used to send an empty one, which each follower answered. After 16 close commits it now waits 60 ms.
 
 ## What was tried: rounds
@@ -30,7 +29,7 @@ Writers that wait for each receipt send only early in a round, so four rounds wi
 
 ## Measured
 
-Release builds on 32 quiet cores without IFMA, three runs each in turn. All have the beat and the tick of busy nodes. "Before" has the first, third and last changes turned off by their constants, so their gain is known only together, and the second's was not measured. No run broke a promise.
+Release builds on 32 quiet cores without IFMA, three runs each in turn. All have the beat and the tick of busy nodes. "Before" has the first, third and fourth changes turned off by their constants, so their gain is known only together, and the second's was not measured. No run broke a promise.
 
 | `spread.toml --seconds 6` | Cores | Median, ms | p99, ms | Socket writes between nodes, for each write |
 |---|---|---|---|---|
@@ -48,38 +47,9 @@ Release builds on 32 quiet cores without IFMA, three runs each in turn. All have
 
 So rounds are not kept: their gain at full load does not pay for five times the wait at a light one. A sleeping namespace probably waited for two rounds, since its load begins only at the first cut.
 
-## Rounds that follow lateness
-
-A node's own load cannot tell when to gather: the light load above has 333 writes a second for each node, and the wave 500. What differs is whether processors are free. So the next design measured how long after its deadlines a node is run.
-After a batch for several namespaces, a committee that is not busy waited 24 times that lateness, less 200 µs of it, and at most 120 ms. It loaded sleeping namespaces together in the round's last quarter. A revocation or 128 requests ended the round.
-The commit "Gather a quiet committee's requests while its node is run late" and its revert hold it.
-
-One release build with switches, on 32 quiet cores without IFMA, **one run each**. It lacked 0.5.0's quicker check of signatures on AVX2, and its hubs. No run broke a promise.
-
-| `spread.toml --seconds 5` | Cores | Batches | Socket writes between nodes | Median, p99 and longest, ms |
-|---|--:|--:|--:|---|
-| No rounds | 22.1 | 38,000 | 488,000 | 29, 89, 161 |
-| 24 times the lateness | 22.4 | 24,000 | 464,000 | 24, 85, 295 |
-| 80 times | 22.0 | 16,000 | 432,000 | 28, 303, 771 |
-| 80 times, and requests wait for a tick of up to 3 ms | 22.2 | 17,000 | 439,000 | 26, 235, 769 |
-| That, and the socket thread first rests 0.7 ms whatever comes | 21.1 | 16,000 | 465,000 | **19, 65, 213** |
-
-| `wake-up.toml` with 200,000 quiet namespaces | The last alarm, s | The bids' p99, s | Elections |
-|---|--:|--:|--:|
-| No rounds, and [the old pings](quiet-committees.md) | 6.7 | 8.1 | 8 |
-| **No rounds, as kept** | 7.0 | 8.3 | 6 |
-| 24 times the lateness | 5.7 | 6.9 | 6 |
-| 80 times, with the tick | 6.3 | 7.4 | 5 |
-
-The light load was spared, as intended: its p99 was 5.0 ms without rounds and 5.8 with the longest. But a sixth off the wave does not pay for doubling the spread's longest wait, so these rounds are not kept either.
-
-I expected longer rounds to empty the host until the lateness fell. Less than half the batches left the cores as they were, and the turns rose from 325,000 to 474,000: the saving went into more wake-ups.
-Only the rest that nothing ends took some back. The tick does little here, because every link carries receipts, and so ends it. **A rest for nodes with dense scattered traffic is the design to try next,** without rounds.
-
 ## Wrong guesses, and what is left
 
 - I took batches for the main cost. With rounds there can be at most 2,700 a second, and the cores did not move. Nor did the socket writes, so most of those must be between gateways and leaders: a gateway has 78 writes a second for each committee, and sends and is answered for nearly each alone. Gateways would have to gather too, or clients be steered to their committees. No profile of this state was made.
 - With rounds, the seconds' p99 went 27, 66, 29, 59, 31, 56 ms. That is the period of the scattered update, which 20 nodes on one host make at the same moment. It should be spread over time.
 - Sharing one signature among a node's batches was not built. A node here leads 1.6 committees and follows 3.2, and with batches of 16 all signing and certifying is an estimated 4 µs a write.
-- The wave still takes the auction's share. Its 100,000 writes fill the host, each run has 4 to 13 elections, and the bids queue behind both. A fair queue inside one node cannot help, since the processors go to other nodes.
-  Without IFMA the auction leaves few cores free, and six checks of each write alone take 13 core-seconds. The wave's gateways also send about ten messages for each write, and send 16,000 to 29,000 requests again. Stalled routes that ask after their members are the suspect. They were not counted by kind.
+- The wave still takes the auction's share. Its 100,000 writes fill the host, each run has 4 to 13 elections, and the bids queue behind both. A fair queue inside one node cannot help, since the processors go to other nodes. Quiet committees would have to slow down as their flights lengthen.

@@ -3,7 +3,7 @@
 ## The problem
 The nodes kept their promises and the clients undid them. Scripts with a lying gateway hid a revocation from a "proved" policy, collected read tokens
 for 500 days ahead and made false evidence of a fork. With honest nodes, a retry by a printed ID landed twice, a refused write was saved later, and a
-cursor past the end of a restored log was met with silence. [The contract](../conformance/README.md#rules-that-every-client-follows) is the result of asking, for each reply, what is believed without proof.
+cursor past the end of a restored log was met with silence. [The contract](../docs/clients.md) is the result of asking, for each reply, what is believed without proof.
 
 ## A digest without a kind
 A write's digest covers a hash of its content, so a change can be relabelled as data whose payload was stripped.

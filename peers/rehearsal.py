@@ -21,7 +21,7 @@ from trials import Json
 from trials.summary import RESULTS, by_second, merged, violations
 
 SITES = ["a", "a", "b", "b", "c"]
-PORTS = 41
+PORTS = 32
 Done = subprocess.CompletedProcess[str]
 
 

@@ -48,8 +48,7 @@ class Trial:
 
     def duel(self, *argv: object) -> list[object]:
         urls = ",".join(map(self.system.url, self.serving))
-        flags = [f"--urls={urls}", f"--label={self.args.label}", *["--roam"] * self.args.roam]
-        return [self.args.duel, self.args.system, *flags, *argv]
+        return [self.args.duel, self.args.system, f"--urls={urls}", f"--label={self.args.label}", *argv]
 
     def locate(self, limit_s: float = STEP_LIMIT_S) -> Json:
         return dict(json.loads(call(self.duel("locate"), limit_s)))
@@ -147,7 +146,6 @@ def main() -> None:
     add("--connections", type=int, default=64, help="for each machine's writers, and at least one a node")
     add("--quiet", type=int, default=0, help="idle namespaces or streams to create first")
     add("--operators", type=int, default=0, help="of uneven sizes; 0 makes each machine an operator")
-    add("--roam", action="store_true", help="let Keelway's clients move to other machines' nodes")
     add("--settings", type=Path, help="TOML that each Keelway node's node.toml starts from")
     add(
         "--fault",

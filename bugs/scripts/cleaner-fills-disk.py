@@ -1,5 +1,5 @@
 """Three nodes with disks of 1,850 MiB. Twenty small namespaces and one large one are written side by side until
-the network answers disk_full. The owner then deletes the large one (55% of the bytes).
+the network answers disk_full. The owner then deletes the large one (55% of the bytes), as docs/storage.md says to.
 Do the nodes stay up, give the space back and take writes again?
 --control writes the same bytes, but the large namespace first and the small ones after it. RESTARTS=3 also starts the dead nodes again, three times."""
 

@@ -1,5 +1,5 @@
 """Two members of the roster's committee are killed. An app that holds a good ticket creates its first namespace, on a committee
-that is healthy, as operators.md says: `ns create --ticket`, or `ticket use`. The control leaves the roster's committee up."""
+that is healthy, as limits.md says: `ns create --ticket`, or `ticket use`. The control leaves the roster's committee up."""
 
 from rightskit import *
 import fieldnet

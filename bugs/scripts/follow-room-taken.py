@@ -1,6 +1,6 @@
 """Sixteen keyless connections open all the follows that each may, on one public namespace, and then sit idle.
 
-A newcomer to that node, with nothing open, must still be able to follow ANOTHER namespace (a node keeps the last quarter for it).
+A newcomer to that node, with nothing open, must still be able to follow ANOTHER namespace (docs/limits.md keeps the last quarter for it).
 --control: eight such connections.
 """
 

@@ -1,6 +1,6 @@
 """Callers with no key GET a range of a public namespace over plain HTTP, and do not read the answer.
 
-Replies that clients have not read take at most 512 MiB a node, and those clients are disconnected.
+docs/limits.md: replies that clients have not read take at most 512 MiB a node, and those clients are disconnected.
 250 connections from one address (the limit is 256, and 16,000 in all). Payloads are plain text.
 --events: event streams in place of ranges.  --zeros: 64 connections, and payloads padded with zero bytes.
 --control: the same calls, with the answers read and the connections kept open.

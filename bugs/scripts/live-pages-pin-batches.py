@@ -1,6 +1,6 @@
 """One follower of a quiet namespace stops reading. A neighbour on the same committee is busy.
 
-The follower is owed 800 entries of two bytes. A node keeps 4 MiB of live pages for it. It needs 2.5 GB of disk.
+The follower is owed 800 entries of two bytes. docs/limits.md keeps 4 MiB of live pages for it. It needs 2.5 GB of disk.
 --control: the follower disconnects first.
 """
 

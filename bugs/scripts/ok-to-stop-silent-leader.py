@@ -10,7 +10,7 @@ with Network() as net:
     sound, cut = [node for node in net.nodes if node is not leader]
     cut.stop()
     # Its dials cannot be bound, and nobody dials the port on which it listens.
-    cut.config.write_text(cut.config.read_text().replace("[peers]\n", '[peers]\ndial_from = "192.0.2.1"\n'))
+    cut.config.write_text(cut.config.read_text().replace("[peers]\n", '[peers]\ndial_from = "::1"\n'))
     cut.start("--peers-listen", f"127.0.0.1:{free_port()}") or setup_failed(cut.log()[-300:])
     if not CONTROL:
         rule = [

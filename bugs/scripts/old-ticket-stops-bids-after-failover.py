@@ -1,4 +1,4 @@
-"""An app outgrows its ticket, gets a larger one and repeats `ns create`, as operators.md says. Bids go on. One follower was being
+"""An app outgrows its ticket, gets a larger one and repeats `ns create`, as limits.md says. Bids go on. One follower was being
 restarted at that moment, and later takes the lead. Do bids still go on? In the control it was running."""
 
 from rightskit import *

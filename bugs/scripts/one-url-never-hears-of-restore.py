@@ -1,7 +1,7 @@
 """Programs that reach their network through one URL, as behind a load balancer, are never told that a restore has shortened a log.
 
 The nodes advertise URLs that the clients cannot reach, and a TCP balancer stands before them. A Python program, a TypeScript program and `keelway read`
-follow a lot. The network is restored from backups that lack the last 20 bids, as docs/recovery.md says. docs/apps.md says that the follows then fail.
+follow a lot. The network is restored from backups that lack the last 20 bids, as docs/recovery.md says. docs/clients.md says that the follows then fail.
 They get no error and no entry, and the programs drop their connections for ever. With --control the advertised URLs can be reached."""
 
 import fieldnet

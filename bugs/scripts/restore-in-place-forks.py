@@ -1,6 +1,6 @@
 """Former members that were stopped soon after their move, and are restored in place, do not know that they are copies.
 
-Three founders are backed up as docs/operators.md allows, from an atomic snapshot. They are drained, and stopped once
+Three founders are backed up as docs/storage.md allows, from an atomic snapshot. They are drained, and stopped once
 `node drain --wait` returns. Later their files are put back into the same folders, as `rsync -a --delete` does, and they
 start without their notes and out of reach of the present members. With --control they run 6 s longer before they stop.
 """

@@ -1,6 +1,6 @@
 """ONE connection with no key asks for single entries of a public namespace, and is slow to take the answers.
 
-Replies that clients have not read take at most 512 MiB a node, and those clients are disconnected.
+docs/limits.md: replies that clients have not read take at most 512 MiB a node, and those clients are disconnected.
 The namespace was filled by a plain `write --lines`. The script stops at 2 GiB, or after 40,000 reads.
 --control: the same reads, with the answers taken as they come.
 """

@@ -1,5 +1,5 @@
 """An app's catalog is trimmed below its first two listings. Does `app revoke` still bar a key from the catalog and from the lots that
-it still lists (docs/apps.md, Apps)? The control does not trim."""
+it still lists (docs/cli.md, Apps)? The control does not trim."""
 
 from rightskit import *
 

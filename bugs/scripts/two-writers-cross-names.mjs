@@ -14,8 +14,8 @@ const other = await sdk.connect({ ...options, urls: net.urls });
 await other.create("lot");
 const carries = (request, order) => request.kind === "write" && Buffer.from(request.write).includes(`order ${order}`);
 const gateway = new WebSocketServer({ host: "127.0.0.1", port: 0 });
-gateway.on("connection", (near, { url }) => {
-  const far = new WebSocket(`${net.urls[0]}${url}`).on("message", (data) => near.send(data));
+gateway.on("connection", (near) => {
+  const far = new WebSocket(`${net.urls[0]}/v1/socket`).on("message", (data) => near.send(data));
   near.on("message", async (data) => {
     for (const input = new Input(data); !input.isEmpty; ) {
       const request = Request.read(input);

@@ -3,7 +3,6 @@
 import json
 import sys
 from contextlib import suppress
-from datetime import UTC, datetime
 from itertools import islice
 from typing import Any
 
@@ -12,14 +11,12 @@ import keelway
 Json = dict[str, Any]
 
 OUTCOMES = {keelway.Refused: "refused", keelway.NotYet: "not_yet", keelway.Unknown: "unknown"}
-SECONDS = {"close_at": "close_at", "close_by": "close_by", "max_age_ms": "max_age", "extend_ms": "extend"}
 READ_ERRORS = {
     keelway.NotFound: "no_namespace",
     keelway.NotReader: "not_reader",
     keelway.Trimmed: "trimmed",
     keelway.Deleted: "deleted",
     keelway.Frozen: "frozen",
-    keelway.Outdated: "outdated",
     keelway.ReadTimeout: "timeout",
     keelway.ProofFailed: "proof_failed",
 }
@@ -60,34 +57,11 @@ class Adapter:
         return outcome(self.client.grant(ns, keys, roles, **options))
 
     def set(self, ns: str, settings: Json, **options: Any) -> Json:
-        for in_ms, in_seconds in SECONDS.items():
+        for in_ms, in_seconds in (("close_at", "close_at"), ("max_age_ms", "max_age")):
             if in_ms in settings:
                 ms = settings.pop(in_ms)
                 settings[in_seconds] = ms and ms / 1000
-        for name in ("writes_per_key", "bytes_per_key"):
-            if rate := settings.get(name):
-                settings[name] = rate["amount"], rate["per_ms"] / 1000
         return outcome(self.client.set(ns, **settings, **options))
-
-    def closing(self, key: keelway.Key, ns: str, to_the_end: bool) -> Json:
-        watch = self.client.closing(ns, key=key)
-        if to_the_end:
-            *_, watch = watch
-        return {"closes_at": watch.closes_at and round(watch.closes_at * 1000), "closed": watch.closed}
-
-    def app_create(self, key: keelway.Key, ns: str, name: str) -> Json:
-        return {"ns": self.client.app_create(ns, name, key=key)}
-
-    def app_grant(self, key: keelway.Key, ns: str, keys: list[str], role: Any) -> Json:
-        self.client.app_grant(ns, keys, role, key=key)
-        return {}
-
-    def app_revoke(self, key: keelway.Key, ns: str, keys: list[str]) -> Json:
-        self.client.app_revoke(ns, keys, key=key)
-        return {}
-
-    def app_invite(self, key: keelway.Key, ns: str, guest: str, expires: int) -> Json:
-        return {"text": key.invite(ns, guest, expires=expires / 1000, app=True)}
 
     def revoke(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
         return outcome(self.client.revoke(ns, keys, key=key, id=id))
@@ -119,10 +93,6 @@ class Adapter:
         return {"seqs": seqs}
 
     def open(self, ns: str, **options: Any) -> Json:
-        if "since" in options:
-            options["start"] = datetime.fromtimestamp(options.pop("since") / 1000, UTC)
-        if "latest_ms" in options:
-            options["latest"] = options.pop("latest_ms") / 1000
         self.readers[ns] = self.client.read(ns, **options)
         return {}
 
@@ -168,7 +138,6 @@ class Adapter:
         return {}
 
     def take(self, ns: str, count: int) -> Json:
-        taken = list(islice(self.readers[ns], count))
         entries = [
             {
                 "seq": e.seq,
@@ -177,13 +146,9 @@ class Adapter:
                 "signer": e.signer,
                 "data": e.data.hex(),
             }
-            for e in taken
+            for e in islice(self.readers[ns], count)
         ]
-        return {
-            "entries": entries,
-            "cursor": self.readers[ns].cursor,
-            "skipped": sum(e.skipped for e in taken),
-        }
+        return {"entries": entries, "cursor": self.readers[ns].cursor}
 
 
 def main() -> None:

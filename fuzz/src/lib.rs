@@ -4,7 +4,6 @@
 mod backups;
 mod cluster;
 mod disks;
-mod groups;
 mod messages;
 #[path = "../../crates/recover/tests/recover/paper.rs"]
 mod paper;
@@ -15,7 +14,6 @@ mod verifiers;
 pub use backups::backup;
 pub use cluster::node;
 pub use disks::{disk, records};
-pub use groups::group;
 pub use messages::{decree, file, peer, reply, request, roster, text};
 pub use verifiers::verifiers;
 
@@ -25,7 +23,6 @@ use keelway_format::encode;
 /// Each target's sound inputs, from the published vectors and from a short run of three nodes.
 pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     let mut seeds = messages::seeds();
-    seeds.push(("group", groups::seed()));
     seeds.extend(backups::seeds().into_iter().map(|seed| ("backup", seed)));
     for (number, host) in cluster::honest_run().into_iter().enumerate() {
         let script = host.script.iter().flat_map(encode);

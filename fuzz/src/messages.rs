@@ -47,14 +47,8 @@ pub fn request(bytes: &[u8]) {
 /// A node's message, with every proof in it checked.
 pub fn reply(bytes: &[u8]) {
     let mut directory = DIRECTORY.clone();
-    let mut received = keelway_format::latest::Received::default();
     for reply in canonical::<Reply>(bytes) {
         match reply {
-            Reply::Latest { latest, .. } => {
-                if let Ok(page) = received.restore(directory.network(), *latest) {
-                    let _ = (page.open(), directory.verify_item(&page.head));
-                }
-            }
             Reply::Founding(founding) => {
                 drop(Directory::new(founding).map(|new| new.owner(new.network()).clone()))
             }
@@ -115,7 +109,6 @@ pub fn text(bytes: &[u8]) {
     prints_as_it_parses::<Token>(text);
     prints_as_it_parses::<Invitation>(text);
     prints_as_it_parses::<Ticket>(text);
-    prints_as_it_parses::<keelway_format::UsageReport>(text);
     prints_as_it_parses::<Prefix>(text);
     prints_as_it_parses::<PublicKey>(text);
     prints_as_it_parses::<DiskId>(text);

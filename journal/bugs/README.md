@@ -6,9 +6,16 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [A first `--extend` ignores the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
+| [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
+| [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
+| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
+| [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
+| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
+| [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
+| [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
+| [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [One of two archivers calls a part damaged](two-archivers-one-name.md) |  |
-| [A hint during the greeting fails the connection](hint-during-greeting.md) |  |
 
 ## Open after a failed attempt
 
@@ -17,44 +24,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 
-## Known issues that have an ignored test
-
-| Issue | Test |
-|---|---|
-| Disks that are rolled back unnoticed can lose writes | `a_journal_that_is_written_in_place_without_its_mark_is_a_copy` |
-| Members that all boot with fast clocks take log time ahead, and it comes back by one part in eight | `clocks_that_are_all_fast_at_boot_take_no_log_time_ahead` |
-| An operator can mislead a client at a name that the roster does not list | `an_operator_is_not_believed_at_anothers_unlisted_name` |
-| An invitation of 0.2.0 for about 8,900 years has the bytes of an expired one of 0.3.0 | `an_unused_invitation_of_8_900_years_is_good` |
-| A member that catches up from a lying leader alone can store uncertified entries | `a_voter_that_hears_only_a_lying_leader_stores_no_uncertified_entry` |
-| A follow from a time can start a minute late | `a_follow_from_a_time_starts_once_clocks_are_right` |
-
-The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an entry of a newer kind. [Failover at peak](../failover-at-peak.md) has the slow failovers between sites.
-
 ## Fixed
 
 | Bug | Scripts |
 |---|---|
-| [A new program that used the Rust client did not compile](client-crate-does-not-compile.md) |  |
-| [A member whose seed was ready only after a move kept its seat](late-seed-keeps-a-seat.md) |  |
-| [An app's reader is not told what a recovery did to the catalog](app-cursor-misses-lost-namespace.md) | `app-cursor-misses-lost-namespace`, `app-cursor-skips-trim-after-recovery` |
-| [The proxy's stream breaks off without saying that its cursor has diverged](proxy-hides-diverged.md) | `proxy-hides-diverged` |
-| [A catalog's former owner still invited, and its inviters banned the app's writers](former-owner-keeps-app-rights.md) |  |
-| [After a recovery, an archive gives the lost entries again](archive-repeats-lost-entries.md) | `archive-repeats-lost-entries` |
-| [Two tests of released data could get one port](tests-share-a-port.md) |  |
-| [A group that has committed nothing passes over a later trim without a word](group-without-commit-skips-trim.md) | `group-without-commit-skips-trim` |
-| [A worker ends although namespaces from before its start are unread](worker-ends-before-new-namespaces.md) | `worker-ends-before-new-namespaces` |
-| [The slower of two archivers stops, and reports a loss that is none](second-archiver-reports-false-loss.md) | `second-archiver-reports-false-loss` |
-| [After a recovery, `archive --keep` trims entries that it has not archived](archive-trims-recovered-entries.md) | `archive-trims-recovered-entries` |
-| [Ctrl-C in Python's `read_app` or `join` loses a batch](ctrl-c-skips-batch.md) | `ctrl-c-skips-batch` |
-| [A group that is recovered with its source gives old numbers again without a word](recovered-group-reuses-numbers.md) | `recovered-group-reuses-numbers` |
-| [An app's cursor file loses a last line that has no line end](app-cursor-drops-last-line.md) | `app-cursor-drops-last-line` |
-| [TypeScript's `app.grant` passes over a namespace where that grant has fallen](typescript-app-grant-skips-fallen.md) | `typescript-app-grant-skips-fallen` |
-| [A group passes over the trimmed entries of a later namespace without a word](group-skips-trimmed-newcomer.md) | `group-skips-trimmed-newcomer` |
-| [A trimmed catalog hides namespaces from groups and bans](trimmed-catalog-drops-namespaces.md) | `trimmed-catalog-drops-namespaces`, `app-ban-misses-trimmed-listing` |
-| [A writer of a catalog can draw the owner's other namespaces into the app](catalog-writer-gains-vault.md) | `catalog-writer-gains-vault` |
-| [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) | `fills-outlast-rights` |
 | [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
-| [A first `--extend` ignores the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
 | [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
 | [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
@@ -76,7 +50,6 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
 | [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
-| [One lost member stops a committee of three whose other member is replacing its key](one-loss-stalls-key-change.md) | `one-loss-stalls-key-change` |
 | [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |
 | [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -84,16 +57,7 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [After the manual's swap of key files, `rotate-key` deletes the new key](repeated-rotation-deletes-new-key.md) | `repeated-rotation-deletes-new-key` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
-| [A client of 0.4.0 was not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
-| [`Accept` and the WebSocket request were read more loosely than their standards say](accept-and-upgrade-unchecked.md) | `accept-and-upgrade-unchecked` |
-| [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
-| [A node at its limit of connections failed `/livez`, and told TLS callers nothing](full-node-fails-probes.md) | `full-node-fails-probes` |
-| [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
-| [A running client never learned of a new certificate authority, and its follow said nothing](new-authority-strands-follow.md) | `new-authority-strands-follow` |
-| [A disk with no inodes left stopped the node, and `doctor` called it fine](no-inodes-looks-roomy.md) | `no-inodes-looks-roomy` |
-| [Entries of `clients.origins` that could never match were taken in silence](origin-typo-shuts-out-page.md) | `origin-typo-shuts-out-page` |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
@@ -104,12 +68,7 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [One reader's wait let others read what had aged out](respite-serves-aged-entries.md) | `respite-serves-aged-entries` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
-| [`operator rotate` of a former key says `saved`, and only admits another operator](rotating-former-key-admits-stranger.md) | `rotating-former-key-admits-stranger` |
-| [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
-| [Backups from before every change of key recovered nothing](new-keys-bar-recovery.md) |  |
 | [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
-| [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
-| [`ticket withdraw` said "withdrawn" of the operator's present key](present-key-withdraws-nothing.md) |  |
 | [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
@@ -198,7 +157,7 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [A member that half served was never left](half-serving-member-stays.md) |  |
 | [A reader that was revoked just after a handover missed the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
-| [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `repair-loses-the-pin` |
+| [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
@@ -251,7 +210,7 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [A full node that got a larger disk did not get its seats back](new-disk-loses-seats-to-one-site.md) | `new-disk-loses-seats-to-one-site` |
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
-| [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart` |
+| [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
 | [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
 | [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
@@ -403,7 +362,6 @@ The script `old-client-read-times-out` shows a client of 0.4.0 timing out at an 
 | [A newcomer that knew an undone move handed namespaces to a lost child](undone-move-seats-a-newcomer.md) |  |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
-| [After `rotate-key`, `usage` says that its totals are short](usage-misses-replaced-key.md) | `usage-misses-replaced-key` |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |

@@ -8,7 +8,7 @@ Nothing could cure that, since the roster cannot be trimmed. Every node, and eve
 
 The roster is exempt from tickets and may use a disk's reserve, and nothing else limited it. Refusing only the entries that are no records would not do, since a node's name can be changed for ever.
 
-Its leader now gives each operator [an allowance](../../docs/limits.md#the-size-of-a-policy), and a second one to that operator's nodes. All other keys share one, because an operator can let in any number of them.
+Its leader now gives each operator [an allowance](../../docs/limits.md#the-roster), and a second one to that operator's nodes. All other keys share one, because an operator can let in any number of them.
 Honest nodes post handovers as fast as committees move, so a leader gives back what a handover cost once it has found it genuine and new.
 This is admission: no follower, catch-up or audit repeats it, and no format has changed.
 

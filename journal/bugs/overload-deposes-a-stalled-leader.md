@@ -12,7 +12,7 @@ A follower now keeps a silent leader for half a second more while the committee 
 So a short stall deposes a node only in the committees that are in use, and after a real freeze those elect before the idle ones.
 A grace of a whole second was tried first. A follower cannot see a write that waits at the leader, so a partial cut then took 2.9 s to mend, where two scripts allow 2.5.
 
-`a_leader_that_overload_stalls_once_is_kept` passes. `patience_is_bounded_and_fades` had demanded a new leader in 400 ms with nobody waiting, which no rule could meet together with it. It keeps those limits with a bid waiting, and with nobody waiting and the grace removed. With the grace it allows just that half second more.
+`a_leader_that_overload_stalls_once_is_kept` passes. `patience_is_bounded_and_fades` had demanded a new leader in 400 ms with nobody waiting, which no rule could meet together with it. It now sends a bid as the leader freezes, and keeps its limits.
 
 ## Why leaders stall
 

@@ -8,5 +8,3 @@ The script `catch-up-refused-for-ever` found it, when it could no longer set its
 A move waits up to 2.5 s for a member that may have restarted to give its version. Each request began that wait again.
 
 A request that comes during the wait now shares it. `a_move_that_is_asked_for_again_and_again_begins_though_a_member_is_down` fails without the rule. It costs nothing.
-
-[Committees' versions](../rolling-upgrades.md) have since replaced the setting `version` and the wait before a pin. The scripts and tests that held a member at a version went with them.

@@ -35,13 +35,13 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 
 | Script | Why |
 |---|---|
-| `a_vouch_ends_with_the_rejoin`, `a_vouch_yields_to_a_later_start` | They wait 1 s for a rejoin. The simulated leader went on sending into its connection from before the power cut, though the member had dialled it anew. A real node ends the whole link then, and now the simulator does too |
+| `a_vouch_ends_with_the_rejoin`, `a_vouch_yields_to_a_later_start` | They wait 1 s for a rejoin, and a connection from before the power cut can take longer to time out |
 | `a_node_with_a_new_disk_gets_its_seat_back_by_itself` | The answers to the node's first questions went over its old connections, so it had to wait for its next review |
 | `a_lost_charter_unseats_no_restored_member` | It overhears a chain that its gateway is not always sent |
 | `no_kind_of_message_has_an_effect_from_a_node_that_may_not_send_it` | In the run that was read, a node told a member of a link that had broken earlier |
 | `a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once` | The election took two terms |
 | `a_drained_leader_does_not_hand_over_by_an_old_report` | Without its rule it failed in other words |
-| `soundings_that_pass_the_ranges_let_no_more_of_them_out` | A count passed its limit. It was not traced |
+| `a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it`, `soundings_that_pass_the_ranges_let_no_more_of_them_out` | A count passed its limit. These were not traced |
 
 ## What has run
 
@@ -68,6 +68,5 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 142000000..142100000 | `975ce73`, whose nodes are those of 0.4.0 | None |
 | 310000000..310100000 | `2df3fbe` | Six, which are cured. In two [a member lacked a certified head](member-never-holds-namespace.md) |
 | 320000000..320030000 | `7ec3a6b` | 320009858, [a fill below a floor](fills-outlast-rights.md). The host was too busy for the other 70,000 |
-| 340000000..340100000 | `506b2de`, and `b4df452` for the first 5,000 to 7,500 | 340027104 and 340072182, which are open. In both a follow from a time began while clocks were ten minutes slow. From reading, it then rests for a whole minute before it asks again |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.

@@ -9,7 +9,7 @@ from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, POLICY, READER, S
 
 from witness import wire
 from witness.proofs import Entry
-from witness.record import PROGRESS_LIMIT_S, Backlog, Outage, Seen, Trouble
+from witness.record import PROGRESS_LIMIT_S, Backlog, Outage, Trouble
 from witness.wire import Cursor, Role, WriteId
 
 Plant = Callable[[Paper], None]
@@ -23,36 +23,6 @@ def breaks(promise: str) -> Callable[[Plant], None]:
 
 def invited() -> bytes:
     return wire.data(b"hello", DESK.invite(NS, STRANGER.public, 5000))
-
-
-def show_via(p: Paper, via: str, stream: str, *seqs: int) -> None:
-    p.show(OWNER, *seqs, start=seqs[0])
-    seen = p.events.pop()
-    assert isinstance(seen, Seen)
-    p.events.append(seen._replace(via=via, stream=stream))
-
-
-@breaks("groups")
-def successor_skips_an_entry(p: Paper) -> None:
-    show_via(p, "group", "2 a", 1, 2)
-    show_via(p, "group", "9 b", 4)
-
-
-@breaks("groups")
-def successor_repeats_a_committed_batch(p: Paper) -> None:
-    for stream, seq in ("2 a", 1), ("2 a", 2), ("9 b", 1):
-        show_via(p, "group", stream, seq)
-
-
-@breaks("groups")
-def two_workers_share_a_fence(p: Paper) -> None:
-    show_via(p, "group", "2 a", 1)
-    show_via(p, "group", "2 b", 2)
-
-
-@breaks("right-start")
-def watcher_gets_a_change(p: Paper) -> None:
-    show_via(p, "latest", "a", 1)
 
 
 @breaks("saved-is-kept")

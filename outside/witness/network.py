@@ -69,8 +69,6 @@ class Node:
         ]
         self.process: subprocess.Popen[bytes] | None = None
         self.environment = dict(os.environ)
-        self.next_release: Path | None = None
-        """Runs the node in place of `binary`, which stays its command line."""
 
     def set_clock(self, ahead_s: int) -> None:
         """The first call must come before the node starts."""
@@ -80,7 +78,7 @@ class Node:
 
     def start(self, *flags: str) -> None:
         self.notes.mkdir(parents=True, exist_ok=True)
-        words = [self.next_release or self.binary, "node", "run", "--config", self.config, *flags]
+        words = [self.binary, "node", "run", "--config", self.config, *flags]
         with (self.folder / "node.log").open("a") as log:
             self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log, env=self.environment)
 

@@ -38,7 +38,6 @@ class Node:
     client_port: int
     peer_port: int
     admin_port: int
-    leaf_port: int
 
 
 def steps(text: str) -> str:
@@ -64,7 +63,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--steps", type=steps, default="8:40000,3:80000,9:40000", help="SECONDS:RATE, for all machines")
     add("--readers", type=int, default=20, help="full readers, dealt over the sites and machines")
     add("--listen", default="0.0.0.0", help="the address on which other machines reach this one")
-    add("--base-port", type=int, default=5000, help="the meeting's port; each node takes four after it")
+    add("--base-port", type=int, default=5000, help="the meeting's port; each node takes three after it")
 
 
 def retry(what: str, attempt: Callable[[], T]) -> T:
@@ -99,25 +98,22 @@ class Machine:
         self.own = [node for node in self.nodes if node.machine == self.index]
         if not self.own:
             raise Failure(f"--index must be below {len(places)}, and --nodes at least 1")
-        if self.nodes[-1].leaf_port >= PORT_LIMIT:
+        if self.nodes[-1].admin_port >= PORT_LIMIT:
             raise Failure(f"ports would pass {PORT_LIMIT}: lower --base-port or --nodes")
         self.out = Path(args.out, args.label)
         self.children: dict[str, Child] = {}
 
     def node(self, machine: int, nth: int) -> Node:
         """Every node has ports of its own, so that one host can stand in for several."""
-        port = self.args.base_port + 1 + 4 * (machine * self.args.nodes + nth)
+        port = self.args.base_port + 1 + 3 * (machine * self.args.nodes + nth)
         return Node(
-            f"m{machine}n{nth}", machine, self.hosts[machine], self.sites[machine], *range(port, port + 4)
+            f"m{machine}n{nth}", machine, self.hosts[machine], self.sites[machine], *range(port, port + 3)
         )
-
-    def turns(self) -> list[int]:
-        """The machines, taking one from each site in turn."""
-        return sorted(range(len(self.sites)), key=lambda at: self.sites[:at].count(self.sites[at]))
 
     def share(self, count: int) -> int:
         """This machine's share when `count` things are dealt to the sites in turn."""
-        return len(range(self.turns().index(self.index), count, len(self.sites)))
+        turns = sorted(range(len(self.sites)), key=lambda at: self.sites[:at].count(self.sites[at]))
+        return len(range(turns.index(self.index), count, len(turns)))
 
     @contextlib.contextmanager
     def joined(self) -> Iterator[None]:

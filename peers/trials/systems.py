@@ -1,6 +1,6 @@
 """Starts one machine's nodes of a fresh Keelway network or NATS cluster.
 
-Monitoring stays on loopback, and so do clients unless they roam.
+Clients and monitoring stay on loopback, since the load runs on the nodes' own machine.
 """
 
 import base64
@@ -109,7 +109,6 @@ class Keelway(System):
         folder = self.machine.data / node.name
         folder.mkdir()
         (folder / "node.toml").write_text(self.args.settings.read_text() if self.args.settings else "")
-        listen, host = (self.args.listen, node.host) if self.args.roam else ("127.0.0.1", "127.0.0.1")
         flags = {
             "config": folder / "node.toml",
             "notes": self.machine.memory,
@@ -117,14 +116,13 @@ class Keelway(System):
             "site": node.site,
             "operator": operator_key,
             "operator-name": f"operator{operator}",
-            "clients-listen": f"{listen}:{node.client_port}",
-            "clients-advertise": f"http://{host}:{node.client_port}",
+            "clients-listen": f"127.0.0.1:{node.client_port}",
+            "clients-advertise": self.url(node),
             "peers-listen": f"{self.args.listen}:{node.peer_port}",
             "peers-advertise": f"{node.host}:{node.peer_port}",
             "admin-listen": f"127.0.0.1:{node.admin_port}",
         }
-        words = [f"--{flag}={value}" for flag, value in flags.items()]
-        call(self.command("node", "init", *words, *["--clients-clear-text"] * self.args.roam))
+        call(self.command("node", "init", *(f"--{flag}={value}" for flag, value in flags.items())))
         return (folder / "card.toml").read_text()
 
     def found(self, cards: list[str]) -> Json:
@@ -159,62 +157,40 @@ class Keelway(System):
 
 
 class Nats(System):
-    """It acknowledges before its flush, which is its default.
-
-    As its documents advise, only a few servers run JetStream and have routes to each other. These hubs are dealt to
-    the sites in turn, each on a machine of its own. Every other node is a leaf of a hub in its site.
-    """
+    """It acknowledges before its flush, which is its default. No two replicas share a machine."""
 
     scheme = "nats"
     pages = ("/varz", "/jsz")
 
-    def hub(self, node: Node, hubs: list[Node]) -> Json:
-        return {
-            "jetstream": {
-                "store_dir": str(self.machine.data / node.name),
-                "domain": "hubs",
-                # These keep a burst from being dropped with "429 Too Many Requests".
-                "max_buffered_msgs": 1_000_000,
-                "max_buffered_size": 2**30,
-            },
-            "cluster": {
-                "name": "hubs",
-                "listen": f"{self.args.listen}:{node.peer_port}",
-                "advertise": f"{node.host}:{node.peer_port}",
-                "routes": [f"nats://{other.host}:{other.peer_port}" for other in hubs if other != node],
-            },
-            "leafnodes": {"listen": f"{self.args.listen}:{node.leaf_port}", "no_advertise": True},
-        }
-
-    def leaf(self, node: Node, hubs: list[Node]) -> Json:
-        near = [hub for hub in hubs if hub.site == node.site] or hubs
-        hub = near[self.machine.nodes.index(node) % len(near)]
-        return {"leafnodes": {"remotes": [{"url": f"nats-leaf://{hub.host}:{hub.leaf_port}"}]}}
-
     def start(self) -> None:
-        machine = self.machine
-        hubs = [machine.node(at, 0) for at in machine.turns()[: self.args.members]]
-        for node in machine.own:
+        for node in self.machine.own:
+            others = [other for other in self.machine.nodes if other != node]
             config = {
                 "server_name": node.name,
+                "server_tags": [f"machine:{node.machine}"],
                 "listen": f"127.0.0.1:{node.client_port}",
                 "http": f"127.0.0.1:{node.admin_port}",
-            } | (self.hub if node in hubs else self.leaf)(node, hubs)
-            file = machine.data / f"{node.name}.conf"
+                "jetstream": {
+                    "store_dir": str(self.machine.data / node.name),
+                    "unique_tag": "machine:",
+                    # These keep a burst from being dropped with "429 Too Many Requests".
+                    "max_buffered_msgs": 1_000_000,
+                    "max_buffered_size": 2**30,
+                },
+                "cluster": {
+                    "name": "trial",
+                    "listen": f"{self.args.listen}:{node.peer_port}",
+                    "advertise": f"{node.host}:{node.peer_port}",
+                    "routes": [f"nats://{other.host}:{other.peer_port}" for other in others],
+                },
+            }
+            file = self.machine.data / f"{node.name}.conf"
             file.write_text(json.dumps(config))
-            machine.spawn(node.name, [self.args.binary, "-c", file])
+            self.machine.spawn(node.name, [self.args.binary, "-c", file])
         self.wait_listening()
 
     def wait_ready(self) -> None:
         self.wait_for_page([node.admin_port for node in self.machine.own], "/healthz")
-
-        def joined() -> None:
-            for node in self.machine.own:
-                state = json.loads(get(node.admin_port, "/varz"))
-                if not (state["routes"] or state["leafnodes"]):
-                    raise Failure(f"{node.name} has no link to a hub")
-
-        retry("joining the hubs", joined)
 
 
 SYSTEMS: dict[str, type[Keelway] | type[Nats]] = {"keelway": Keelway, "nats": Nats}

@@ -1,7 +1,6 @@
 //! The Rust client behind the line protocol of `conformance/README.md`.
 
 mod apps;
-mod rooms;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
@@ -80,8 +79,6 @@ enum Op {
     Flush,
     Policy,
     Open {
-        since: Option<u64>,
-        latest_ms: Option<u64>,
         start: Option<Value>,
         to: Option<u64>,
         follow: Option<bool>,
@@ -96,8 +93,6 @@ enum Op {
     },
     #[serde(untagged)]
     App(apps::Op),
-    #[serde(untagged)]
-    Room(rooms::Op),
 }
 
 struct Adapter {
@@ -132,7 +127,6 @@ impl Adapter {
         let given = seed.map(FromHex::from_hex).transpose()?.map(SecretKey::from_seed);
         let key = || given.as_ref().context("this needs a seed");
         Ok(match op {
-            Op::Room(op) => op.run(client, ns, key()?).await?,
             Op::App(op) => op.run(client, ns, key(), &mut self.batches).await?,
             Op::DatedWrite { data } => {
                 let written = client.write(ns, key()?, hex::decode(data)?).await;
@@ -197,13 +191,11 @@ impl Adapter {
                 let entries = client.policy(ns, key()?.into()).await?.entries;
                 json!({"kinds": entries.iter().map(|entry| entry.write.body.action.kind()).collect::<Vec<_>>()})
             }
-            Op::Open { start, since, latest_ms, to, follow, resume, token } => {
+            Op::Open { start, to, follow, resume, token } => {
                 let start = match (resume, start) {
                     (Some(cursor), _) => Start::After(cursor.parse()?),
                     (_, Some(start)) if start == "earliest" => Start::Earliest,
                     (_, Some(start)) if start == "last" => Start::Last,
-                    (_, Some(start)) if start == "last-data" => Start::LastData,
-                    _ if let Some(time) = since => Start::Time(Time(time)),
                     (_, Some(start)) if start == "next" => Start::Next,
                     (_, start) => Start::At(start.and_then(|start| start.as_u64()).unwrap_or(1)),
                 };
@@ -213,20 +205,15 @@ impl Adapter {
                     _ => Read::new(ns),
                 };
                 let read = Read { to, follow: follow.unwrap_or(false), ..read.start(start) };
-                let read = latest_ms.map(Duration::from_millis).into_iter().fold(read, Read::latest);
                 self.readers.insert(ns, client.read(read).await?);
                 json!({})
             }
             Op::Take { count } => {
                 let reader = self.readers.get_mut(&ns).context("no reader is open")?;
-                let (mut entries, mut skipped) = (Vec::new(), 0);
-                while entries.len() < count
-                    && let Some(taken) = reader.next().await
-                {
-                    entries.push(entry(taken?));
-                    skipped += reader.skipped().unwrap_or(0);
-                }
-                json!({"entries": entries, "cursor": reader.cursor().to_string(), "skipped": skipped})
+                let taken: Vec<_> = reader.by_ref().take(count).collect().await;
+                let entries =
+                    taken.into_iter().map(|taken| taken.map(entry)).collect::<Result<Vec<_>, _>>()?;
+                json!({"entries": entries, "cursor": reader.cursor().to_string()})
             }
         })
     }
@@ -261,11 +248,6 @@ fn setting((name, value): (String, Value)) -> Result<Setting> {
         "max_bytes" => Setting::MaxBytes(from_value(value)?),
         "own_committee" => Setting::OwnCommittee(from_value(value)?),
         "members" => Setting::Members(from_value(value)?),
-        "max_payload" => Setting::MaxPayload(from_value(value)?),
-        "writes_per_key" => Setting::WritesPerKey(from_value(value)?),
-        "bytes_per_key" => Setting::BytesPerKey(from_value(value)?),
-        "extend_ms" => Setting::Extend(from_value(value)?),
-        "close_by" => Setting::CloseBy(value.as_u64().map(Time)),
         "sites" => Setting::Sites(from_value(value)?),
         _ => anyhow::bail!("there is no setting {name}"),
     })
@@ -291,7 +273,6 @@ fn code(error: &ReadError) -> &'static str {
         ReadError::NotFound => "no_namespace",
         ReadError::NotReader | ReadError::TokenExpired => "not_reader",
         ReadError::Frozen { .. } => "frozen",
-        ReadError::Outdated => "outdated",
         ReadError::Trimmed { .. } => "trimmed",
         ReadError::Deleted { .. } => "deleted",
         ReadError::Timeout(_) | ReadError::Stopped => "timeout",

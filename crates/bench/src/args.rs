@@ -65,9 +65,6 @@ pub struct Options {
     /// Read back every namespace that was only created, and not a sample of 10,000
     #[arg(long, global = true)]
     pub check_all: bool,
-    /// Keep every client at the node that it dialled, whatever the workload's `roam` says
-    #[arg(long, global = true)]
-    pub stay: bool,
     /// Print each stage on stderr as it begins, with the time, for scripts
     #[arg(long, global = true)]
     pub stages: bool,
@@ -148,7 +145,6 @@ impl Auction {
             rate = {rate}
             payload = {payload}
             gateways = {gateways}
-            roam = true
             connections = {connections}\n"
         );
         if quiet > 0 {

@@ -26,8 +26,6 @@ pub struct Entrance {
     width: usize,
     /// The namespace whose leader the clients follow, if they use no gateway.
     leader_of: Option<NsId>,
-    /// Whether the clients use nodes that they hear of, and so may be steered.
-    pub roams: bool,
 }
 
 impl Entrance {
@@ -80,12 +78,7 @@ impl Net {
 
     /// Any `gateways` nodes.
     pub fn anywhere(&self, gateways: usize) -> Entrance {
-        Entrance {
-            urls: self.urls.clone(),
-            width: gateways.min(self.urls.len()),
-            leader_of: None,
-            roams: false,
-        }
+        Entrance { urls: self.urls.clone(), width: gateways.min(self.urls.len()), leader_of: None }
     }
 
     /// `gateways` nodes that are not members of `ns`'s committee and not yet in use, as far as
@@ -96,20 +89,20 @@ impl Net {
         members.sort_by_key(|member| member.key != location.leader);
         let members: Vec<String> = members.into_iter().map(|member| member.url).collect();
         if gateways == 0 {
-            return Ok(Entrance { urls: members, width: 1, leader_of: Some(ns), roams: true });
+            return Ok(Entrance { urls: members, width: 1, leader_of: Some(ns) });
         }
         let mut urls: Vec<String> = self.urls.iter().filter(|url| !members.contains(url)).cloned().collect();
         let used = self.handed_out.fetch_add(gateways, Ordering::Relaxed) % urls.len().max(1);
         urls.rotate_left(used);
         urls.extend(members.into_iter().rev().filter(|url| self.urls.contains(url)));
-        Ok(Entrance { width: gateways.min(urls.len()), urls, leader_of: None, roams: false })
+        Ok(Entrance { width: gateways.min(urls.len()), urls, leader_of: None })
     }
 
     /// For the `nth` client that enters by `entrance`.
     pub fn options(&self, entrance: &Entrance, nth: usize) -> Options {
         let in_turn = entrance.urls.iter().cycle().skip(nth % entrance.width);
         let urls = in_turn.take(entrance.urls.len().min(1 + SPARE_NODES)).cloned().collect();
-        Options { urls, discover: entrance.roams, ..self.options.clone() }
+        Options { urls, discover: entrance.leader_of.is_some(), ..self.options.clone() }
     }
 
     /// One client with one connection for each of `numbers`. They run on the caller's runtime.

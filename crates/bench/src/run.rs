@@ -228,8 +228,7 @@ impl Run<'_> {
             let writes = self.workload.writes.get(at);
             let (gateways, connections) =
                 writes.map_or((1, 1), |writes| (writes.gateways, writes.connection_count()));
-            let mut entrance = runtime.block_on(self.net.entrance(stream.namespaces().ids[0], gateways))?;
-            entrance.roams |= writes.is_some_and(|writes| writes.roam) && !self.options.stay;
+            let entrance = runtime.block_on(self.net.entrance(stream.namespaces().ids[0], gateways))?;
             if at == 0 && self.options.stages {
                 let seats = runtime.block_on(self.net.entrance(stream.namespaces().ids[0], 0))?;
                 self.progress.log(&format!("the first stream's leader is {}", seats.url(0)));

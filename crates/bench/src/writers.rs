@@ -22,10 +22,6 @@ use tokio::runtime::Handle;
 /// A stream gets one more pacer, and one more thread for its clients, for each this many writes in its busiest second.
 const WRITES_PER_THREAD: usize = 10_000;
 const MOST_PACERS: usize = 8;
-/// A pacer that has this many writes due within one step sleeps until the last of them is due, and sends them together.
-/// Their lateness counts as part of their waits.
-const DENSE_WRITES: usize = 16;
-const STEP_US: u64 = 1000;
 /// How soon an application tries again after `not_yet`, or after it has given up a call.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
@@ -92,15 +88,9 @@ impl Sending {
         let mut lag = Waits::default();
         // Each connection is fed by one pacer, which keeps a creation ahead of its first write.
         let mine = |(_, planned): &(usize, &Planned)| planned.route as usize % self.pacers == nth;
-        let writes = self.stream.planned.iter().enumerate().filter(mine);
-        let mut ahead = writes.clone().skip(DENSE_WRITES);
-        for (slot, planned) in writes {
+        for (slot, planned) in self.stream.planned.iter().enumerate().filter(mine) {
             let write = self.stream.write(planned);
-            let soon =
-                ahead.next().map(|(_, later)| later.at).filter(|at| at.micros_after(planned.at) < STEP_US);
-            if self.clock().now() < planned.at {
-                self.clock().sleep_until(soon.unwrap_or(planned.at));
-            }
+            self.clock().sleep_until(planned.at);
             self.send(slot, write);
             if let Some(second) = window.second(planned.at) {
                 lag.record(second, self.clock().now().micros_after(planned.at));

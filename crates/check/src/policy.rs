@@ -1,4 +1,4 @@
-//! The rules of `crates/log/README.md`, word for word, with no thought for speed or memory.
+//! The rules of `docs/rights.md`, word for word, with no thought for speed or memory.
 //!
 //! It keeps every grant that was ever made, and works out whether one stands each time it is asked.
 //! It knows nothing of duplicates, deadlines or order, which are not rights.
@@ -80,7 +80,7 @@ pub struct Policy {
     extend_ms: Option<u64>,
     closes_by: Option<Time>,
     ever_extended: bool,
-    /// Of the last data entry, or of the entry that first set an extension if that came after it.
+    /// Of the last data entry since an extension was first set.
     data_time: Option<Time>,
     max_payload: Option<u32>,
     app: Option<NsId>,
@@ -144,7 +144,7 @@ impl Policy {
 
     /// Takes in data that was stamped `time`, or no later than that if it has been trimmed.
     pub fn apply_data(&mut self, time: Time) {
-        self.data_time = Some(time);
+        self.data_time = self.ever_extended.then_some(time);
     }
 
     /// Takes in an entry that [`Policy::allows`].
@@ -160,11 +160,7 @@ impl Policy {
                 first.changes.iter().for_each(|change| self.change(seq, issuer, true, change));
             }
             Action::Change(change) => {
-                let was_extended = self.ever_extended;
-                self.change(seq, issuer, self.rank(&write.signers) == Rank::Owner, change);
-                if self.ever_extended && !was_extended {
-                    self.data_time = self.data_time.and(Some(time));
-                }
+                self.change(seq, issuer, self.rank(&write.signers) == Rank::Owner, change)
             }
             Action::Data { invitation: Some(invitation), .. } => {
                 let by_owner = self.rank_of_key(&invitation.issuer) == Rank::Owner;

@@ -2,17 +2,12 @@
 //!
 //! The catalog is read beside them, so a follow takes up later namespaces too. Each namespace keeps its own order and
 //! its own place, and one that fails stops no other.
-//!
-//! The catalog has a place too, which is its size at the first read. All of a namespace that is listed after that is
-//! owed to the reader, so a trim there is a failure, and so is a trim of the catalog past its place.
-//! A recovery gives the catalog's numbers again, so after one that holds for every namespace that has no place.
 
-use crate::app::Catalog;
 use crate::client::Client;
 use crate::group::{Claim, Shares};
 use crate::reader::Reader;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll, StreamExt};
-use keelway_format::{Entry, Era, NsId, Seq};
+use keelway_format::{Entry, NsId};
 use keelway_protocol::{Cursor, Read, ReadError, Start};
 use std::collections::HashMap;
 use std::task::{Context, Poll};
@@ -37,43 +32,25 @@ pub enum Turn {
     Claimed(Claim),
 }
 
-/// Verified entries of one or more namespaces, each in its own order. A read from a [relative](Start::is_relative)
-/// start may give one with no entries, whose cursors say where it starts.
+/// Verified entries of one or more namespaces, each in its own order. A read from `Last` or `Next` may give one with no
+/// entries, whose cursors say where it starts.
 #[derive(Clone, Debug, Default)]
 pub struct AppBatch {
     pub entries: Vec<Entry>,
-    /// The place after the last of them, for each of those namespaces. A new reader's first batch has the catalog's too.
+    /// The place after the last of them, for each of those namespaces.
     pub cursors: Vec<Cursor>,
-    /// For a read of [the latest](Read::latest), how many entries were passed over before each. Otherwise it is empty.
-    pub skipped: Vec<u64>,
     /// For a worker, the claim under which it got them.
     pub claim: Option<Claim>,
 }
 
-/// What one namespace adds to a batch.
-struct Piece {
-    entries: Vec<Entry>,
-    skipped: Option<u64>,
-    cursor: Cursor,
-    weight: usize,
-}
-
-type Step = Result<Piece, (NsId, ReadError)>;
+type Step = Result<(Vec<Entry>, Cursor, usize), (NsId, ReadError)>;
 
 /// Reads the namespaces that a catalog lists. Deleted ones are passed over.
 pub struct AppReader {
     client: Client,
     /// What each namespace's read is made from.
     read: Read,
-    catalog: Option<Catalog>,
-    /// The catalog's place. A reader of one namespace has none.
-    pub(crate) began: Option<Cursor>,
-    /// Whether the next batch gives that place.
-    owes_began: bool,
-    /// The catalog's last entry that has been trimmed, or 0.
-    trimmed: Seq,
-    /// The catalog's era.
-    era: Era,
+    catalog: Option<Reader>,
     /// Where each namespace starts if it has no place.
     listed: HashMap<NsId, Start>,
     /// Only the namespaces in these are read.
@@ -89,7 +66,7 @@ pub struct AppReader {
 
 impl Client {
     /// Reads every namespace that the catalog `read.ns` lists, each as `read` says, or else after its cursor among
-    /// `places`. A relative start holds only for the namespaces that are listed now, and only while there
+    /// `places`. A start at `Last` or `Next` holds only for the namespaces that are listed now, and only while there
     /// are no places: all of a later namespace is new.
     pub async fn read_app(
         &self,
@@ -99,15 +76,29 @@ impl Client {
         let places = Vec::from_iter(places);
         let from = if places.is_empty() { read.from } else { of_later(read.from) };
         let mut reader = AppReader::of_app(self, Read { from, ..read }).await?;
-        let began = places.iter().rfind(|cursor| cursor.ns == reader.read.ns).copied();
-        (reader.began, reader.owes_began) = (began.or(reader.began), began.is_none());
         reader.seek(Shares::ALL, places);
         Ok(reader)
+    }
+
+    /// The namespaces that the catalog `read.ns` lists now, each once.
+    pub(crate) async fn listed(&self, read: Read) -> Result<Vec<NsId>, ReadError> {
+        let mut reader = AppReader::of_app(self, Read { follow: false, ..read }).await?;
+        reader.next().await.transpose()?;
+        Ok(reader.listed.into_keys().collect())
     }
 }
 
 fn of_later(from: Start) -> Start {
-    if from.is_relative() { Start::Earliest } else { from }
+    if matches!(from, Start::Last | Start::Next) { Start::Earliest } else { from }
+}
+
+/// The namespace that a catalog's entry lists.
+fn listed_by(entry: &Entry) -> Option<NsId> {
+    #[derive(serde::Deserialize)]
+    struct Listing {
+        ns: NsId,
+    }
+    serde_json::from_slice::<Listing>(entry.write.payload()?).ok().map(|listing| listing.ns)
 }
 
 impl AppReader {
@@ -115,19 +106,8 @@ impl AppReader {
     pub(crate) async fn of_app(client: &Client, read: Read) -> Result<Self, ReadError> {
         let (access, follow) = (read.access.clone(), read.follow);
         let catalog = Read { access, follow, wait: read.wait, from: Start::Earliest, ..Read::new(read.ns) };
-        let catalog = client.read_catalog(catalog).await?;
-        let began = Some(Cursor { ns: read.ns, seq: catalog.size, root: None, era: catalog.era });
-        let (trimmed, era, catalog) = (catalog.after, catalog.era, Some(catalog));
-        Ok(Self { catalog, began, trimmed, era, listed: HashMap::new(), ..Self::of_one(client, read) })
-    }
-
-    /// Takes up what has been listed since it last read the catalog. A follow needs no reminder.
-    pub(crate) async fn list_again(&mut self) -> Result<(), ReadError> {
-        if self.began.is_some() && !self.read.follow {
-            Self { catalog: self.catalog, trimmed: self.trimmed, era: self.era, .. } =
-                Self::of_app(&self.client, self.read.clone()).await?;
-        }
-        Ok(())
+        let catalog = Some(client.read(catalog).await?);
+        Ok(Self { catalog, listed: HashMap::new(), ..Self::of_one(client, read) })
     }
 
     /// As if an app had just this namespace.
@@ -137,10 +117,6 @@ impl AppReader {
         Self {
             client: client.clone(),
             catalog: None,
-            began: None,
-            owes_began: false,
-            trimmed: 0,
-            era: 0,
             listed: HashMap::from([(read.ns, read.from)]),
             read: Read { group, wait: false, ..read },
             shares: Shares::NONE,
@@ -159,39 +135,26 @@ impl AppReader {
         tokio::task::unconstrained(std::future::poll_fn(|cx| self.poll(cx))).await
     }
 
-    /// The place after the last entry given, in each namespace that has one, and the catalog's.
-    pub fn cursors(&self) -> impl Iterator<Item = Cursor> {
-        self.places.values().copied().chain(self.began)
+    /// The place after the last entry given, in each namespace that has one.
+    pub fn cursors(&self) -> impl ExactSizeIterator<Item = Cursor> {
+        self.places.values().copied()
     }
 
     /// Goes on in these shares, from these places. A follow that is already there is kept.
     pub(crate) fn seek(&mut self, shares: Shares, places: impl IntoIterator<Item = Cursor>) {
-        let places =
-            places.into_iter().filter(|cursor| shares.covers(cursor.ns) && !self.is_catalog(cursor.ns));
-        let places = places.map(|cursor| (cursor.ns, cursor)).collect();
-        let before = std::mem::replace(&mut self.places, places);
+        let places = places.into_iter().filter(|cursor| shares.covers(cursor.ns));
+        let before = std::mem::replace(&mut self.places, places.map(|cursor| (cursor.ns, cursor)).collect());
         let stays =
             |ns: &NsId| self.read.follow && shares.covers(*ns) && before.get(ns) == self.places.get(ns);
         self.opened.extract_if(|ns, _| !stays(ns)).for_each(|(_, read)| read.abort());
-        let is_taken_up = |ns| shares.covers(ns) && !self.shares.covers(ns);
-        if let Some(began) = self.began.filter(|began| began.seq < self.trimmed && is_taken_up(began.ns)) {
-            self.failure = Some((began.ns, ReadError::Trimmed { floor: self.trimmed + 1 }));
-        }
         self.shares = shares;
-        // A trim or a recovery may have taken the listing of a namespace that has a place.
-        let unsure = self.places.values().filter(|place| self.trimmed > 0 || place.era < self.era);
-        self.listed.extend(unsure.map(|place| (place.ns, Start::At(1))));
         for (ns, from) in self.listed.clone() {
             self.open(ns, from);
         }
     }
 
-    fn is_catalog(&self, ns: NsId) -> bool {
-        self.began.is_some_and(|began| began.ns == ns)
-    }
-
     fn open(&mut self, ns: NsId, from: Start) {
-        if self.shares.covers(ns) && !self.is_catalog(ns) && !self.opened.contains_key(&ns) {
+        if self.shares.covers(ns) && !self.opened.contains_key(&ns) {
             let from = self.places.get(&ns).map_or(from, |cursor| Start::After(*cursor));
             let read = Read { ns, from, ..self.read.clone() };
             let part = Part { client: self.client.clone(), read, reader: None, failures: 0, is_over: false };
@@ -203,21 +166,17 @@ impl AppReader {
 
     fn poll_catalog(&mut self, cx: &mut Context) -> Result<(), ReadError> {
         while let Some(catalog) = &mut self.catalog
-            && let Poll::Ready(next) = catalog.entries.poll_next_unpin(cx)
+            && let Poll::Ready(next) = catalog.poll_batch(cx)
         {
-            match next.transpose()? {
-                None => self.catalog = None,
-                Some(Err(_)) => {}
-                Some(Ok(listing)) => {
-                    let began = self.began.filter(|began| began.era >= self.era);
-                    let from = match of_later(self.read.from) {
-                        _ if listing.seq <= began.map(|began| began.seq) => self.read.from,
-                        Start::Earliest => Start::At(1),
-                        from => from,
-                    };
-                    let from = *self.listed.entry(listing.ns).or_insert(from);
-                    self.open(listing.ns, from);
-                }
+            let size_at_start = catalog.head().item.size;
+            let Some(batch) = next.transpose()? else {
+                self.catalog = None;
+                break;
+            };
+            for (seq, ns) in batch.entries.iter().filter_map(|entry| Some((entry.seq, listed_by(entry)?))) {
+                let from = if seq <= size_at_start { self.read.from } else { of_later(self.read.from) };
+                let from = *self.listed.entry(ns).or_insert(from);
+                self.open(ns, from);
             }
         }
         Ok(())
@@ -235,27 +194,25 @@ impl AppReader {
     }
 
     fn poll_turn(&mut self, cx: &mut Context) -> Poll<Option<Turn>> {
-        let (mut entries, mut skipped, mut weight) = (Vec::new(), Vec::new(), 0);
+        let (mut entries, mut weight) = (Vec::new(), 0);
         while self.failure.is_none()
             && weight < BATCH_WEIGHT
             && (entries.is_empty() || self.moved.len() < BATCH_NAMESPACES)
             && let Poll::Ready(Some(step)) = self.steps.poll_next_unpin(cx)
         {
             match step {
-                Ok(piece @ Piece { cursor, .. }) => {
-                    entries.extend(piece.entries);
-                    skipped.extend(piece.skipped);
+                Ok((more, cursor, more_weight)) => {
+                    entries.extend(more);
                     self.moved.insert(cursor.ns, cursor);
                     self.places.insert(cursor.ns, cursor);
-                    weight += piece.weight;
+                    weight += more_weight;
                 }
                 Err(failure) => self.failure = Some(failure),
             }
         }
         if !self.moved.is_empty() {
-            let began = self.began.filter(|_| std::mem::take(&mut self.owes_began));
-            let cursors = self.moved.drain().map(|(_, cursor)| cursor).chain(began).collect();
-            Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, skipped, claim: None })))
+            let cursors = self.moved.drain().map(|(_, cursor)| cursor).collect();
+            Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, claim: None })))
         } else if let Some((ns, error)) = self.failure.take() {
             Poll::Ready(Some(Turn::Failed(ns, error)))
         } else if self.catalog.is_none() && self.steps.is_empty() {
@@ -301,30 +258,27 @@ impl Part {
         None
     }
 
-    async fn next_batch(&mut self) -> Result<Option<Piece>, ReadError> {
+    async fn next_batch(&mut self) -> Result<Option<(Vec<Entry>, Cursor, usize)>, ReadError> {
         let reader = match self.reader {
             Some(ref mut reader) => reader,
             None => self.reader.insert(Box::pin(open(&self.client, &self.read)).await?),
         };
         self.failures = 0;
-        if std::mem::replace(&mut self.read.from, Start::After(reader.cursor())).is_relative() {
+        if let Start::Last | Start::Next =
+            std::mem::replace(&mut self.read.from, Start::After(reader.cursor()))
+        {
             // A later read could not find this start again, so it is a place.
-            return Ok(Some(Piece {
-                entries: Vec::new(),
-                skipped: None,
-                cursor: reader.cursor(),
-                weight: 0,
-            }));
+            return Ok(Some((Vec::new(), reader.cursor(), 0)));
         }
         let Some(batch) = reader.next_batch().await.transpose()? else { return Ok(None) };
         let weight = batch.weight();
-        Ok(Some(Piece { entries: batch.entries, skipped: reader.skipped(), cursor: reader.cursor(), weight }))
+        Ok(Some((batch.entries, reader.cursor(), weight)))
     }
 }
 
 /// Few namespaces are trimmed, and looking for a floor would cost each of the others a round trip.
 async fn open(client: &Client, read: &Read) -> Result<Reader, ReadError> {
-    if read.from != Start::Earliest || read.latest.is_some() {
+    if read.from != Start::Earliest {
         return client.read(read.clone()).await;
     }
     let mut reader = client.read(read.clone().from(1)).await?;

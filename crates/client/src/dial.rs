@@ -74,8 +74,6 @@ pub struct Dialler {
     doubts_founders: bool,
     /// The keys that the roster has vouched for.
     listed: Arc<Mutex<HashMap<Place, PublicKey>>>,
-    /// The keys that have replaced those in URLs, by the roster.
-    heirs: Arc<Mutex<HashMap<PublicKey, PublicKey>>>,
     /// Where the last dial has begun to read the roster, and not finished.
     looking_up: Arc<Mutex<Option<Place>>>,
     /// How often each host and port has been dialled.
@@ -114,18 +112,13 @@ impl Dialler {
             return connect(Connector::Rustls(tls.into())).await;
         }
         let listed = self.listed.lock().expect("no panic").get(&url.place()).copied();
-        let heir = url.key.and_then(|key| self.heirs.lock().expect("no panic").get(&key).copied());
-        let identity = Identity::new(heir.or(url.key).or(listed));
+        let identity = Identity::new(url.key.or(listed));
         let (error, shown) = match connect(identity.connector()).await {
             Ok(stream) => return Ok(stream),
             Err(error) => (error, identity.refused_key()),
         };
         let (shown, trust) = match (shown, url.key, &self.trust) {
             (None, ..) => return Err(error),
-            (Some(shown), Some(named), Some(trust)) if is_heir(url, (named, shown), trust).await => {
-                self.heirs.lock().expect("no panic").insert(named, shown);
-                return connect(Identity::new(Some(shown)).connector()).await;
-            }
             (Some(shown), Some(_), _) => {
                 return Err(format!("it has another key than the URL's, {shown}").into());
             }
@@ -163,18 +156,6 @@ async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Str
     Ok(connector.wrap(url.host(), Metered::new(stream)?).await?)
 }
 
-/// Whether the roster, as the node at `url` proves it, has replaced the key `named` by `shown`.
-async fn is_heir(url: &NodeUrl, (named, shown): (PublicKey, PublicKey), trust: &Trust) -> bool {
-    let Ok(client) = believing(url, shown, trust).await else { return false };
-    client.proved_roster().await.is_ok_and(|roster| roster.heir(named) == Some(shown))
-}
-
-/// A client that takes `key` on trust, and so may ask only for what is public and proved.
-async fn believing(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<Client, ConnectError> {
-    let options = Options::with_trust([format!("{}#{key}", url.socket)], trust.clone());
-    Client::connect_with(Options { discover: false, ..options }).await
-}
-
 /// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.
 async fn is_listed(
     url: &NodeUrl,
@@ -189,7 +170,8 @@ async fn is_listed(
     if is_founder() {
         return Ok(true);
     }
-    let client = believing(url, key, trust).await?;
+    let options = Options::with_trust([format!("{}#{key}", url.socket)], trust.clone());
+    let client = Client::connect_with(Options { discover: false, ..options }).await?;
     if is_founder() {
         return Ok(true);
     }

@@ -80,8 +80,6 @@ pub(crate) struct Driver {
     dialler: Dialler,
     lies: Option<std::sync::mpsc::Sender<ConnectError>>,
     socket: Option<(Conn, Socket)>,
-    /// See [`Output::Visit`].
-    visit: Option<Box<(Conn, Socket)>>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
     is_closed: bool,
@@ -115,7 +113,6 @@ impl Driver {
             stopwatch: Stopwatch::start(),
             lies,
             socket: None,
-            visit: None,
             messages: Some(messages),
             is_closed: false,
             jobs: None,
@@ -150,7 +147,7 @@ impl Driver {
             }
         }
         self.report_carried(now);
-        let more = (taken == SOCKET_MESSAGES) | self.hear_visited(cx, now);
+        let more = taken == SOCKET_MESSAGES;
         while let Some((_, jobs)) = &mut self.jobs
             && let Poll::Ready(Some(done)) = jobs.poll_recv(cx)
         {
@@ -168,23 +165,6 @@ impl Driver {
         let more = more || messages.len() >= CALLER_MESSAGES;
         messages.into_iter().for_each(|message| self.take_message(now, message));
         more
-    }
-
-    /// Takes one message from the node that is visited, and returns whether there was any.
-    fn hear_visited(&mut self, cx: &mut Context, now: Now) -> bool {
-        let Some((conn, socket)) = self.visit.as_deref_mut() else { return false };
-        let Poll::Ready(replies) = socket.poll_replies(cx) else { return false };
-        let conn = *conn;
-        match replies {
-            Ok(replies) => {
-                replies.into_iter().for_each(|reply| self.machine.handle(now, Input::Reply(conn, reply)))
-            }
-            Err(why) => {
-                self.visit = None;
-                self.machine.handle(now, Input::Closed(conn, why));
-            }
-        }
-        true
     }
 
     fn take_message(&mut self, now: Now, message: Message) {
@@ -233,16 +213,7 @@ impl Driver {
                     Output::Send(_, request) => {
                         self.socket.iter_mut().for_each(|(_, socket)| socket.queue(&request))
                     }
-                    Output::Visit(conn, url) => {
-                        self.visit = Some(Box::new((conn, Socket::visit(url, self.dialler.clone()))));
-                        again = true;
-                    }
-                    Output::Close(conn) => {
-                        self.visit.take_if(|visit| visit.0 == conn);
-                        if self.socket.as_ref().is_some_and(|(open, _)| *open == conn) {
-                            self.socket = self.visit.take().map(|visit| *visit);
-                        }
-                    }
+                    Output::Close(_) => self.socket = None,
                     Output::Job(job) if job.is_small() => {
                         self.machine.handle(now, Input::Done(job.run()));
                         fed = true;

@@ -1,10 +1,10 @@
 //! Files for a dispute: receipts that show their time, and exports. [`audit::verify`] checks them offline.
 
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Certified, Directory, Hash, Head, NsId, Page, PolicyPage, Seq, next_policy_hash};
+use keelway_format::{Directory, Hash, NsId, Seq, next_policy_hash};
 use keelway_log::audit::{self, Dating, ExportWriter};
 use keelway_protocol::{Access, Answer, Question, Read, ReadError, Written};
-use std::{io, sync::Arc};
+use std::io;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
@@ -107,11 +107,19 @@ impl Client {
             Some(from) => Some(self.read(read.from(from)).await?),
             None => self.open_at_floor(read).await?,
         };
-        let policy = self.policy_at(ns, access, reader.as_ref().map(Reader::head)).await?;
+        let mut policy = self.policy(ns, access).await?;
+        if let Some(reader) = &reader {
+            policy.head = reader.head().clone();
+            policy.entries.retain(|entry| entry.seq <= policy.head.item.size);
+        }
         let (head, size, directory) = (&policy.head, policy.head.item.size, self.directory());
         let first = reader.as_mut().map_or(size, |reader| reader.cursor().seq.min(size)) + 1;
         let last = to.unwrap_or(size).min(size);
-        let writer = if from.is_none() && to.is_none() {
+        let hash =
+            policy.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
+        let writer = if hash != head.item.policy_hash {
+            return Err(ExportError::TwoPolicies);
+        } else if from.is_none() && to.is_none() {
             let log =
                 keelway_log::Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
             if !log.policy().ok_or(ReadError::NotFound)?.may_start_at(first) {
@@ -126,37 +134,6 @@ impl Client {
             return Err(ExportError::Empty { size });
         };
         Ok(Export { first, last, done: 0, client: self.clone(), directory, reader, writer: Some(writer) })
-    }
-
-    /// Exports consecutive pages that reads have yielded. Returns the file, and how many of its bytes are policy.
-    pub async fn export_pages(
-        &self,
-        access: Access,
-        pages: &[Arc<Page>],
-    ) -> Result<(Vec<u8>, usize), ExportError> {
-        let (first, last) = pages.first().zip(pages.last()).ok_or(ExportError::Empty { size: 0 })?;
-        let policy = self.policy_at(last.head.item.ns, access, Some(&last.head)).await?.entries;
-        let (directory, range) = (self.directory(), first.first()..=last.last());
-        let mut writer = ExportWriter::of_range(Vec::new(), &directory, &last.head, range, &policy)?;
-        pages.iter().try_for_each(|page| writer.page(page, &directory))?;
-        Ok((writer.finish()?, policy.iter().map(|entry| entry.write.encoded_len()).sum()))
-    }
-
-    /// The policy as of a head that this client has seen, or else as of now.
-    async fn policy_at(
-        &self,
-        ns: NsId,
-        access: Access,
-        head: Option<&Certified<Head>>,
-    ) -> Result<PolicyPage, ExportError> {
-        let mut policy = self.policy(ns, access).await?;
-        if let Some(head) = head {
-            policy.head = head.clone();
-            policy.entries.retain(|entry| entry.seq <= head.item.size);
-        }
-        let hash =
-            policy.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
-        if hash == policy.head.item.policy_hash { Ok(policy) } else { Err(ExportError::TwoPolicies) }
     }
 
     /// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from

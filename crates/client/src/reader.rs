@@ -3,7 +3,7 @@
 use crate::client::Client;
 use crate::driver::{Listener, ReadEvent};
 use futures::Stream;
-use keelway_format::{Certified, Entry, Head, Page, Seq};
+use keelway_format::{Certified, Entry, Head, Page};
 use keelway_protocol::{Batch, Command, Cursor, Id, Place, Read, ReadError};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -28,22 +28,16 @@ struct Feed {
     id: Id,
     events: mpsc::UnboundedReceiver<ReadEvent>,
     unreported_bytes: usize,
-    /// For a read of the latest entries, the last one that it has given.
-    sampled: Option<Seq>,
-    skipped: u64,
     ended: bool,
 }
 
 impl Reader {
     pub(crate) async fn open(client: Client, read: Read) -> Result<Self, ReadError> {
         let (id, (sender, events)) = (client.id(), mpsc::unbounded_channel());
-        let is_latest = read.latest.is_some();
         client.command(id, Command::Read(read), Some(Listener::Read(sender)));
-        let mut feed =
-            Feed { client, id, events, unreported_bytes: 0, sampled: None, skipped: 0, ended: false };
+        let mut feed = Feed { client, id, events, unreported_bytes: 0, ended: false };
         match feed.events.recv().await {
             Some(ReadEvent::Started(head, cursor)) => {
-                feed.sampled = is_latest.then_some(cursor.seq);
                 Ok(Self { feed, head: *head, place: Place::new(cursor), rest: None })
             }
             Some(ReadEvent::Ended(Err(error))) => Err(error),
@@ -59,11 +53,6 @@ impl Reader {
     /// The place after the last entry yielded. [`crate::Start::After`] resumes from it.
     pub fn cursor(&mut self) -> Cursor {
         self.place.cursor()
-    }
-
-    /// For a read of [the latest](Read::latest), how many entries it passed over just before the last one yielded.
-    pub fn skipped(&self) -> Option<u64> {
-        self.feed.sampled.map(|_| self.feed.skipped)
     }
 
     /// All the entries that have come together, with the page that proves them. This is cheaper than
@@ -117,27 +106,17 @@ impl Stream for Reader {
 }
 
 impl Feed {
-    fn report(&mut self) {
-        let bytes = std::mem::take(&mut self.unreported_bytes);
-        self.client.command(self.id, Command::Consumed { bytes }, None);
-    }
-
     fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
         if self.ended {
             return Poll::Ready(None);
         }
-        // The next entry is asked for only once the consumer waits for it, so that it is the newest.
-        if self.sampled.is_some() && self.unreported_bytes > 0 {
-            self.report();
-        }
         let end = match ready!(self.events.poll_recv(cx)) {
             Some(ReadEvent::Entries(batch)) => {
                 self.unreported_bytes += batch.weight();
-                if let Some(last) = &mut self.sampled {
-                    (self.skipped, *last) = (batch.entries[0].seq - *last - 1, batch.entries[0].seq);
-                } else if self.unreported_bytes >= self.client.tuning().least_read_ahead_bytes() / 2 {
-                    // It is reported in steps, so that a small live page costs no message.
-                    self.report();
+                // It is reported in steps, so that a small live page costs no message.
+                if self.unreported_bytes >= self.client.tuning().least_read_ahead_bytes() / 2 {
+                    let bytes = std::mem::take(&mut self.unreported_bytes);
+                    self.client.command(self.id, Command::Consumed { bytes }, None);
                 }
                 return Poll::Ready(Some(Ok(batch)));
             }

@@ -37,16 +37,7 @@ pub(crate) struct Socket {
 
 impl Socket {
     pub fn dial(url: String, dialler: Dialler) -> Self {
-        Self::dial_with(url, "", dialler)
-    }
-
-    /// Dials a node that another has hinted at, which may have no room for such clients.
-    pub fn visit(url: String, dialler: Dialler) -> Self {
-        Self::dial_with(url, "&visit=true", dialler)
-    }
-
-    fn dial_with(url: String, parameters: &'static str, dialler: Dialler) -> Self {
-        let dial = async move { open(&url, parameters, dialler).await.map_err(|error| error.to_string()) };
+        let dial = async move { open(&url, dialler).await.map_err(|error| error.to_string()) };
         Self {
             state: State::Dialling(dial.boxed()),
             full: VecDeque::new(),
@@ -116,9 +107,9 @@ impl Socket {
     }
 }
 
-async fn open(url: &str, parameters: &str, dialler: Dialler) -> Result<Stream, DialError> {
+async fn open(url: &str, dialler: Dialler) -> Result<Stream, DialError> {
     let url = NodeUrl::parse(url)?;
-    let stream = upgrade(dialler.open(&url).await?, &url.socket, parameters).await?;
+    let stream = upgrade(dialler.open(&url).await?, &url.socket).await?;
     let limits = Limits::default().max_payload_len(Some(limits::MESSAGE_BYTES));
     Ok(ClientBuilder::new().limits(limits).take_over(stream))
 }

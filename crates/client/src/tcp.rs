@@ -9,7 +9,7 @@ use tokio::time::timeout;
 /// How long one attempt runs before the next joins it.
 const HEAD_START: Duration = Duration::from_millis(250);
 
-/// The first connection that any of the host's addresses accepts. `from` is the source for addresses of its family.
+/// The first connection that any of the host's addresses accepts. `from` is the source address.
 pub async fn connect(host: impl ToSocketAddrs, from: Option<IpAddr>) -> io::Result<TcpStream> {
     connect_in_turn(host, from, 0).await
 }
@@ -21,9 +21,8 @@ pub async fn connect_in_turn(
     from: Option<IpAddr>,
     turn: usize,
 ) -> io::Result<TcpStream> {
-    let attempt = async |to: SocketAddr| {
+    let attempt = async |to| {
         let socket = socket_for(to)?;
-        let from = from.filter(|ip| ip.is_ipv4() == to.is_ipv4());
         from.map(|ip| socket.bind((ip, 0).into())).transpose()?;
         socket.set_nodelay(true)?;
         socket.connect(to).await
@@ -85,12 +84,6 @@ mod tests {
             let stream = connect_in_turn(&addresses[..], None, turn).await.unwrap();
             assert_eq!(stream.peer_addr().unwrap(), addresses[turn % 2]);
         }
-    }
-
-    #[tokio::test]
-    async fn a_source_address_of_the_other_family_stops_no_dial() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        connect(listener.local_addr().unwrap(), "::1".parse().ok()).await.unwrap();
     }
 
     #[test]

@@ -5,7 +5,6 @@
 
 use base64::{Engine, engine::general_purpose::STANDARD};
 use http::Uri;
-use keelway_format::version::LATEST;
 use std::error::Error;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
@@ -21,17 +20,16 @@ pub fn accept_for(key: impl AsRef<[u8]>) -> String {
     STANDARD.encode(sha1_smol::Sha1::from([key.as_ref(), KEY_SUFFIX.as_bytes()].concat()).digest().bytes())
 }
 
-/// Returns the stream, at its first frame. `parameters` end the URL's query.
+/// Returns the stream, at its first frame.
 pub(crate) async fn upgrade<S: AsyncRead + AsyncWrite + Unpin>(
     stream: S,
     uri: &Uri,
-    parameters: &str,
 ) -> Result<BufReader<S>, Box<dyn Error + Send + Sync>> {
     let mut stream = BufReader::with_capacity(BUFFER_BYTES, stream);
     let host = uri.authority().and_then(|whole| whole.as_str().rsplit('@').next()).unwrap_or_default();
     let (path, key) = (uri.path(), STANDARD.encode(rand::random::<[u8; 16]>()));
     let request = format!(
-        "GET {path}?version={LATEST}{parameters} HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+        "GET {path} HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
          Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\n\r\n"
     );
     stream.write_all(request.as_bytes()).await?;
@@ -53,7 +51,6 @@ pub(crate) async fn upgrade<S: AsyncRead + AsyncWrite + Unpin>(
         Some(426) => {
             Err("it takes no clear text, or a proxy has dropped the request to upgrade: use https://".into())
         }
-        Some(429) => Err("it takes no more connections, or none from this address".into()),
         Some(code) => Err(format!("it answers with HTTP status {code}, not with a WebSocket").into()),
     }
 }
@@ -76,9 +73,7 @@ mod tests {
             let (mut stream, mut request) =
                 (BufReader::new(listener.accept().await.unwrap().0), String::new());
             while stream.read_line(&mut request).await.unwrap() > 2 {}
-            assert!(
-                request.starts_with(&format!("GET /bus/v1/socket?version=2 HTTP/1.1\r\nHost: {address}\r\n"))
-            );
+            assert!(request.starts_with(&format!("GET /bus/v1/socket HTTP/1.1\r\nHost: {address}\r\n")));
             let key = request.lines().find_map(|line| line.strip_prefix("Sec-WebSocket-Key: ")).unwrap();
             let head = format!("HTTP/1.1 {status}\r\n{}\r\n", headers(&accept_for(key)));
             let (node, time) = (PublicKey([1; 32]), Time(0));

@@ -3,7 +3,6 @@
 use crate::{Done, Job, PeerMessage, Session, Tuning};
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{Entry, FirstPolicy, Handover, NodeInfo, NsId, Prefix, PublicKey, SecretKey, Seq, Time};
-use keelway_roster::Version;
 use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Copy, Debug)]
@@ -111,10 +110,6 @@ pub enum CommandError {
     WrongSize(usize),
     #[error("node {0} is drained or retired: choose another")]
     Drained(PublicKey),
-    #[error("node {0} does not speak version {1}, which that committee is at: upgrade it, or choose another")]
-    TooOld(PublicKey, Version),
-    #[error("node {0} has not said which version it speaks: check that it runs, and try again")]
-    Unheard(PublicKey),
     #[error(
         "the operator {0} would gain a majority of the seats, or more than its share: choose other operators' nodes, or \
          add the consent of the namespace's owners or the stewards, from `keelway ns consent`"
@@ -155,8 +150,6 @@ pub enum Event {
     NotArchived { committee: Prefix, why: String },
     #[error("committee {committee} {awaited}")]
     Waits { committee: Prefix, awaited: crate::Awaited },
-    #[error("raised the data folder to version {0}: no release that is older can open it any more")]
-    DataRaised(Version),
     #[error("joined committee {0}")]
     Joined(Prefix),
     #[error("left committee {0}")]

@@ -88,7 +88,7 @@ impl Host {
 
     /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
     pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
-        let is_wanted = self.apps.is_news(&ticket) && self.control.folded.roster.issuer(&ticket).is_some();
+        let is_wanted = self.apps.is_news(&ticket) && self.is_operator(&ticket.operator);
         !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.offer(ticket, &mut self.storage)
     }
 
@@ -112,6 +112,10 @@ impl Host {
         } else {
             self.storage.hurry()
         }
+    }
+
+    fn is_operator(&self, key: &PublicKey) -> bool {
+        self.control.folded.roster.operators.contains_key(key)
     }
 
     pub fn is_nearly_full(&self) -> bool {

@@ -14,7 +14,7 @@
 //!
 //! Beside that path, `roster` keeps the address book, and `repair` mends and balances committees.
 //!
-//! `admission` decides what the gateway and the leader take on, and `docs/limits.md` has the main limits.
+//! `admission` decides what the gateway and the leader take on, and `docs/limits.md` lists its limits.
 //!
 //! # What the driver owes
 //! Messages to a peer arrive in order, or else both ends get [`Input::PeerDown`], before any message
@@ -35,7 +35,6 @@ mod outbox;
 mod restore;
 mod status;
 mod tuning;
-mod versions;
 
 pub(crate) use control::{repair, roster};
 pub(crate) use link::{liveness, strain, uplink};
@@ -56,13 +55,10 @@ pub use keelway_store::{Disk, StoreError};
 pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
 pub use messages::introduction::{Introduction, Rebuff};
-#[cfg(feature = "test-version")]
-pub use messages::test_version::TEST_VERSION;
 pub use node::Node;
 pub use restore::backup::{begin_backup, entries_past_checkpoint};
 pub use status::{
-    Awaited, Charted, Children, ClockFault, CommitWaits, Counters, Hot, LeaderChanges, ReplicaStatus, Second,
-    Status, Traffic,
+    Awaited, Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Status,
+    Traffic,
 };
-pub use tuning::{Repair, Tuning};
-pub use versions::VERSIONS;
+pub use tuning::{Repair, Tuning, VERSION};

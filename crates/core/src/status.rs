@@ -22,10 +22,7 @@ pub struct Status {
     pub roster_size: u64,
     #[serde(default)]
     pub roster_root: Option<keelway_format::Hash>,
-    /// The highest version that it speaks, and the one that a release must speak in order to open its data.
     pub version: u16,
-    #[serde(default)]
-    pub data_version: u16,
     pub namespaces_awake: usize,
     pub sessions: usize,
     pub disk_free_bytes: Option<u64>,
@@ -46,7 +43,6 @@ pub struct Status {
     #[serde(default)]
     pub leader_changes: LeaderChanges,
     pub traffic: Traffic,
-    pub commit_waits: CommitWaits,
     /// The retired nodes that are still in the address book.
     pub retired: Vec<PublicKey>,
     /// The operators' names, by this node's copy of the roster.
@@ -136,14 +132,6 @@ pub struct Traffic {
     pub seconds: Vec<Second>,
 }
 
-/// How long the entries that this node has numbered waited for their certificates.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct CommitWaits {
-    /// The first count is of the waits under 128 µs, and each next bound is twice as long. The last has none.
-    pub counts: [u64; 16],
-    pub total_us: u64,
-}
-
 /// The entries that were stamped in one second, and that this node certified as a leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Second {
@@ -184,9 +172,6 @@ pub struct ReplicaStatus {
     pub too_full: bool,
     /// Whether the log says that an operator chose the members in `aim`.
     pub pinned: bool,
-    /// The version that the applied log has reached.
-    #[serde(default)]
-    pub version: u16,
     pub members: Vec<PublicKey>,
     /// The former members, while they are being changed.
     pub outgoing: Vec<PublicKey>,

@@ -4,10 +4,13 @@ use crate::Rate;
 use keelway_raft::Timing;
 use std::time::Duration;
 
+/// The latest version of what committees' logs may hold. [`crate::batch::Op::since`] dates each kind.
+pub const VERSION: u16 = 3;
+
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The highest version that this node speaks. Only tests change it.
-    pub version: keelway_roster::Version,
+    /// The version that this node admits to and accepts. Holding it back keeps a way back to an older build.
+    pub version: u16,
     pub repair: Repair,
     /// The first wait after a failure to read or write the roster. It doubles with each failure.
     pub roster_retry: Duration,
@@ -113,11 +116,6 @@ pub struct Tuning {
 }
 
 impl Tuning {
-    /// How many jobs should share so many signatures. Each costs less in a larger job, so the jobs grow with their number.
-    pub(crate) fn jobs_for(&self, signatures: usize) -> usize {
-        signatures.div_ceil(self.signatures_per_job).checked_sub(1).map_or(0, |more| more.isqrt() + 1)
-    }
-
     /// All gateways together get no more than a leader can take in, or a follower forward.
     pub(crate) fn credit(&self) -> keelway_flow::Bounds {
         keelway_flow::Bounds { first_bytes: self.first_credit_bytes, most_bytes: self.intake_bytes / 2 }
@@ -147,7 +145,7 @@ impl Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            version: *crate::VERSIONS.end(),
+            version: VERSION,
             repair: Repair::default(),
             roster_retry: Duration::from_millis(250),
             raft: Timing::default(),
@@ -155,7 +153,7 @@ impl Default for Tuning {
             listen: Duration::from_secs(3),
             workers: 4,
             signatures_per_job: 64,
-            requests_per_job: 512,
+            requests_per_job: 256,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
@@ -174,8 +172,8 @@ impl Default for Tuning {
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,
             busy_writes: Rate::new(2000, 256),
-            senders_pace: Duration::from_millis(2),
-            longest_beat: Duration::from_millis(4),
+            senders_pace: Duration::from_millis(3),
+            longest_beat: Duration::from_millis(6),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),

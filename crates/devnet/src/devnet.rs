@@ -20,8 +20,6 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const CALL_PATIENCE: Duration = Duration::from_secs(5);
 /// Longer than a node takes to hand over leadership and exit.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
-/// On a busy host, a node can answer for this long before it acts on a signal.
-const SIGNAL_LAG: Duration = Duration::from_millis(500);
 /// Finding out whether a node is shut out may take a call to every other.
 const EXCUSE_EVERY: Duration = Duration::from_secs(3);
 const LOG_TAIL_LINES: usize = 3;
@@ -173,11 +171,7 @@ impl Devnet {
     /// does not answer, or is handing over leadership, is given time to exit.
     pub fn stays(&self, at: usize) -> bool {
         let is_well = || self.status(at).is_ok_and(|status| status["draining"] == false);
-        let is_still_well = || {
-            std::thread::sleep(SIGNAL_LAG);
-            is_well()
-        };
-        _ = wait_until(EXIT_PATIENCE, || Ok(self.pid(at).is_none() || (is_well() && is_still_well())));
+        _ = wait_until(EXIT_PATIENCE, || Ok(self.pid(at).is_none() || is_well()));
         self.pid(at).is_some()
     }
 

@@ -4,10 +4,10 @@
 //! nothing, and a gateway that has lost its last reader is in no later list.
 //!
 //! A relayed page could overtake the member's news that a reader has ended. So a leaf gets a page straight from the
-//! member, behind that news, and takes later ones from its relay only if they are sealed with the new key that came
-//! with that page. The same page tells it of a new relay. Its first relay and key come with its grant.
+//! member, behind that news, and takes later ones from its relay only if they name that page. The same page tells it
+//! of a new relay.
 
-use keelway_format::{PublicKey, SealKey};
+use keelway_format::{PublicKey, Seq};
 use keelway_marks::mark;
 use keelway_peer::Part;
 
@@ -25,8 +25,8 @@ pub(crate) struct Tree {
 
 struct Place {
     gateway: PublicKey,
-    /// The relay that it was last told of, and the key.
-    told: Option<(PublicKey, SealKey)>,
+    /// The relay that it was last told of, and the size of the page that told it.
+    told: Option<(PublicKey, Seq)>,
 }
 
 impl Tree {
@@ -65,19 +65,6 @@ impl Tree {
         }
     }
 
-    /// The gateway's relay and key, if it is a leaf. The caller tells it, behind all news so far.
-    pub fn tell(
-        &mut self,
-        gateway: PublicKey,
-        fan_out: usize,
-        new_key: impl FnOnce() -> SealKey,
-    ) -> Option<(PublicKey, SealKey)> {
-        let at = self.place_of(gateway).filter(|at| *at >= fan_out)?;
-        let (relay, told) = (self.places[at % fan_out].gateway, &mut self.places[at].told);
-        told.take_if(|(known, _)| *known != relay);
-        Some(*told.get_or_insert_with(|| (relay, new_key())))
-    }
-
     /// If `relay` still serves `leaf`, both are set apart, since either may be at fault. The leaves take turns as the
     /// heir, so that none can choose to relay.
     pub fn demote(&mut self, relay: PublicKey, leaf: PublicKey, fan_out: usize) {
@@ -94,12 +81,8 @@ impl Tree {
         }
     }
 
-    /// The gateways to which the member sends the next page.
-    pub fn route(
-        &mut self,
-        fan_out: usize,
-        mut new_key: impl FnMut() -> SealKey,
-    ) -> Vec<(PublicKey, Part<SealKey>)> {
+    /// The gateways to which the member sends the page that ends at `size`.
+    pub fn route(&mut self, size: Seq, fan_out: usize) -> Vec<(PublicKey, Part)> {
         let mut copies = Vec::new();
         for (at, Place { gateway, told }) in self.places.iter_mut().enumerate() {
             let Some((relay, Part::Relay(leaves))) = copies.get_mut(at % fan_out) else {
@@ -108,13 +91,12 @@ impl Tree {
                 continue;
             };
             let relay = *relay;
-            if let Some((_, key)) = told.filter(|(known, _)| *known == relay) {
-                leaves.push((*gateway, key));
+            if let Some((_, since)) = told.filter(|(known, _)| *known == relay) {
+                leaves.push((*gateway, since));
             } else {
                 mark("feed.source_full");
-                let key = new_key();
-                *told = Some((relay, key));
-                copies.push((*gateway, Part::Leaf(relay, key)));
+                *told = Some((relay, size));
+                copies.push((*gateway, Part::Leaf(relay)));
             }
         }
         copies.extend(self.alone().map(|gateway| (gateway, Part::Relay(Vec::new()))));

@@ -23,20 +23,7 @@ impl<T> Bundle<T> {
     /// Returns whether the bundle is now full. If so, the caller must take it before adding more.
     #[must_use]
     pub fn push(&mut self, item: T, bytes: usize) -> bool {
-        self.join_or_push(|_| false, || item, bytes)
-    }
-
-    /// As [`Bundle::push`], unless `join` takes the new item into the last one.
-    #[must_use]
-    pub fn join_or_push(
-        &mut self,
-        join: impl FnOnce(&mut T) -> bool,
-        item: impl FnOnce() -> T,
-        bytes: usize,
-    ) -> bool {
-        if !self.items.last_mut().is_some_and(join) {
-            self.items.push(item());
-        }
+        self.items.push(item);
         self.bytes += bytes;
         self.bytes >= FULL_BYTES
     }

@@ -25,9 +25,6 @@ pub struct Bounds {
 }
 
 pub struct Pool<Sender> {
-    /// How long the receiver takes to prepare one lot of work for a batch. With no queue at all, work waits for the lot
-    /// before its own and then for its own. Less credit would not shorten that, so it does not count as a wait.
-    pub step_time: Duration,
     /// None while there has been no standing queue for some time.
     bytes: Option<usize>,
     /// What has lately been taken from each sender, from the heaviest, and from all.
@@ -50,7 +47,6 @@ struct Round {
 impl<Sender> Default for Pool<Sender> {
     fn default() -> Self {
         Self {
-            step_time: Duration::ZERO,
             bytes: None,
             recent: BTreeMap::new(),
             heaviest: 0,
@@ -82,8 +78,6 @@ impl<Sender: Ord> Pool<Sender> {
 
     /// A batch is made. Its work had waited for `wait` on average, and batches are answered after about `service`.
     pub fn batched(&mut self, wait: Duration, service: Duration, bounds: Bounds, now: Duration) {
-        let steps = wait.min(2 * self.step_time);
-        let (wait, service) = (wait - steps, service + steps);
         let shortest =
             *self.round.shortest_wait.insert(self.round.shortest_wait.map_or(wait, |known| known.min(wait)));
         let span = now.saturating_sub(self.round.began);
@@ -160,23 +154,6 @@ mod tests {
             assert!(taken.iter().sum::<usize>() >= 95_000 && longest_ms <= 40, "{taken:?}, {longest_ms} ms");
             assert!(taken[20] >= 950, "the light sender is not held back: {taken:?}");
         }
-    }
-
-    #[test]
-    fn a_slow_step_is_no_queue() {
-        let (bounds, ms) = (Bounds { first_bytes: 128, most_bytes: 30_000 }, Duration::from_millis);
-        // Work takes 30 ms to prepare and 5 to answer, and 100 in all until its credit is back.
-        let (mut pool, mut out) = (Pool { step_time: ms(30), ..Pool::default() }, VecDeque::from([0; 100]));
-        for now in 0..5000 {
-            out.pop_front();
-            let sent = pool.credit(bounds).max(1).saturating_sub(out.iter().sum()).min(10);
-            out.push_back(sent);
-            if out[70] > 0 {
-                pool.took((), out[70], ms(now));
-                pool.batched(ms(30), ms(5), bounds, ms(now));
-            }
-        }
-        assert_eq!(out, [10; 100], "the sender gets all that it offers");
     }
 
     #[test]

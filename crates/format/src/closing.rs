@@ -1,11 +1,11 @@
 //! When a namespace closes. Committees, auditors and readers all work that out from its entries, with this type.
 
-use crate::{Action, Change, Entry, Seq, Setting, Time};
+use crate::{Action, Change, Entry, Setting, Time};
 
 /// What a namespace's entries so far say about its close.
 ///
 /// It closes at the later of `close_at` and the last data entry's time plus `extend_ms`, and never after `close_by`.
-/// Data from before the first entry that set an extension counts as of that entry, since 0.4.0 kept no time for it.
+/// Data from before the first entry that set an extension does not count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Closing {
     pub close_at: Option<Time>,
@@ -15,8 +15,6 @@ pub struct Closing {
     is_ended: bool,
     /// None until an extension is set, and then `Time(0)` until there is data.
     last_data: Option<Time>,
-    /// How many entries the log has before its first data.
-    before_data: Seq,
 }
 
 impl Closing {
@@ -41,7 +39,7 @@ impl Closing {
     pub fn see(&mut self, entry: &Entry) {
         match &entry.write.body.action {
             Action::Data { .. } => self.see_data(entry.time),
-            action => self.see_changes(action.changes(), entry.seq, entry.time),
+            action => action.changes().iter().for_each(|change| self.see_change(change)),
         }
     }
 
@@ -51,21 +49,14 @@ impl Closing {
         }
     }
 
-    /// Takes in an entry that is not data. Any entries that it was not given before this one are data.
-    pub fn see_changes(&mut self, changes: &[Change], seq: Seq, time: Time) {
-        let follows_data = seq > self.before_data + 1;
-        self.before_data += Seq::from(!follows_data);
-        changes.iter().for_each(|change| self.see_change(change, if follows_data { time } else { Time(0) }));
-    }
-
-    fn see_change(&mut self, change: &Change, earlier_data: Time) {
+    pub fn see_change(&mut self, change: &Change) {
         self.is_ended |= *change == Change::Close;
         for setting in change.settings().iter() {
             match *setting {
                 Setting::CloseAt(time) => self.close_at = time,
                 Setting::CloseBy(time) => self.close_by = time,
                 Setting::Extend(ms) => {
-                    (self.extend_ms, self.last_data) = (ms, self.last_data.or(ms.map(|_| earlier_data)));
+                    (self.extend_ms, self.last_data) = (ms, self.last_data.or(ms.map(|_| Time(0))));
                 }
                 _ => {}
             }

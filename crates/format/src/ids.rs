@@ -134,14 +134,11 @@ pub(crate) enum Domain {
     Name = 14,
     Weights = 15,
     Ticket = 16,
-    LapsingTicket = 43,
-    Usage = 44,
     Move = 17,
     Signing = 20,
     Call = 24,
     Answer = 25,
     AppInvitation = 26,
-    Seal = 54,
 }
 
 impl Hash {

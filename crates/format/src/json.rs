@@ -44,25 +44,6 @@ pub struct EntryJson<'a> {
     pub keys: &'a [PublicKey],
 }
 
-/// An entry as a read gives it.
-#[derive(Serialize)]
-pub struct Line<'a> {
-    /// Its namespace, where several are read.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    ns: Option<crate::NsId>,
-    #[serde(flatten)]
-    entry: EntryJson<'a>,
-    /// In a read of the latest entries, how many were passed over just before this one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    skipped: Option<u64>,
-}
-
-impl<'a> Line<'a> {
-    pub fn new(entry: &'a Entry, with_ns: bool, skipped: Option<u64>) -> Self {
-        Self { ns: with_ns.then_some(entry.write.body.ns), entry: EntryJson::new(entry), skipped }
-    }
-}
-
 impl<'a> EntryJson<'a> {
     pub fn new(Entry { seq, time, write }: &'a Entry) -> Self {
         let action = &write.body.action;

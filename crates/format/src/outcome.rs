@@ -83,11 +83,6 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
-    /// A node of a later release says this in place of an answer that the client's version cannot read.
-    #[error("the namespace uses something that this client is too old to read: upgrade the client")]
-    Outdated,
-    #[error("the app's ticket has lapsed, or its operator has withdrawn it")]
-    TicketLapsed,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -153,8 +148,6 @@ impl NotYet {
             Self::Frozen { .. } => "frozen",
             Self::OverRate { .. } => "over_rate",
             Self::OverSize { .. } => "over_size",
-            Self::Outdated => "outdated",
-            Self::TicketLapsed => "ticket_lapsed",
         }
     }
 }

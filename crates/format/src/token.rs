@@ -55,4 +55,3 @@ macro_rules! as_text {
 as_text!(Token);
 as_text!(crate::ticket::Ticket);
 as_text!(crate::Invitation);
-as_text!(crate::UsageReport);

@@ -9,7 +9,6 @@ use crate::certificate::Certificate;
 use crate::decree::{DecreeProof, Era};
 use crate::directory::{Handover, Reach};
 use crate::ids::{NsId, PublicKey, Seq, Time};
-use crate::latest::Latest;
 use crate::network::NodeInfo;
 use crate::outcome::{Decline, Verdict};
 use crate::page::{Page, PolicyPage};
@@ -18,15 +17,12 @@ use crate::proof::Proof;
 use crate::recovery::{Call, SignedAnswer};
 use crate::ticket::Ticket;
 use crate::token::Token;
-use crate::version::{self, Version};
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
-/// A client adds `?version=` and the highest [version](crate::version) that it knows.
 pub const PATH: &str = "/v1/socket";
-/// What a node greets with: the oldest version that it serves.
-pub const VERSION: Version = version::FIRST;
+pub const VERSION: u16 = 1;
 
 /// Pairs a reply with its request. A request under a tag that is still open replaces the first.
 pub type Tag = u64;
@@ -59,13 +55,9 @@ pub enum Request {
         tag: Tag,
         call: Box<Call>,
     },
-    /// Asks a [`Query::FollowLatest`] for one more answer. The node gives it as soon as it has something new.
-    Latest {
-        tag: Tag,
-    },
 }
 
-/// Every query is judged at a head that was certified after it was asked, and all but a `Fill` are answered from that head.
+/// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.
 /// For a namespace that does not exist, that head has size 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
@@ -89,13 +81,9 @@ pub enum Query {
     /// they are all held against a retention's age at the time of the first. Otherwise a log whose entries age out
     /// steadily could not be read from its floor, which would have aged out whenever it was asked for.
     ReadOn { from: Seq, limit: u32, read: u64 },
-    /// As `Read`, for entries that a follow of this connection has been told of and lacks. The node may take them
-    /// from pages that it has kept, so the page's head need only cover the page.
+    /// As `Read`, for entries that a follow of this connection has been told of and lacks. While that follow stands
+    /// granted to the same key, its grant is the judgement, and the page's head need only cover the page.
     Fill { from: Seq, limit: u32 },
-    /// As `Follow`, with no live pages. Each [`Request::Latest`] brings a [`Reply::Latest`] with the newest data entry,
-    /// if that is later than all that was sent before. If the node has missed entries that may hold it, an empty
-    /// [`Reply::Page`] comes instead, and the reader looks for it as it does after a grant.
-    FollowLatest,
 }
 
 impl Query {
@@ -110,18 +98,13 @@ impl Query {
     /// Asks for the decree that the namespace is under now. A node that knows of none declines.
     pub const PRESENT_DECREE: Self = Self::Decree { era: 0 };
 
-    /// The same query, but a `Read` in place of a `ReadOn` or a `Fill`, and a `Follow` for a `FollowLatest`.
+    /// The same query, but a `Read` in place of a `ReadOn` or a `Fill`.
     pub fn plain(self) -> Self {
-        match self {
-            Self::ReadOn { from, limit, .. } | Self::Fill { from, limit } => Self::Read { from, limit },
-            Self::FollowLatest => Self::Follow,
-            _ => self,
+        if let Self::ReadOn { from, limit, .. } | Self::Fill { from, limit } = self {
+            Self::Read { from, limit }
+        } else {
+            self
         }
-    }
-
-    /// Whether it stays open after its first answer.
-    pub fn follows(self) -> bool {
-        matches!(self, Self::Follow | Self::FollowLatest)
     }
 
     /// Whether a [`Reply::Located`] answers it.
@@ -134,8 +117,7 @@ impl Query {
 pub enum Reply {
     /// A node's first words on a connection.
     Hello {
-        /// The lowest with which a client can go on.
-        version: Version,
+        version: u16,
         network: NsId,
         node: PublicKey,
         time: Time,
@@ -167,14 +149,6 @@ pub enum Reply {
     Recovered {
         tag: Tag,
         answer: Box<SignedAnswer>,
-    },
-    /// The node at this URL would carry this connection's writes more cheaply. A client may ignore it.
-    Hint {
-        url: String,
-    },
-    Latest {
-        tag: Tag,
-        latest: Box<Latest>,
     },
 }
 

@@ -58,14 +58,6 @@ impl Arrears {
         !self.gaps.is_empty()
     }
 
-    /// The first entry that the follow lacks, while it waits for its grant.
-    pub fn first_of_open_gap(&self) -> Option<Seq> {
-        self.gaps
-            .iter()
-            .find(|gap| gap.end.is_none() && self.pages.is_none())
-            .map(|gap| gap.had.saturating_add(1))
-    }
-
     /// What to ask in place of the follow.
     pub fn query(&self) -> Option<Query> {
         let gap = self.pages.as_ref().and(self.gaps.front())?;

@@ -96,9 +96,7 @@ impl Barred {
 
     /// Takes note of a decline. Returns whether it bars a new key.
     pub fn declined(&mut self, write: Option<&Write>, why: Decline, now: Duration) -> bool {
-        use NotYet::{
-            Blocked, NoTicket, NotEntitled, NotWriter, OverQuota, OverRate, OverSize, TicketLapsed,
-        };
+        use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota, OverRate, OverSize};
         if let Decline::NotYet(OverRate { retry_ms }) = why {
             self.bar(write, false, now);
             if let Some(bar) =
@@ -112,9 +110,7 @@ impl Barred {
         }
         matches!(
             why,
-            Decline::NotYet(
-                NotWriter | NotEntitled | NoTicket | TicketLapsed | OverQuota | Blocked | OverSize { .. }
-            )
+            Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked | OverSize { .. })
         ) && self.bar(write, false, now)
     }
 

@@ -9,10 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const COPIES: Rate = Rate::new(12_500, 4 * MOST_COPIES as u64);
-/// A page counts for no more copies than this, so that the budget holds no entry for over 80 ms in a crowd of any size.
+/// A page counts for no more copies than this, so that no entry waits longer than 80 ms in a crowd of any size.
 const MOST_COPIES: usize = 1000;
-/// A smaller crowd costs too little to be made to rest.
-const LARGE_CROWD: usize = 64;
 const JOINED_BYTES: usize = limits::PAGE_BYTES / 4;
 
 #[derive(Default)]
@@ -21,7 +19,6 @@ pub(crate) struct Digest {
     held: Vec<Arc<Page>>,
     held_bytes: usize,
     copies: Budget,
-    is_large: bool,
 }
 
 /// One page with the entries of all these, of which each leads up to the next. None if there are none.
@@ -53,9 +50,8 @@ impl Digest {
     }
 
     /// When the pages that are held may leave.
-    pub fn deadline(&self, rest_until: Duration) -> Option<Duration> {
-        let rested_at = if self.is_large { rest_until } else { Duration::ZERO };
-        self.held.first().map(|_| self.copies.ready_at(COPIES).max(rested_at))
+    pub fn deadline(&self) -> Option<Duration> {
+        self.held.first().map(|_| self.copies.ready_at(COPIES))
     }
 
     pub fn take(&mut self) -> Vec<Arc<Page>> {
@@ -64,7 +60,6 @@ impl Digest {
     }
 
     pub fn sent(&mut self, copies: usize, now: Duration) {
-        self.is_large = copies >= LARGE_CROWD;
         self.copies.spend_many(copies.min(MOST_COPIES) as u32, COPIES, now);
     }
 }

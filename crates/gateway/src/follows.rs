@@ -7,7 +7,6 @@
 
 use crate::digest::{Digest, join};
 use crate::fills::Fills;
-use crate::latest::Samplers;
 use crate::outbox::Outbox;
 use crate::recent::Recent;
 use crate::relay::Relay;
@@ -69,12 +68,9 @@ pub(crate) struct Follows {
     scouts: BTreeMap<Tag, NsId>,
     /// When each crowd may be sent the page that is held for it.
     digests: BTreeSet<(Duration, NsId)>,
-    /// Until then, that waits if the crowd is large.
-    pub rest_until: Duration,
     /// The namespaces of which this gateway is a leaf.
     pub relays: BTreeMap<NsId, Relay>,
     pub recent: Recent,
-    pub samplers: Samplers,
     pub fills: Fills,
 }
 
@@ -83,9 +79,7 @@ impl Follows {
         let (ns, call) = (open.ask.ns(), open.call());
         let expiry = open.token().map(|token| (ns, token.expires, call));
         self.all.insert((ns, call));
-        if is_granted && open.wants_latest() {
-            self.expiries.extend(expiry);
-        } else if let Some(start) = open.start.filter(|_| is_granted) {
+        if let Some(start) = open.start.filter(|_| is_granted) {
             self.granted.insert((ns, call));
             self.starts
                 .entry((ns, call.0))
@@ -93,7 +87,6 @@ impl Follows {
                 .or_insert(start);
             self.expiries.extend(expiry);
         } else {
-            self.samplers.suspend(ns, call);
             self.granted.remove(&(ns, call));
             if self.granted.range((ns, (call.0, 0))..=(ns, (call.0, Tag::MAX))).next().is_none() {
                 self.starts.remove(&(ns, call.0));
@@ -106,7 +99,6 @@ impl Follows {
     pub fn remove(&mut self, open: &Open, out: &mut Outbox) -> bool {
         let ns = open.ask.ns();
         self.set(open, false);
-        self.samplers.remove(ns, open.call());
         self.all.remove(&(ns, open.call()));
         self.refused.remove(&(ns, open.call()));
         let was_last = !self.has(ns);
@@ -164,7 +156,6 @@ impl Follows {
 
     /// Gives a page to each connection that has a granted follow. A crowd may get it later, joined to others.
     pub fn publish(&mut self, page: &Arc<Page>, out: &mut Outbox, now: Duration) {
-        self.samplers.publish(page, out);
         let ns = page.head.item.ns;
         let Some(crowd) = self.crowds.get_mut(&ns) else {
             self.send(std::slice::from_ref(page), out);
@@ -187,9 +178,7 @@ impl Follows {
     }
 
     fn send_digest(&mut self, ns: NsId, out: &mut Outbox, now: Duration) {
-        let Some(due) = self.crowds.get(&ns).and_then(|crowd| crowd.digest.deadline(self.rest_until)) else {
-            return;
-        };
+        let Some(due) = self.crowds.get(&ns).and_then(|crowd| crowd.digest.deadline()) else { return };
         if now < due {
             self.digests.insert((due, ns));
         } else {

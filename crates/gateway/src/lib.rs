@@ -6,26 +6,21 @@
 //!
 //! - `sessions` holds the open requests, within their limits.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
-//! - `hubs` steers a busy committee's writers to a few gateways.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
-//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once the leader allows it.
-//! - `latest` serves the follows that want only the newest data entry.
+//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, or from a member's disk.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
 mod api;
 mod arrears;
 mod barred;
-mod bridges;
 mod canaries;
 mod credit;
 mod digest;
 mod fills;
 mod follows;
 mod goodwill;
-mod hubs;
-mod latest;
 mod outbox;
 mod pages;
 mod passes;
@@ -42,7 +37,6 @@ pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
 
 use barred::Barred;
-use fills::FILLER;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
 use keelway_format::wire::{Reply, Tag, Verdicts};
@@ -74,7 +68,7 @@ enum Way {
     Overdrawn,
     /// A follow that its crowd's subscription stands for.
     Rides,
-    /// A fill that its line's query stands for.
+    /// A fill that a member reads from its disk, or that waits for such a one.
     Fills,
 }
 
@@ -102,7 +96,6 @@ pub struct Gateway {
     checks: Budget,
     barred: Barred,
     goodwill: goodwill::Goodwill,
-    hubs: hubs::Hubs,
     /// The nodes from which long messages are coming, and when a part last came.
     senders: BTreeMap<PublicKey, Duration>,
     /// The members that have been seen to drop a request since the last poll.
@@ -127,7 +120,6 @@ impl Gateway {
             checks,
             barred,
             goodwill: Default::default(),
-            hubs: Default::default(),
             senders: BTreeMap::new(),
             droppers: BTreeSet::new(),
             out: Outbox::new(me, random),
@@ -142,16 +134,6 @@ impl Gateway {
     /// The pace of the last busy committee that was sent a request, and when that was.
     pub fn last_pace(&self) -> Option<(Duration, Duration)> {
         self.out.last_pace
-    }
-
-    /// The node is short of processors, so the pages of large crowds are joined until then.
-    pub fn rest_crowds_until(&mut self, until: Duration) {
-        self.follows.rest_until = until;
-    }
-
-    /// What the pages take that are kept for fills.
-    pub fn recent_bytes(&self) -> usize {
-        self.follows.recent.bytes()
     }
 
     pub fn counters(&self) -> Counters {
@@ -191,7 +173,6 @@ impl Gateway {
         self.sessions.calls_of(session).into_iter().for_each(|call| self.remove(call, true));
         self.sessions.close(session);
         self.goodwill.close(session);
-        self.hubs.close(session);
     }
 
     /// Whether to go on with a write, whose signature need not be checked yet.
@@ -255,10 +236,9 @@ impl Gateway {
                 }
             }
             ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
-                (bridges::BRIDGER, reply) => self.on_bridge(from, reply),
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
                 (SCOUT, reply) => self.on_grant((committee, from), reply, cx),
-                (FILLER, reply) => self.on_line_answered((committee, from), &reply, cx),
+                (session, reply) if self.takes_fetched((committee, from), session, &reply, cx) => {}
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
@@ -274,10 +254,10 @@ impl Gateway {
                 self.on_page(from, &page, (terms, &part), outlook, cx)
             }
             ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
-            ToGateway::Terms(ns, terms, part) => self.on_terms(from, ns, (terms, &part), cx),
+            ToGateway::Terms(ns, terms) => self.on_terms(from, ns, terms, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
             ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
-            ToGateway::Relayed { page, terms, seal } => self.on_relayed(from, &page, terms, seal, cx),
+            ToGateway::Relayed { page, terms, since } => self.on_relayed(from, &page, terms, since, cx),
         }
     }
 
@@ -350,7 +330,7 @@ impl Gateway {
             }
             route.credit.holds_any()
         });
-        self.ask_for_lines(cx);
+        self.wake_fills(cx);
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
         self.follows.send_digests(&mut self.out, cx.now);
@@ -387,7 +367,7 @@ impl Gateway {
 
     /// Sends a request that its route has counted, or leaves it until the route has a member.
     fn send(&mut self, call: Call, cx: Context<'_>) {
-        if self.takes_fill(call) {
+        if self.takes_fill(call, cx) {
             return;
         }
         let open = self.sessions.get_mut(call).expect("it is open");
@@ -428,7 +408,6 @@ impl Gateway {
                         What::Query(Arc::new(Question { ns: ask.ns(), token: open.token().copied(), query }));
                 }
                 self.out.forward(to, &ask, pace, cx.now);
-                self.ask_for_bridge(call, cx);
             }
             Way::Direct | Way::OnCredit | Way::Overdrawn => self.out.forward(to, &open.ask, pace, cx.now),
             Way::Held => {
@@ -453,7 +432,7 @@ impl Gateway {
                 note(&mut self.eased, open.ask.ns());
                 self.routes.of(open.committee).credit.leave(open, &self.limits)
             }
-            Way::Fills => self.leave_line(open),
+            Way::Fills => self.follows.fills.leave(open),
             Way::Rides => self.follows.leave_crowd(open.ask.ns(), open.call()),
         }
         if let Some(member) = open.sent_to {
@@ -553,16 +532,11 @@ impl Gateway {
             let ns = open.ask.ns();
             open.arrears.take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0), cx.now));
             self.follows.set(open, true);
-            if open.wants_latest() {
-                self.follows.samplers.grant(ns, call, size);
-            }
             self.cut_arrears_short(ns, call.0);
             return true;
         }
-        let is_saved_while_busy =
-            route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_)));
         if let What::Write(write) = &open.ask.what {
-            if is_saved_while_busy {
+            if route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_))) {
                 self.goodwill.earn(call.0);
             }
             let write = is_sure.then_some(&write.write);
@@ -576,20 +550,7 @@ impl Gateway {
             }
         }
         self.remove(call, false);
-        if is_saved_while_busy && rule("gateway.writers_are_steered") {
-            self.steer(committee, call.0, cx);
-        }
         true
-    }
-
-    /// A connection that follows is left where it is, since readers are best spread over all gateways.
-    fn steer(&mut self, committee: Prefix, session: Session, cx: Context<'_>) {
-        self.hubs.count(committee, self.out.me, cx);
-        if !(session.is_own() || self.sessions.has_follows(session))
-            && let Some(url) = self.hubs.hint(committee, session, &mut self.out.random, cx)
-        {
-            self.out.reply(session, Reply::Hint { url });
-        }
     }
 
     /// Sends again what failed members held and what had nowhere to go, and moves follows to their routes' members.
@@ -622,10 +583,8 @@ impl Gateway {
     /// Sends requests again because their member has changed, which may cut a follow's stream short.
     fn move_on(&mut self, calls: Vec<Call>, cx: Context<'_>) {
         for call in &calls {
-            if let Some(open) = self
-                .sessions
-                .get_mut(*call)
-                .filter(|open| open.is_granted && open.token().is_some() && !open.wants_latest())
+            if let Some(open) =
+                self.sessions.get_mut(*call).filter(|open| open.is_granted && open.token().is_some())
                 && let Some(had) = self.follows.size(open.ask.ns())
             {
                 open.arrears.get_or_insert_default().begin_gap(had);

@@ -5,7 +5,7 @@ use keelway_flow::Bundle;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Prefix, PublicKey};
 use keelway_marks::rule;
-use keelway_peer::{Ask, Asker, Forwarded, Session, ToGateway, ToMember, What};
+use keelway_peer::{Ask, Asker, Forwarded, Session, ToGateway, ToMember};
 use rand::{Rng, rngs::ChaCha8Rng};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -77,8 +77,7 @@ impl Outbox {
         if !pace.is_zero() {
             self.last_pace = Some((pace, now));
         }
-        let join = |last: &mut Forwarded| matches!(&ask.what, What::Write(write) if last.absorb((session, ask.tag), write));
-        if bundle.join_or_push(join, || Forwarded::new(session, ask.request()), ask.bytes)
+        if bundle.push(Forwarded { session, request: ask.request() }, ask.bytes)
             && let Some(requests) = bundle.take(now, pace)
         {
             self.tell_member(member, ToMember::Ask { committee, requests });

@@ -46,8 +46,7 @@ impl Gateway {
             && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
         {
             let Head { ns, size, .. } = page.head.item;
-            let is_alone =
-                self.follows.audience(ns).next().is_none() && !self.follows.samplers.has_granted(ns);
+            let is_alone = self.follows.audience(ns).next().is_none();
             self.follows.recent.grant_at(ns, size, is_alone);
             if self.follows.has(ns) {
                 self.follows.tell(page);
@@ -113,7 +112,7 @@ impl Gateway {
     ) {
         if self.is_source(from, page, cx) {
             self.pass_on(page, terms, part, cx);
-            self.take_part(from, page.head.item.ns, part);
+            self.take_part(from, page.head.item, part);
             self.hand_out(from, page, terms, cx);
             let committee = cx.directory.owner(page.head.item.ns).committee;
             self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
@@ -123,13 +122,16 @@ impl Gateway {
     /// Gives a live page to its readers. The news of every reader that it ends has come before it.
     pub(crate) fn hand_out(&mut self, source: PublicKey, page: &Arc<Page>, terms: Terms, cx: Context<'_>) {
         let Head { ns, time, .. } = page.head.item;
+        // A relay's word must neither start a new era nor make the time earlier.
+        let terms =
+            Terms { era: page.head.certificate.statement.era(), latest: terms.latest.max(time), ..terms };
         // The follows whose tokens a private page may have outlived are asked for again instead.
         if !terms.is_public && rule("core.follows_end_with_tokens") {
             let latest = if rule("gateway.follows_end_at_a_doubtful_time") { terms.latest } else { time };
             let expired = self.follows.expired(ns, time, latest);
             self.resend(expired, cx);
         }
-        self.follows.recent.heed(ns, (source, terms.era));
+        self.follows.recent.heed(ns, source, terms, cx.now);
         self.follows.recent.keep_live(page, cx.now);
         self.follows.publish(page, &mut self.out, cx.now);
         if !terms.is_public {
@@ -164,16 +166,9 @@ impl Gateway {
         self.follows.of(ns).filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect()
     }
 
-    pub(crate) fn on_terms(
-        &mut self,
-        from: PublicKey,
-        ns: NsId,
-        (terms, part): (Terms, &Part),
-        cx: Context<'_>,
-    ) {
+    pub(crate) fn on_terms(&mut self, from: PublicKey, ns: NsId, terms: Terms, cx: Context<'_>) {
         if self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from) {
-            self.take_part(from, ns, part);
-            self.follows.recent.heed(ns, (from, terms.era));
+            self.follows.recent.heed(ns, from, terms, cx.now);
             if terms.is_public {
                 self.follows.crowds.entry(ns).or_default();
             }

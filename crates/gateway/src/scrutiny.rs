@@ -127,7 +127,7 @@ impl Gateway {
             let tag = self.next_order();
             self.routes.of(committee).probe = Some(Probe { suspect, sent_to, tag, answered_at: None });
             let request = Request::Query { tag, ns, token: None, query: Query::Locate };
-            let requests = vec![Forwarded::new(self.out.alias(SCOUT), request)];
+            let requests = vec![Forwarded { session: self.out.alias(SCOUT), request }];
             self.out.tell_member(sent_to, ToMember::Probe { committee, requests });
         }
     }

@@ -66,13 +66,9 @@ impl Open {
     /// The reader, if this is a follow.
     pub fn follower(&self) -> Option<Reader> {
         match &self.ask.what {
-            What::Query(asked) if asked.query.follows() => Some(asked.token.map(|token| token.key)),
+            What::Query(asked) if asked.query == Query::Follow => Some(asked.token.map(|token| token.key)),
             _ => None,
         }
-    }
-
-    pub fn wants_latest(&self) -> bool {
-        matches!(&self.ask.what, What::Query(asked) if asked.query == Query::FollowLatest)
     }
 
     pub fn token(&self) -> Option<&Token> {
@@ -136,10 +132,6 @@ impl Sessions {
 
     pub fn has(&self, session: Session) -> bool {
         self.clients.contains_key(&session)
-    }
-
-    pub fn has_follows(&self, session: Session) -> bool {
-        self.clients.get(&session).is_some_and(|client| client.follows > 0)
     }
 
     /// The session's requests must have been removed.

@@ -3,7 +3,7 @@
 //! Policy entries give the settings, and the number of the last data entry. Its time takes one more read. If that
 //! entry has been dropped, the entries around it still bound its time.
 
-use keelway_format::{Action, Change, Closing, Entry, Head, Retention, Seq, Time};
+use keelway_format::{Action, Closing, Entry, Head, Retention, Seq, Time};
 use serde::{Serialize, Serializer};
 
 /// How far a head's stamp may be behind the time by which a retention has dropped entries.
@@ -32,8 +32,6 @@ pub struct ClosingBounds {
     last: Seq,
     /// A time that the log has reached with no later entry.
     now: Time,
-    /// The time of its first `Close` or `Delete`.
-    ended_at: Option<Time>,
 }
 
 impl ClosingBounds {
@@ -52,16 +50,6 @@ impl ClosingBounds {
         self.latest.see(entry);
         self.unread.take_if(|_| matches!(entry.write.body.action, Action::Data { .. }));
         self.last = entry.seq;
-        if entry
-            .write
-            .body
-            .action
-            .changes()
-            .iter()
-            .any(|change| matches!(change, Change::Close | Change::Delete))
-        {
-            self.ended_at.get_or_insert(entry.time);
-        }
     }
 
     /// Takes in a head that has no policy entry which was not seen.
@@ -107,10 +95,9 @@ impl ClosingBounds {
     }
 
     pub fn state(&self) -> ClosingState {
-        let is_closed = self.ended_at.is_some() || self.latest.is_closed(self.now);
-        let time = |bound: Closing| bound.time().into_iter().chain(self.ended_at).min();
+        let is_closed = self.latest.is_closed(self.now);
         ClosingState {
-            closes_at: time(self.latest).filter(|_| time(self.earliest) == time(self.latest)),
+            closes_at: self.latest.time().filter(|_| self.earliest.time() == self.latest.time()),
             closed: (is_closed || !self.earliest.is_closed(self.now)).then_some(is_closed),
         }
     }

@@ -42,9 +42,7 @@ impl Log {
             policy: None,
             old_through: 0,
         };
-        policy_entries
-            .into_iter()
-            .for_each(|entry| log.fold(&entry.write, entry.seq, entry.time, &entry.write.hash()));
+        policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
         log
     }
 
@@ -136,8 +134,8 @@ impl Log {
         let (seq, kept) = (self.size() + 1, self.entry_for(write));
         self.unplanted += 1;
         match kept {
-            Some(Cow::Borrowed(kept)) => self.fold(kept, seq, time, &write.hash),
-            Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, time, &stand_in.hash()),
+            Some(Cow::Borrowed(kept)) => self.fold(kept, seq, &leaf_hash(seq, time, &write.hash)),
+            Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),
             None => {}
         }
         if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
@@ -152,9 +150,9 @@ impl Log {
         Some(Entry { seq: self.size() + 1, time, write })
     }
 
-    fn fold(&mut self, write: &Write, seq: Seq, time: Time, hash: &Hash) {
-        self.policy_hash = next_policy_hash(&self.policy_hash, &leaf_hash(seq, time, hash));
-        Policy::fold(&mut self.policy, write, seq, time);
+    fn fold(&mut self, write: &Write, seq: Seq, leaf: &Hash) {
+        self.policy_hash = next_policy_hash(&self.policy_hash, leaf);
+        Policy::fold(&mut self.policy, write, seq);
     }
 
     pub fn head(&self, time: Time) -> Head {

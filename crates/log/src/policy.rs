@@ -222,8 +222,8 @@ impl Policy {
         records(Role::Writer) || (invitation.may_read && records(Role::Reader))
     }
 
-    /// Folds in a policy entry that was accepted at `seq`, and stamped `time`.
-    pub fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq, time: Time) {
+    /// Folds in a policy entry that was accepted at `seq`.
+    pub fn fold(policy: &mut Option<Box<Self>>, write: &Write, seq: Seq) {
         if let Some(policy) = policy {
             policy.count(write, seq);
         }
@@ -231,9 +231,9 @@ impl Policy {
             (Action::Create(first), None) => {
                 let policy = policy.insert(Box::new(Self::bare(first, write)));
                 policy.count(write, seq);
-                policy.change_all(write, seq, time);
+                first.changes.iter().for_each(|change| policy.change(change, write, seq));
             }
-            (Action::Change(_), Some(policy)) => policy.change_all(write, seq, time),
+            (Action::Change(change), Some(policy)) => policy.change(change, write, seq),
             (Action::Data { invitation: Some(invitation), .. }, Some(policy)) => {
                 let issuer = policy.issuer(&invitation.issuer);
                 for (guest, _) in write.signatures() {
@@ -274,16 +274,11 @@ impl Policy {
         }
     }
 
-    fn change_all(&mut self, write: &Write, seq: Seq, time: Time) {
-        let changes = write.body.action.changes();
-        self.closing.see_changes(changes, seq, time);
+    fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
+        self.closing.see_change(change);
         if self.closing.heeds_data() {
             self.extends_after = self.extends_after.min(seq);
         }
-        changes.iter().for_each(|change| self.change(change, write, seq));
-    }
-
-    fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
         match change {
             Change::AppGrant { .. } => self.is_catalog = true,
             Change::Grant { keys, .. } | Change::GrantRoles { keys, .. } => {

@@ -137,7 +137,7 @@ impl Replay {
                 Cow::Owned(stand_in) => leaf_hash(*seq, entry.time, &stand_in.hash()),
             };
             self.policy_hash = next_policy_hash(&self.policy_hash, &leaf);
-            Policy::fold(&mut self.policy, &kept, *seq, entry.time);
+            Policy::fold(&mut self.policy, &kept, *seq);
         }
         if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
             policy.closing.see_data(entry.time);

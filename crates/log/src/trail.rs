@@ -129,7 +129,7 @@ impl PolicyTrail {
         self.head().filter(|head| seq.saturating_sub(1) <= head.size)?;
         let mut policy = None;
         for entry in self.entries().iter().take_while(|entry| entry.seq < seq) {
-            Policy::fold(&mut policy, &entry.write, entry.seq, entry.time);
+            Policy::fold(&mut policy, &entry.write, entry.seq);
         }
         policy.map(|policy| *policy)
     }

@@ -93,7 +93,6 @@ pub fn server(
                 obey(node, Command::Transfer { committee, to })
             }),
         )
-        .route("/restart", post(restart))
         .route("/block", post(block))
         .route("/backup", crate::backup::route(founding, node))
         .route("/may-write", may_write(driver.clone(), trust, node))
@@ -117,12 +116,6 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
         _ => Problem::new(StatusCode::CONFLICT, "command_refused", why, hint),
     })?;
     Ok(Json(json!({ "started": true })))
-}
-
-/// The answer may be lost, if the node stops at once.
-async fn restart(State(driver): Node) -> Json<Value> {
-    tokio::spawn(crate::process::restart(driver));
-    Json(json!({ "started": true }))
 }
 
 /// Answers once the block would outlast a kill.
@@ -172,11 +165,7 @@ async fn refuse_other_hosts(request: Request, next: Next) -> Response {
 }
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {
-    let text = driver.metrics.encode(
-        &driver.status(),
-        driver.apps(),
-        driver.peers.link_count(),
-        driver.sessions.budget.bytes(),
-    );
+    let text =
+        driver.metrics.encode(&driver.status(), driver.peers.link_count(), driver.sessions.budget.bytes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }

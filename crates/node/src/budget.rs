@@ -1,5 +1,4 @@
-//! One budget for all that a node holds for its clients: replies, pages, their JSON, the gateway's recent pages, and
-//! requests that have come in part.
+//! One budget for all that a node holds for its clients: replies, pages, their JSON, and requests that have come in part.
 //!
 //! The levels below rise with how much a use matters, so each finds room when those before it have none. A page that
 //! finds no room is not kept, and is asked for again. Work on a page waits for its room. Anything else is charged
@@ -42,8 +41,6 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Budget {
     bytes: AtomicUsize,
-    /// The part of that which the gateway's recent pages take.
-    recent_bytes: AtomicUsize,
     /// What the clients that were dropped have yet to free.
     leaving_bytes: AtomicUsize,
     /// How many accounts hold anything.
@@ -135,16 +132,6 @@ impl Budget {
     pub fn common(self: &Arc<Self>, bytes: usize) -> Common {
         self.bytes.fetch_add(bytes, Relaxed);
         Common(self.clone(), bytes)
-    }
-
-    /// The gateway's recent pages now take this much.
-    pub fn keep_recent(&self, bytes: usize) {
-        let before = self.recent_bytes.swap(bytes, Relaxed);
-        if bytes > before {
-            self.bytes.fetch_add(bytes - before, Relaxed);
-        } else if bytes < before {
-            self.release(before - bytes);
-        }
     }
 
     /// Resolves the next time that somebody finds no room.
@@ -416,16 +403,6 @@ mod tests {
         let budget = Arc::<Budget>::default();
         let (_pages, stalled) = (budget.common(600 << 20), budget.open_account().hold_shared(0, 600 << 20));
         assert_eq!(dropped(&[stalled.account.hold(1), budget.open_account().hold(1)]), [0]);
-    }
-
-    #[tokio::test]
-    async fn recent_pages_take_room_from_clients_and_give_it_back() {
-        let budget = Arc::<Budget>::default();
-        let room = |recent_pages: usize| {
-            budget.keep_recent(recent_pages * PAGE);
-            crowd(&budget).len()
-        };
-        assert_eq!([32, 8, 0].map(room), [224, 248, 256]);
     }
 
     #[tokio::test]

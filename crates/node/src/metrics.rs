@@ -1,19 +1,13 @@
-//! Prometheus metrics. None is labelled by namespace, and those of apps are bounded in number.
+//! Prometheus metrics. None is labelled by namespace, so their number never grows with use.
 
 use crate::http::Certificate;
-use keelway_core::{AppStatus, CommitWaits, Lane, ReplicaStatus, Status};
-use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
-use prometheus_client::metrics::MetricType;
+use keelway_core::{Lane, ReplicaStatus, Status};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
-
-/// The most apps that have metrics. `GET /apps` lists all.
-const APPS: usize = 1000;
 
 pub struct Metrics {
     /// Since the Unix epoch.
@@ -32,7 +26,6 @@ pub struct Metrics {
     pub refused_peers: Counter,
     pub refused_clients: Counter,
     pub slow_clients: Counter,
-    pub outdated_clients: Counter,
     /// Set if the operator has given the node one.
     pub certificate: OnceLock<Arc<Certificate>>,
 }
@@ -57,7 +50,6 @@ impl Default for Metrics {
             refused_peers: Counter::default(),
             refused_clients: Counter::default(),
             slow_clients: Counter::default(),
-            outdated_clients: Counter::default(),
             certificate: OnceLock::new(),
         }
     }
@@ -74,13 +66,12 @@ impl Metrics {
     }
 
     /// Everything, in Prometheus's text format.
-    pub fn encode(&self, status: &Status, apps: Vec<AppStatus>, links: usize, client_bytes: usize) -> String {
+    pub fn encode(&self, status: &Status, links: usize, client_bytes: usize) -> String {
         let (mut registry, mut text) = (Registry::with_prefix("keelway"), String::new());
         self.register(&mut registry);
         let help = "Memory that replies and pages hold on their way to clients";
         registry.register("client_memory_bytes", help, ConstGauge::new(client_bytes as u64));
         register_status(status, links, &mut registry);
-        register_apps(apps, &mut registry);
         prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
             .expect("a string takes any text");
         text
@@ -117,7 +108,6 @@ impl Metrics {
             ("refused_peers", "Connections to the peer port that failed the handshake", &self.refused_peers),
             ("refused_clients", "Client connections over a limit", &self.refused_clients),
             ("slow_clients", "Clients dropped for not reading their replies", &self.slow_clients),
-            ("outdated_clients", "Clients dropped as too old for a namespace", &self.outdated_clients),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -158,8 +148,6 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
     for (name, help, value) in gauges.into_iter().chain(free) {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
-    let help = "Entries' waits at their leader, from numbering to certificate";
-    registry.register("commit_seconds", help, Waits(status.commit_waits));
     let flush_age = ConstGauge::new(Duration::from_millis(status.flush_age_ms).as_secs_f64());
     registry.register("flush_age_seconds", "How long the flush under way has taken", flush_age);
     for (name, value) in serde_json::json!(status.counters).as_object().into_iter().flatten() {
@@ -167,41 +155,6 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
             registry.register(name, "The counter of this name in /status", ConstCounter::new(value));
         }
     }
-}
-
-#[derive(Debug)]
-struct Waits(CommitWaits);
-
-impl EncodeMetric for Waits {
-    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
-        let CommitWaits { counts, total_us } = self.0;
-        let bounds =
-            (0..counts.len() - 1).map(|doublings| f64::from(128 << doublings) / 1e6).chain([f64::MAX]);
-        let buckets = Vec::from_iter(bounds.zip(counts));
-        encoder.encode_histogram::<NoLabelSet>(total_us as f64 / 1e6, counts.iter().sum(), &buckets, None)
-    }
-
-    fn metric_type(&self) -> MetricType {
-        MetricType::Histogram
-    }
-}
-
-fn register_apps(mut apps: Vec<AppStatus>, registry: &mut Registry) {
-    type ByApp<M> = Family<[(&'static str, String); 1], M>;
-    let [namespaces, stored]: [ByApp<Gauge>; 2] = Default::default();
-    let [written, read]: [ByApp<Counter>; 2] = Default::default();
-    apps.sort_by_key(|app| std::cmp::Reverse(app.bytes.max(app.written_bytes).max(app.read_bytes)));
-    for app in apps.iter().take(APPS) {
-        let label = [("app", app.app.to_string())];
-        namespaces.get_or_create(&label).set(app.namespaces as i64);
-        stored.get_or_create(&label).set(app.bytes as i64);
-        written.get_or_create(&label).inc_by(app.written_bytes);
-        read.get_or_create(&label).inc_by(app.read_bytes);
-    }
-    registry.register("app_namespaces", "An app's namespaces on this node", namespaces);
-    registry.register("app_stored_bytes", "What an app holds on this node", stored);
-    registry.register("app_written_bytes", "An app's writes that were saved under this node's lead", written);
-    registry.register("app_read_bytes", "An app's entries that this node sent toward readers", read);
 }
 
 #[cfg(test)]

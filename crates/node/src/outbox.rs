@@ -51,7 +51,6 @@ pub struct Outbox<T> {
 pub enum End {
     Overflowed,
     Dismissed,
-    Outdated,
 }
 
 struct Queue<T> {
@@ -103,11 +102,6 @@ trait StandIn: Send + Sync {
 impl Writer {
     pub fn wake(self) {
         self.0.wake();
-    }
-
-    /// The same writer, for which no other thread stands in.
-    pub fn by_itself(self) -> Self {
-        Self(self.0, None)
     }
 
     /// Sends what waits from this thread, which saves waking another. It never blocks.

@@ -2,7 +2,6 @@
 
 use keelway_core::{Charted, ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
-use keelway_roster::Version;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -15,13 +14,9 @@ const LISTED_CLOCK_FAULTS: usize = 32;
 pub struct Seats {
     pub node: PublicKey,
     pub time: u64,
-    /// The highest version that it speaks, and the lowest.
-    pub version: Version,
-    #[serde(default)]
-    pub oldest_version: Version,
-    /// No release that is older than this can open its data.
-    #[serde(default)]
-    pub data_version: Version,
+    pub version: u16,
+    /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
+    pub peer_protocol: u16,
     /// Drawn at each start, and never 0 in an answer.
     pub process: u32,
     /// Whether `ok-to-stop` has lately said that it may stop.
@@ -46,8 +41,6 @@ pub struct Seats {
 pub struct Seat {
     pub committee: Prefix,
     pub generation: u64,
-    #[serde(default)]
-    pub version: Version,
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
     /// The members that it is on its way to, if they are others.
@@ -81,7 +74,6 @@ impl Seats {
         let Status {
             node,
             version,
-            data_version,
             roster_size,
             disk_full,
             mut clock_faults,
@@ -104,7 +96,6 @@ impl Seats {
                 committee,
                 unreached: unreached.remove(&committee),
                 generation: replica.generation,
-                version: replica.version,
                 votes: is_voter && !replica.learners.contains(&node),
                 aim: if replica.aim == replica.members { Vec::new() } else { replica.aim },
                 members: replica.members,
@@ -124,8 +115,7 @@ impl Seats {
             node,
             time: time.0,
             version,
-            oldest_version: *keelway_core::VERSIONS.start(),
-            data_version,
+            peer_protocol: crate::peers::PROTOCOL,
             process: 0,
             stopping: false,
             others_stopping: Vec::new(),
@@ -138,11 +128,6 @@ impl Seats {
             traffic,
             seats,
         }
-    }
-
-    /// Whether the two nodes speak a common version.
-    pub fn can_talk_to(&self, other: &Self) -> bool {
-        self.oldest_version.max(other.oldest_version) <= self.version.min(other.version)
     }
 
     /// The same, with no more than `limit` seats listed. With `from`, they are those from that committee on, in order.

@@ -3,17 +3,14 @@
 use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::{End, Message, OVERHEAD_BYTES, Outbox, Pumping, Writer};
-use crate::threads::Threads;
+use crate::outbox::{End, Message, OVERHEAD_BYTES, Outbox, Writer};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::FutureExt;
 use keelway_core::{Input, Session};
 use keelway_format::limits::PAGE_BYTES;
-use keelway_format::version::{LATEST, Version};
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, PublicKey, Seq, encode_into};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -54,7 +51,6 @@ struct Live {
     page: Arc<Page>,
     len: usize,
     encoded: OnceLock<Bytes>,
-    version: OnceLock<Version>,
     _charge: Common,
 }
 
@@ -108,7 +104,7 @@ impl Outlet {
                 self.entry_bytes.store((page.payload_bytes() / entries).max(1), Relaxed);
                 *tag
             }
-            Reply::Policy { tag, .. } | Reply::Latest { tag, .. } => *tag,
+            Reply::Policy { tag, .. } => *tag,
             _ => return reply,
         };
         if self.has_room(length(&reply)) { reply } else { crowded(tag) }
@@ -127,8 +123,7 @@ impl Sessions {
             Some(_) => outlet.account.hold_shared(OVERHEAD_BYTES, len),
             None => outlet.account.hold(OVERHEAD_BYTES + len),
         };
-        let writer = outlet.outbox.push(Queued { reply, len, charge: (hold, live) })?;
-        Some(if len > LEAST_SHARE_BYTES { writer.by_itself() } else { writer })
+        outlet.outbox.push(Queued { reply, len, charge: (hold, live) })
     }
 
     fn share(&self, page: &Arc<Page>) -> Arc<Live> {
@@ -136,8 +131,7 @@ impl Sessions {
         last.upgrade().filter(|live| Arc::ptr_eq(&live.page, page)).unwrap_or_else(|| {
             let len = length(&Reply::Live(page.clone()));
             let _charge = self.budget.common(2 * len);
-            let (encoded, version) = Default::default();
-            let live = Arc::new(Live { page: page.clone(), len, encoded, version, _charge });
+            let live = Arc::new(Live { page: page.clone(), len, encoded: OnceLock::new(), _charge });
             *last = Arc::downgrade(&live);
             live
         })
@@ -146,14 +140,6 @@ impl Sessions {
     pub fn dismiss(&self, session: Session) {
         self.outlets.lock().get(&session.0).inspect(|outlet| outlet.outbox.end(End::Dismissed));
     }
-}
-
-/// A client's version, and what a node needs to greet it with another.
-#[derive(Clone, Copy)]
-pub struct Dialect {
-    pub client: Version,
-    pub network: NsId,
-    pub node: PublicKey,
 }
 
 /// One session. Dropping it tells the core that it has closed.
@@ -231,33 +217,9 @@ impl OpenSession {
         self.outlet.outbox.take_up_to(|| self.driver.sessions.budget.share()).await
     }
 
-    /// Puts replies in the words of an older client. At the first that it could not read, it is greeted with the
-    /// version that it needs, which is the only way to tell one of version 1 to upgrade, and its session ends.
-    fn translate(&self, replies: &mut Vec<(Queued, usize)>, Dialect { client, network, node }: Dialect) {
-        replies.retain(|(queued, _)| !matches!(queued.reply, Reply::Hint { .. }));
-        let unreadable = replies.iter_mut().enumerate().find_map(|(at, (queued, _))| {
-            if let Reply::Declined { why, .. } = &mut queued.reply {
-                *why = why.worded_for(client);
-            }
-            let find = || queued.reply.version();
-            let version = queued.charge.1.as_ref().map_or_else(find, |live| *live.version.get_or_init(find));
-            (version > client).then_some((at, version))
-        });
-        let Some((at, version)) = unreadable else { return };
-        let reply = Reply::Hello { version, network, node, time: self.driver.clock.now().wall };
-        let len = length(&reply);
-        replies.truncate(at);
-        replies.push((Queued { reply, len, charge: (self.outlet.account.hold(len), None) }, len));
-        self.outlet.outbox.end(End::Outdated);
-    }
-
     /// Waits for replies, and encodes them. Each message stays charged for as long as it is kept.
-    pub async fn next_messages(&self, dialect: Dialect) -> Vec<Bytes> {
-        let mut replies = self.next_replies().await;
-        if dialect.client < LATEST {
-            self.translate(&mut replies, dialect);
-        }
-        let (mut replies, mut messages) = (replies.into_iter(), Vec::new());
+    pub async fn next_messages(&self) -> Vec<Bytes> {
+        let (mut replies, mut messages) = (self.next_replies().await.into_iter(), Vec::new());
         // Replies are joined into one message, but a live page that is large or alone is not copied for that.
         let is_joined =
             |(queued, len): &&(Queued, usize)| queued.charge.1.is_none() || *len <= LEAST_SHARE_BYTES;
@@ -282,16 +244,6 @@ impl OpenSession {
         messages
     }
 
-    /// Runs the loop that sends this session's replies, so that [`crate::rounds::Rounds`] can run it on any thread.
-    pub fn pump(&self, sending: impl Future<Output = ()> + Send + 'static) -> Pumping {
-        let (mut sending, sockets) = (Box::pin(crate::contain(sending)), self.driver.threads.sockets.clone());
-        self.outlet.outbox.pump(std::future::poll_fn(move |context| {
-            // Timers belong to the socket thread, whoever makes them.
-            let _entered = (!Threads::is_socket_thread()).then(|| sockets.enter());
-            sending.poll_unpin(context).map(|_| anyhow::anyhow!("the client's socket has failed"))
-        }))
-    }
-
     pub fn count_as_slow(&self) {
         self.driver.metrics.slow_clients.inc();
     }
@@ -306,10 +258,6 @@ impl OpenSession {
             End::Overflowed => {
                 self.count_as_slow();
                 (CloseCode::POLICY_VIOLATION, "too many replies are unread")
-            }
-            End::Outdated => {
-                self.driver.metrics.outdated_clients.inc();
-                (CloseCode::UNSUPPORTED_DATA, "this client is too old to read the namespace: upgrade it")
             }
             End::Dismissed => {
                 (CloseCode::SERVICE_OVERLOAD, "this node is retired, or its jobs hang: try another")

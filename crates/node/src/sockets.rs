@@ -6,13 +6,11 @@ use parking_lot::Mutex;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 /// The open files that no connection may take. Storage caches up to 320, and the rest are for its new files,
 /// the console's calls and the runtime.
 const RESERVED_FILES: usize = 512;
 const MIN_FILES: usize = 1024;
-const ACCEPTED_IN_A_ROW: u32 = 8;
 
 /// The open files that connections share.
 pub struct Sockets {
@@ -94,11 +92,6 @@ impl Admission {
         Arc::new(Self { sockets, share, max_total, max_per_address, counts: Mutex::default() })
     }
 
-    /// Clients that were steered here may take half of the places. The rest are for those who chose this node.
-    pub fn has_room_for_visitors(&self) -> bool {
-        self.counts.lock().total <= self.max_total.min(self.sockets.allowed(self.share)) / 2
-    }
-
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Pass> {
         let address = match from.to_canonical() {
             // One IPv6 subscriber has a whole /64.
@@ -127,26 +120,6 @@ impl Drop for Pass {
     }
 }
 
-/// Holds back a storm of new connections, whose handshakes would otherwise all stand before the old ones' next requests.
-/// Those that wait stay in the kernel's queue, and cost nothing.
-#[derive(Default)]
-pub struct Pace {
-    in_a_row: u32,
-}
-
-impl Pace {
-    /// Waits for the turn to accept one more.
-    pub async fn wait(&mut self, is_node_behind: bool) {
-        self.in_a_row = (self.in_a_row + 1) % ACCEPTED_IN_A_ROW;
-        match self.in_a_row {
-            0 if is_node_behind => tokio::time::sleep(Duration::from_millis(1)).await,
-            // This lets every socket that is ready go first.
-            0 => tokio::task::yield_now().await,
-            _ => {}
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -159,24 +132,6 @@ mod tests {
         assert_eq!(held.each_ref().map(Vec::len), [384, 64, 64]);
         drop(held);
         assert_eq!(fill(Share::Clients).len(), 384);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_node_that_is_behind_makes_new_connections_wait() {
-        for (is_behind, waited_ms) in [(false, 0), (true, 100)] {
-            let (mut pace, began) = (Pace::default(), tokio::time::Instant::now());
-            for _ in 0..800 {
-                pace.wait(is_behind).await;
-            }
-            assert_eq!(began.elapsed().as_millis(), waited_ms);
-        }
-    }
-
-    #[test]
-    fn visitors_leave_half_of_the_places() {
-        let admission = Admission::new(Sockets::within(1024).unwrap(), Share::Clients, 1000, 1);
-        let passes = std::iter::from_fn(|| admission.admit([127, 0, 0, 1].into()));
-        assert_eq!(Vec::from_iter(passes.take_while(|_| admission.has_room_for_visitors())).len(), 192);
     }
 
     #[test]

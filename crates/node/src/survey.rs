@@ -3,11 +3,12 @@
 //! It needs one node that answers, and no committee at all. A member may answer and yet store nothing, so
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
+use crate::peers::PROTOCOL;
 use crate::seats::{Seat, Seats};
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
 use keelway_format::{Charter, Member, Prefix, PublicKey};
-use keelway_roster::{Roster, Version};
+use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,8 +29,6 @@ pub struct Node {
 #[derive(Clone, Debug, Default)]
 pub struct Committee {
     pub generation: u64,
-    /// None if no member has answered for it.
-    pub version: Option<Version>,
     pub members: Vec<PublicKey>,
     pub outgoing: Vec<PublicKey>,
     /// The members that it is on its way to, by any voter's word. A move can end at any moment.
@@ -210,7 +209,6 @@ impl Survey {
                     }
                 }
                 committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
-                committee.version = committee.version.max(Some(seat.version));
                 committee.unheard.extend(&seat.waits_for);
                 committee.awaits = seat.awaits.clone().or(committee.awaits.take());
                 // A deposed leader may not know it yet. Its successor has stored more.
@@ -275,8 +273,7 @@ impl Survey {
     pub(crate) fn is_gated(&self, committee: &Committee, member: &PublicKey) -> Option<bool> {
         let seats = self.nodes.get(member)?.seats.as_ref()?;
         let leaders = committee.leader.and_then(|leader| self.nodes.get(&leader)?.seats.as_ref());
-        let is_apart = leaders.is_some_and(|leaders| !leaders.can_talk_to(seats))
-            || committee.version > Some(seats.version);
+        let is_apart = leaders.is_some_and(|leaders| leaders.peer_protocol != seats.peer_protocol);
         if seats.disk_full || is_apart || committee.is_behind(member) {
             return None;
         }
@@ -300,12 +297,11 @@ impl Survey {
             self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
         let full = full.map(|node| (self.name(&node.key), "is out of disk space"));
-        let required = self.roster.as_ref().map(|roster| roster.version).unwrap_or_default().required;
-        let is_too_old = |node: &&Node| node.seats.as_ref().is_some_and(|seats| seats.version < required);
-        let apart =
-            self.nodes.values().filter(is_too_old).map(|node| {
-                (self.name(&node.key), "runs a release that is too old for the network: upgrade it")
-            });
+        let is_apart =
+            |node: &&Node| node.seats.as_ref().is_some_and(|seats| seats.peer_protocol != PROTOCOL);
+        let apart = self.nodes.values().filter(is_apart).map(|node| {
+            (self.name(&node.key), "runs a release that cannot talk to this one: upgrade all nodes together")
+        });
         behind.chain(full).chain(apart).collect()
     }
 

@@ -55,7 +55,7 @@ impl Load {
 }
 
 /// The calling thread's processor time.
-pub fn worked() -> Duration {
+fn worked() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 

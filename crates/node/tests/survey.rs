@@ -14,9 +14,9 @@ fn member(key: PublicKey, held: u32) -> Node {
                "leads": false, "votes": true, "gated": false, "waits_for": [], "copied": false,
                "last_index": 0, "stored": {}})
     };
-    let seats = json!({"node": key, "time": 0, "version": 5, "oldest_version": 5, "roster_size": 1, "total": held, "leads": 0,
+    let seats = json!({"node": key, "time": 0, "version": 3, "roster_size": 1, "total": held, "leads": 0,
                        "traffic": {"writes_per_s": 0, "hottest": [], "seconds": []}, "process": 1,
-                       "stopping": false, "disk_full": false, "clock_faults": [], "answered_ms_ago": {},
+                       "peer_protocol": 0, "stopping": false, "disk_full": false, "clock_faults": [], "answered_ms_ago": {},
                        "seats": Vec::from_iter((0..held).map(seat))});
     let (site, url) = Default::default();
     Node {
@@ -59,7 +59,7 @@ fn a_member_that_no_leader_has_seen_to_store_cannot_stand_in_for_another() {
 fn a_member_that_cannot_talk_to_its_leader_is_missed() {
     let mut nodes = MEMBERS.map(|key| member(key, 1));
     nodes[0].seats.as_mut().unwrap().seats[0].leads = true;
-    nodes[2].seats.as_mut().unwrap().version = 3;
+    nodes[2].seats.as_mut().unwrap().peer_protocol = 3;
     assert_eq!(Survey::new(nodes.into(), [].iter(), None).degraded(), 1);
 }
 

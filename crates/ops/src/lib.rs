@@ -8,11 +8,8 @@ pub mod doctor;
 pub mod recovery;
 pub mod relocate;
 pub mod roster;
-pub mod rotation;
 pub mod stop;
 pub mod survey;
-pub mod upgrade;
-pub mod usage;
 
 pub use card::{Card, found};
 pub use keelway_node::{AdminPort, Http};

@@ -3,7 +3,7 @@
 use crate::Card;
 use anyhow::{Context, Result, ensure};
 use keelway_client::{Access, Client, Draft, Outcome, ReadError};
-use keelway_format::{NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq, Time};
+use keelway_format::{NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
 
 /// The roster as it is now. The client's trust learns the handovers in it.
@@ -73,20 +73,11 @@ pub async fn set_standing(
     publish(client, operator, &record).await
 }
 
-/// Withdraws `operator`'s tickets for the app `key`, or those that its former `key` signed, up to the date `through`.
-/// Returns whether it is such a former key.
-pub async fn withdraw(client: &Client, operator: &SecretKey, key: PublicKey, through: Time) -> Result<bool> {
-    let (record, roster) = (Record::Withdrawal { key, through }, read(client).await?);
-    roster.check(operator.public(), &record)?;
-    publish(client, operator, &record).await?;
-    Ok(key != operator.public() && roster.latest_key(key) == operator.public())
-}
-
-pub(crate) async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()> {
+async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()> {
     saved(client.send(Draft::new(client.network(), key, record.action())).await.saved())
 }
 
-pub(crate) fn saved(result: Result<Seq, Outcome>) -> Result<()> {
+fn saved(result: Result<Seq, Outcome>) -> Result<()> {
     match result {
         Err(outcome @ Outcome::NotYet(NotYet::OverQuota)) => Err(outcome).context(
             "this operator has added all that it may to the roster for now: repeat this in a minute",

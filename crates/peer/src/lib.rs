@@ -8,13 +8,11 @@ mod ask;
 mod changes;
 mod message;
 mod packing;
-mod tail;
 
 pub use ask::{Ask, Asker, OVERHEAD_BYTES, Question, Session, What, request_bytes};
 pub use changes::{is_long_list, is_revocation, may_be_urgent};
 pub use message::{
-    Forwarded, NAMESPACES_PER_SEEK, NAMESPACES_PER_WATCH, Outlook, Part, Reader, Terms, Throttle, ToGateway,
-    ToMember,
+    Fill, Forwarded, NAMESPACES_PER_SEEK, NAMESPACES_PER_WATCH, Outlook, Part, Reader, TIME_MARGIN_MS, Terms,
+    Throttle, ToGateway, ToMember,
 };
 pub use packing::{Packer, Unpacker};
-pub use tail::Tail;

@@ -28,7 +28,7 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(pub u64);
 
-/// One connection. Input from one that has been closed is ignored.
+/// One connection. Input from any but the latest is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Conn(pub u64);
 
@@ -71,8 +71,6 @@ pub struct Tuning {
     pub all_read_ahead_bytes: usize,
     /// The most entries asked for in one page.
     pub page_entries: u32,
-    /// Whether a node may steer the client to another. None steers a client that has one URL, or discovers no nodes.
-    pub takes_hints: bool,
 }
 
 impl Default for Tuning {
@@ -88,7 +86,6 @@ impl Default for Tuning {
             read_ahead_bytes: 24 << 20,
             all_read_ahead_bytes: 64 << 20,
             page_entries: 8192,
-            takes_hints: true,
         }
     }
 }
@@ -216,7 +213,6 @@ pub enum Answer {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "an input is handled at once, and a box would cost each write")]
 pub enum Input {
     Command(Id, Command),
     Reply(Conn, Reply),
@@ -231,9 +227,6 @@ pub enum Input {
 pub enum Output {
     /// Dial this URL. The node speaks first.
     Connect(Conn, String),
-    /// The same, beside the connection in use, and with `visit=true` in the URL's query. If the other is closed while
-    /// this one is open, this one takes its place.
-    Visit(Conn, String),
     Send(Conn, Request),
     Close(Conn),
     /// Run it anywhere, and hand back its [`Done`] in any order.

@@ -3,7 +3,6 @@
 use crate::api::{Answer, Command, Config, Event, Id, Input, Now, Output, Question};
 use crate::calls::{NEVER, Stage};
 use crate::eras::Height;
-use crate::hints::Hints;
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
 use crate::queries::{Asker, HEAD, Open};
@@ -32,7 +31,6 @@ const SCOUTING: Duration = Duration::from_secs(10);
 /// again after more input, or at [`Client::deadline`].
 pub struct Client {
     link: Link,
-    hints: Hints,
     writes: Writes,
     reads: Reads,
     /// Replies from committees whose charters are being asked for, each with its count of waits.
@@ -50,11 +48,8 @@ impl Client {
     /// # Panics
     /// If `config.urls` is empty.
     pub fn new(config: Config, trust: Trust, entropy: [u8; 32]) -> Self {
-        let roams = config.discover && config.tuning.takes_hints;
-        let link = Link::new(config, trust, entropy);
         Self {
-            hints: Hints::new(roams && link.nodes.count() > 1),
-            link,
+            link: Link::new(config, trust, entropy),
             writes: Writes::default(),
             reads: Reads::default(),
             parked: BTreeMap::new(),
@@ -94,14 +89,6 @@ impl Client {
                 self.link.carried();
                 Ok(())
             }
-            Input::Reply(conn, reply) if self.hints.is_visit(conn) => {
-                self.hints.greeted(&mut self.link, &reply);
-                Ok(())
-            }
-            Input::Closed(conn, _) if self.hints.is_visit(conn) => {
-                self.hints.end_visit(&mut self.link);
-                Ok(())
-            }
             Input::Reply(..) | Input::Carried(_) | Input::Closed(..) => Ok(()),
             Input::Done(done) => match done.0 {
                 Finished::Signed(writes) => {
@@ -119,11 +106,6 @@ impl Client {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.link.now = now;
         self.expire_queries();
-        let is_idle = self.writes.calls.is_empty() && self.reads.queries.calls.is_empty();
-        if let Some(visit) = self.hints.poll(&mut self.link, is_idle && self.leader_of.is_none()) {
-            self.leave(Fault::Moved);
-            self.link.settle_at(*visit);
-        }
         let is_signing = self.writes.has_unsigned();
         self.writes.poll(&mut self.link);
         self.reads.audit(&mut self.link);
@@ -150,7 +132,7 @@ impl Client {
     pub fn deadline(&self) -> Option<Duration> {
         let (link, writes, reads) = (self.link.deadline(), self.writes.deadline(), self.reads.deadline());
         let queries = self.reads.queries.calls.deadline().min(self.link.scout_deadline());
-        Some(link.min(self.hints.deadline()).min(writes).min(reads).min(queries)).filter(|at| *at < NEVER)
+        Some(link.min(writes).min(reads).min(queries)).filter(|at| *at < NEVER)
     }
 
     fn expire_queries(&mut self) {
@@ -182,7 +164,6 @@ impl Client {
 
     fn leave(&mut self, fault: Fault) {
         let (lost, lied) = (fault != Fault::Moved, matches!(fault, Fault::Lied(_) | Fault::Replaced(_)));
-        self.hints.end_visit(&mut self.link);
         self.link.leave(fault);
         self.parked.clear();
         self.parked_bytes = 0;
@@ -291,7 +272,6 @@ impl Client {
         let link = &mut self.link;
         match reply {
             Reply::Hello { version, network, node, time } => link.greeted(version, network, node, time)?,
-            Reply::Hint { url } => self.hints.hear(link, url),
             Reply::Founding(founding) => {
                 link.trust.found(founding).map_err(Fault::lie)?;
                 link.come_up();
@@ -314,11 +294,6 @@ impl Client {
             Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
             Reply::Located { tag, location } => self.located(tag, location)?,
             Reply::Decree { tag, proof } => self.decreed(tag, &proof)?,
-            Reply::Latest { tag, latest } => {
-                if let Some(page) = self.reads.queries.restore(tag, *latest)? {
-                    self.reply(Reply::Page { tag, page: Arc::new(page) }, parkings)?;
-                }
-            }
             Reply::Recovered { .. } => {}
         }
         Ok(())
@@ -339,12 +314,10 @@ impl Client {
                 Some(page.head.item.ns).filter(|ns| self.reads.is_following(*ns)),
             )),
             Reply::Hello { .. }
-            | Reply::Hint { .. }
             | Reply::Founding(_)
             | Reply::Declined { .. }
             | Reply::Located { .. }
             | Reply::Decree { .. }
-            | Reply::Latest { .. }
             | Reply::Recovered { .. } => None,
         }
     }

@@ -9,13 +9,10 @@
 use crate::api::{Config, Conn, Event, Now, Output, Tuning};
 use crate::calls::{NEVER, Owed};
 use crate::clock::Clock;
-use crate::hints::Visit;
 use crate::job::{Job, Work};
 use crate::nodes::Nodes;
-use crate::rhythm::{Limits, Rhythm};
 use crate::trust::Trust;
-use keelway_format::version::LATEST;
-use keelway_format::wire::{Location, Request, Tag};
+use keelway_format::wire::{self, Location, Request, Tag};
 use keelway_format::{Era, NsId, ProofError, PublicKey, Ticket, Time};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
@@ -60,7 +57,7 @@ pub enum Fault {
     Stalled,
     #[error("the node belongs to another network, {0}")]
     WrongNetwork(NsId),
-    #[error("the node needs version {0} of the protocol, and this client knows {LATEST}: upgrade the client")]
+    #[error("the node speaks version {0} of the protocol and this client {v}: upgrade the older", v = wire::VERSION)]
     WrongVersion(u16),
     #[error("the node sent something false: {0}")]
     Lied(String),
@@ -136,7 +133,6 @@ pub(crate) struct Link {
     scout_at: Duration,
     tickets: Vec<Ticket>,
     conn: Conn,
-    last_conn: Conn,
     state: State,
     rng: ChaCha20Rng,
     last_tag: Tag,
@@ -158,7 +154,6 @@ pub(crate) struct Link {
     open_pings: u32,
     backlog: Backlog,
     lag: Duration,
-    rhythm: Rhythm,
     stall_check_at: Duration,
     /// The oldest open request at the last check for a stall, and since when it has been the oldest.
     front: (Tag, Duration),
@@ -178,7 +173,6 @@ impl Link {
             discover: config.discover,
             tickets: Vec::new(),
             conn: Conn(0),
-            last_conn: Conn(0),
             state: State::Down { until: Duration::ZERO },
             rng: ChaCha20Rng::from_seed(entropy),
             last_tag: 0,
@@ -194,7 +188,6 @@ impl Link {
             open_pings: 0,
             backlog: Backlog::default(),
             lag: Duration::ZERO,
-            rhythm: Rhythm::default(),
             stall_check_at: NEVER,
             front: (0, Duration::ZERO),
         }
@@ -207,11 +200,6 @@ impl Link {
     /// The node at the other end, once requests may be sent.
     pub fn node(&self) -> Option<PublicKey> {
         if let State::Up { node } = self.state { Some(node) } else { None }
-    }
-
-    pub fn new_conn(&mut self) -> Conn {
-        self.last_conn.0 += 1;
-        self.last_conn
     }
 
     pub fn tag(&mut self) -> Tag {
@@ -247,7 +235,6 @@ impl Link {
     /// Does nothing unless the connection is up.
     pub fn send(&mut self, request: Request) {
         if self.node().is_some() {
-            self.rhythm.sent(&request);
             self.out.push(Output::Send(self.conn, request));
         }
     }
@@ -270,7 +257,6 @@ impl Link {
         let now = self.now.elapsed;
         let remembered = self.lag.saturating_sub(now.saturating_sub(self.quiet_since) / LAG_DECAY);
         self.lag = remembered.max(self.pinged_at.map_or(Duration::ZERO, |at| now.saturating_sub(at)));
-        self.pinged_at.inspect(|_| self.rhythm.interrupt());
         (self.quiet_since, self.pinged_at) = (now, None);
     }
 
@@ -319,13 +305,11 @@ impl Link {
 
     /// The node has given an answer that was proved.
     pub fn progressed(&mut self) {
-        let gap = (self.need != Need::Answers).then(|| self.now.elapsed.saturating_sub(self.progress_at));
-        self.rhythm.answered(gap, &self.tuning);
         (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
     }
 
     pub fn greeted(&mut self, version: u16, network: NsId, node: PublicKey, time: Time) -> Result<(), Fault> {
-        if version > LATEST {
+        if version != wire::VERSION {
             return Err(Fault::WrongVersion(version));
         } else if network != self.trust.network() {
             return Err(Fault::WrongNetwork(network));
@@ -367,14 +351,6 @@ impl Link {
         }
     }
 
-    /// Takes up a connection that has been greeted, in place of the one that was just left.
-    pub fn settle_at(&mut self, Visit { conn, url, node }: Visit) {
-        self.nodes.prefer(&url);
-        (self.conn, self.state, self.hello_asked_at) =
-            (conn, State::Dialling { since: self.now.elapsed, node }, None);
-        self.come_up();
-    }
-
     /// Drops the connection. The next node is dialled at once, unless all have just failed.
     pub fn leave(&mut self, why: Fault) {
         if matches!(self.state, State::Down { .. }) {
@@ -399,7 +375,7 @@ impl Link {
             self.nodes.try_another();
         }
         self.emit(Event::Disconnected { url, why });
-        (self.open_pings, self.backlog, self.rhythm) = Default::default();
+        (self.open_pings, self.backlog) = (0, Backlog::default());
         (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
     }
 
@@ -453,7 +429,7 @@ impl Link {
         let now = self.now.elapsed;
         match self.state {
             State::Down { .. } => {
-                self.conn = self.new_conn();
+                self.conn.0 += 1;
                 self.hello_asked_at = Some(now);
                 self.state = State::Dialling { since: now, node: None };
                 self.out.push(Output::Connect(self.conn, self.nodes.current().into()));
@@ -492,16 +468,10 @@ impl Link {
         (limit * (1 << doublings.min(DOUBLINGS))).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
     }
 
-    /// A client that knows no other node gains nothing by leaving sooner.
-    fn brisk_limits(&self) -> Option<Limits> {
-        self.rhythm.limits(self.lag, &self.tuning).filter(|_| self.nodes.count() > 1)
-    }
-
     /// When the ping that is under way is missed.
     fn ping_deadline(&self) -> Duration {
         let since = |at: Duration| self.carried_at.clamp(at, at + LONGEST_CROSSING);
-        let within = self.brisk_limits().map_or(self.tuning.answer_within, |brisk| brisk.answer_within);
-        self.pinged_at.map_or(NEVER, |at| since(at) + self.stretch(within))
+        self.pinged_at.map_or(NEVER, |at| since(at) + self.stretch(self.tuning.answer_within))
     }
 
     pub fn deadline(&self) -> Duration {
@@ -514,9 +484,6 @@ impl Link {
             }
             State::Up { .. } => {
                 let quiet = match self.need {
-                    Need::Answers | Need::Watching if let Some(brisk) = self.brisk_limits() => {
-                        brisk.ping_after
-                    }
                     Need::Answers => ping_after,
                     Need::Watching if self.quiet_since < self.progress_at + LIVELY => 2 * ping_after,
                     Need::Watching => idle_ping_after / 4,

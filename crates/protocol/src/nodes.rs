@@ -96,21 +96,18 @@ impl Nodes {
         self.current = url.expect("the ring is not empty");
     }
 
-    /// Makes a URL the next to be tried.
+    /// Makes a known URL the next to be tried.
     pub fn prefer(&mut self, url: &str) {
         self.current = url.into();
     }
 
-    /// Whether a URL that a node named is fit to dial. A client that was given only TLS URLs takes no others.
-    pub fn may_dial(&self, url: &str) -> bool {
-        url.len() <= URL_BYTES && (is_tls(url) || !self.given.urls.iter().all(|known| is_tls(known)))
-    }
-
-    /// Adds a URL that a node named, and says whether it is now known. The URL that was named longest ago makes way.
+    /// Adds a URL that a node named, and says whether it is now known. A client that was given only
+    /// TLS URLs takes no others. The URL that was named longest ago makes way.
     pub fn admit(&mut self, url: &str) -> bool {
         if self.given.has(url) || self.heard.has(url) {
             return true;
-        } else if !self.may_dial(url) {
+        } else if url.len() > URL_BYTES || (!is_tls(url) && self.given.urls.iter().all(|known| is_tls(known)))
+        {
             return false;
         } else if self.heard.urls.len() == HEARD {
             self.heard.urls.remove(0);

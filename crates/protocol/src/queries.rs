@@ -11,7 +11,6 @@ use crate::outcome::Doubt;
 use crate::policy::PolicyFetch;
 use crate::read::{Access, ReadError};
 use crate::view::View;
-use keelway_format::latest::{Latest, Received};
 use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Time, Token, challenge};
 use keelway_marks::{mark, rule};
@@ -64,7 +63,6 @@ pub(crate) struct Open {
     low_heads: Agreement,
     /// The follow whose place this one takes. It runs on at the node until this one has an answer.
     replaces: Option<Tag>,
-    received: Option<Box<Received>>,
 }
 
 impl Open {
@@ -81,7 +79,6 @@ impl Open {
             floor: None,
             low_heads: Agreement::default(),
             replaces: None,
-            received: None,
         }
     }
 
@@ -138,7 +135,6 @@ impl Open {
             Query::Read { from, limit } if limit > 0 && from <= size => {
                 page.first() == from && (1..=limit.into()).contains(&count)
             }
-            _ if self.query == Query::FollowLatest => count <= 1,
             Query::Read { .. } | Query::Follow => page.left.size() == size && page.runs.is_empty(),
             _ => false,
         };
@@ -177,31 +173,6 @@ impl Queries {
         Some(self.ask(link, Open { known, replaces: Some(tag), ..open }, NEVER))
     }
 
-    /// Withdraws a follow, and asks for it again after `wait`, or sooner in case the clocks drift apart. Returns its
-    /// new tag.
-    pub fn put_off(
-        &mut self,
-        link: &mut Link,
-        tag: Tag,
-        wait: Duration,
-        timeout: Option<Duration>,
-    ) -> Option<Tag> {
-        let query = self.calls.get(tag)?.what.query;
-        link.send(Request::Cancel { tag });
-        let tag = self.replace(link, tag, query)?;
-        let wait = wait.min(link.tuning.audit_every);
-        self.calls.set(tag, Stage::Resting(link.after(wait)));
-        self.calls
-            .set_give_up(tag, timeout.map_or(NEVER, |timeout| link.after(timeout.saturating_add(wait))));
-        Some(tag)
-    }
-
-    /// The page that a short answer stands for. None if nothing waits for it.
-    pub fn restore(&mut self, tag: Tag, latest: Latest) -> Result<Option<Page>, Fault> {
-        let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return Ok(None) };
-        open.received.get_or_insert_default().restore(open.ns, latest).map(Some).map_err(Fault::lie)
-    }
-
     pub fn answered(&mut self, link: &mut Link, tag: Tag) {
         self.calls.get_mut(tag).into_iter().for_each(|call| call.what.end_replaced(link));
         self.calls.set(tag, Stage::Answered);
@@ -210,7 +181,7 @@ impl Queries {
     pub fn cancel(&mut self, link: &mut Link, tag: Tag) -> Option<Asker> {
         let mut call = self.calls.remove(tag)?;
         call.what.end_replaced(link);
-        if call.stage() == Stage::Sent || call.what.query.follows() {
+        if call.stage() == Stage::Sent || call.what.query == Query::Follow {
             link.send(Request::Cancel { tag });
         }
         Some(call.what.asker)
@@ -219,7 +190,7 @@ impl Queries {
     /// The query under this tag, if the node may answer it now.
     pub fn expecting(&self, tag: Tag) -> Option<&Open> {
         let call = self.calls.get(tag)?;
-        let running = call.stage() == Stage::Answered && call.what.query.follows();
+        let running = call.stage() == Stage::Answered && call.what.query == Query::Follow;
         (call.stage() == Stage::Sent || running).then_some(&call.what)
     }
 
@@ -232,11 +203,6 @@ impl Queries {
             return Ok(None);
         }
         let (doubt, hint_ms) = match (why, &open.access) {
-            (Decline::NotYet(NotYet::Outdated), _)
-                if matches!(open.asker, Asker::Reader(_) | Asker::Caller(_)) =>
-            {
-                return Ok(Some(ReadError::Outdated));
-            }
             _ if open.query == Query::PRESENT_DECREE => {
                 return Err(Fault::lie(
                     "it shows neither a certificate's charter nor a decree that replaced it",
@@ -274,7 +240,7 @@ impl Queries {
             call.what.end_replaced(link);
             call.what.waits_for_clocks =
                 why == challenge::WANTED && !matches!(call.what.access, Access::Key(_));
-            if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query.follows() {
+            if why == Decline::NotYet(NotYet::NoNamespace) && call.what.query == Query::Follow {
                 // Only a head can prove that the namespace does not exist.
                 call.what.query = HEAD;
             }

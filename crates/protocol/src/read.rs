@@ -3,7 +3,7 @@
 use crate::cursor::Cursor;
 use crate::eras::Recovery;
 use crate::outcome::Doubt;
-use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, SecretKey, Seq, Time, Token};
+use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, SecretKey, Seq, Token};
 use keelway_log::{
     TrailError,
     audit::{Evidence, Fork},
@@ -37,17 +37,6 @@ pub enum Start {
     Next,
     /// The entry after a cursor's. It is an error if the log is shorter than the cursor, or differs.
     After(Cursor),
-    /// The last data entry that exists when the read starts, or the next entry if none is kept.
-    LastData,
-    /// The first entry that is stamped at or after this, and has not been trimmed. A follow waits for that time.
-    Time(Time),
-}
-
-impl Start {
-    /// Whether it counts from the log's end, so that a later read would start elsewhere.
-    pub fn is_relative(&self) -> bool {
-        matches!(self, Self::Last | Self::Next | Self::LastData)
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -66,25 +55,13 @@ pub struct Read {
     /// Reads with the same number have one consumer, which takes entries from whichever has some. Past the
     /// client's budget they fetch one page between them, where other reads fetch one each.
     pub group: Option<u32>,
-    /// Makes it a follow that gives only the newest data entry, at most this often, and skips the others.
-    pub latest: Option<Duration>,
 }
 
 impl Read {
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
         let (access, from) = (Access::Public, Start::At(1));
-        Self {
-            ns,
-            access,
-            from,
-            to: None,
-            follow: false,
-            wait: false,
-            timeout: None,
-            group: None,
-            latest: None,
-        }
+        Self { ns, access, from, to: None, follow: false, wait: false, timeout: None, group: None }
     }
 
     #[must_use]
@@ -115,14 +92,6 @@ impl Read {
     #[must_use]
     pub fn follow(self) -> Self {
         Self { follow: true, ..self }
-    }
-
-    /// Follows only the newest data entry, from the present one on.
-    #[must_use]
-    pub fn latest(self, every: Duration) -> Self {
-        let from =
-            if matches!(self.from, Start::At(1) | Start::Earliest) { Start::LastData } else { self.from };
-        Self { from, follow: true, latest: Some(every), ..self }
     }
 
     #[must_use]
@@ -169,7 +138,7 @@ pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
     tree
 }
 
-/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted`, `Frozen` and `Outdated` are a node's word.
+/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted` and `Frozen` are a node's word.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("there is no such namespace: create it, or ask to wait for it")]
@@ -188,8 +157,6 @@ pub enum ReadError {
     Fork(Box<Fork>),
     #[error("{}", NotYet::Frozen { era: *era })]
     Frozen { era: Era },
-    #[error("{}", NotYet::Outdated)]
-    Outdated,
     /// With a `recovery`, a decree explains it.
     #[error("{}", divergence(*at, recovery.as_deref()))]
     Diverged { at: Seq, recovery: Option<Box<Recovery>> },

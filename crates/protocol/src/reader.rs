@@ -13,8 +13,6 @@ use crate::job::Opened;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
-use crate::sampler::{Sampler, Step};
-use crate::search::{Goal, Search};
 use keelway_format::wire::Tag;
 use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_marks::rule;
@@ -44,10 +42,6 @@ pub(crate) struct Reader {
     pub is_stalled: bool,
     /// Whether its start has moved up to a floor, and it has not caught up since.
     pub has_moved: bool,
-    /// Present if it wants only the newest data entry.
-    pub sampler: Option<Box<Sampler>>,
-    /// For its start, or later for its sampler. It reads nothing else meanwhile.
-    search: Option<Box<Search>>,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
     /// The first head, until the consumer has been told where the read starts.
@@ -72,8 +66,6 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
-            sampler: read.latest.map(Sampler::new),
-            search: None,
             read,
             opener: None,
             asked: BTreeMap::new(),
@@ -101,7 +93,7 @@ impl Reader {
         match self.read.from {
             Start::At(seq) => Some(seq.max(1)),
             Start::After(cursor) => Some(cursor.seq.saturating_add(1)),
-            Start::Earliest | Start::Last | Start::Next | Start::LastData | Start::Time(_) => None,
+            Start::Earliest | Start::Last | Start::Next => None,
         }
     }
 
@@ -111,47 +103,20 @@ impl Reader {
         self.position = Some(match self.read.from {
             Start::After(cursor) => cursor.seq,
             Start::At(seq) => seq.saturating_sub(1),
-            Start::Earliest | Start::LastData | Start::Time(_) => 0,
+            Start::Earliest => 0,
             Start::Last => size - 1,
             Start::Next => size,
         });
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
-        let goal = match self.read.from {
-            Start::LastData => Some(Goal::LastData),
-            Start::Time(time) => Some(Goal::Time(time)),
-            _ => None,
-        };
-        self.search = goal.map(|goal| Search::new(goal, 0, size.min(self.last())));
         self.unannounced = (!self.is_announced).then(|| Box::new(head.clone()));
     }
 
-    pub fn is_searching(&self) -> bool {
-        self.search.is_some()
-    }
-
-    /// Takes the result of a search that is over.
-    pub fn end_search(&mut self) {
-        let Some(search) = self.search.take_if(|search| search.next().is_none()) else { return };
-        if self.unannounced.is_some() {
-            self.position = Some(search.found.as_ref().map_or(search.end, |(seq, _)| seq - 1));
-        }
-        match (&mut self.sampler, self.read.from) {
-            (None, _) => search.found.into_iter().for_each(|(_, opened)| self.hold(opened)),
-            (Some(_), Start::Time(_)) if self.unannounced.is_some() => {}
-            (Some(sampler), _) => sampler.conclude(&search),
-        }
-    }
-
-    /// Whether the start is being searched for, or may yet move past trimmed entries.
+    /// Whether the start may yet move past trimmed entries.
     pub fn is_seeking(&self) -> bool {
-        self.unannounced.is_some() && (self.is_searching() || self.may_start_later())
-    }
-
-    fn may_start_later(&self) -> bool {
-        self.sampler.is_none()
-            && matches!(self.read.from, Start::Earliest | Start::Last | Start::LastData | Start::Time(_))
+        self.unannounced.is_some()
+            && matches!(self.read.from, Start::Earliest | Start::Last)
             && self.delivered() < self.size.min(self.last())
             && self.early.first_key_value().is_none_or(|(first, _)| first - 1 > self.delivered())
     }
@@ -161,7 +126,6 @@ impl Reader {
     pub fn wants_head_for(&mut self, floor: Seq) -> bool {
         let wants = self.read.follow
             && self.is_seeking()
-            && !self.is_searching()
             && floor > self.size + 1
             && self.heads_sought < HEADS_SOUGHT;
         self.heads_sought += u8::from(wants);
@@ -170,9 +134,6 @@ impl Reader {
 
     /// Moves the start up to `floor`, if it may move, and returns whether it did.
     pub fn skip_to(&mut self, floor: Seq) -> bool {
-        if let Some(search) = &mut self.search {
-            return search.skip_to(floor);
-        }
         let moves = self.is_seeking() && floor > self.delivered() + 1;
         if moves {
             (self.position, self.has_moved) = (Some(self.size.min(floor - 1)), true);
@@ -206,8 +167,7 @@ impl Reader {
                 (None, _) => Start::After(cursor),
             };
         }
-        (self.unannounced, self.search, self.size) = (None, None, 0);
-        self.sampler.iter_mut().for_each(|sampler| sampler.reset());
+        (self.unannounced, self.size) = (None, 0);
         self.shed(0);
     }
 
@@ -307,38 +267,6 @@ impl Reader {
         entries.min(link.tuning.page_entries.into()).max(1)
     }
 
-    /// Takes the answer to the opener, or else to a range.
-    pub fn take(&mut self, opened: Opened, is_opener: bool, is_audit: bool) {
-        self.grow(opened.page.head.item.size);
-        match (&mut self.search, &mut self.sampler) {
-            (Some(search), _) if !is_opener => search.take(opened),
-            (_, Some(sampler)) => sampler.take(&opened, is_audit),
-            _ => self.hold(opened),
-        }
-    }
-
-    /// Moves a sampler on, if its consumer is waiting. It starts any search itself.
-    pub fn sample(&mut self, now: std::time::Duration) -> Step {
-        let is_wanted = self.is_announced && self.unconsumed_bytes == 0 && self.search.is_none();
-        let (Some(sampler), Some(position), true) = (&mut self.sampler, self.position, is_wanted) else {
-            return Step::Wait;
-        };
-        match sampler.step(position, now) {
-            Step::Search(search) => self.search = Some(search),
-            Step::Deliver(batch) => {
-                let seq = batch.entries[0].seq;
-                self.position = Some(seq);
-                self.read.from = Start::After(Cursor { ns: self.read.ns, seq, root: None, era: self.era });
-                if seq <= self.last() {
-                    self.unconsumed_bytes += batch.weight();
-                    return Step::Deliver(batch);
-                }
-            }
-            step => return step,
-        }
-        Step::Wait
-    }
-
     pub fn hold(&mut self, opened: Opened) {
         self.grow(opened.page.head.item.size);
         let first = opened.page.first();
@@ -352,7 +280,7 @@ impl Reader {
 
     /// The entries that come next, if they are here.
     pub fn next_batch(&mut self) -> Result<Option<Batch>, ReadError> {
-        let Some(position) = self.position.filter(|_| !self.is_searching()) else { return Ok(None) };
+        let Some(position) = self.position else { return Ok(None) };
         while let Some(held) = self.early.first_entry().filter(|held| *held.key() - 1 <= position) {
             let Opened { page, mut entries, end } = held.remove();
             self.early_bytes -= weight(&page);
@@ -397,9 +325,6 @@ impl Reader {
 
     /// The next range to ask for: the start of the first gap, if there is room for it.
     pub fn next_gap(&self, allowance: usize, link: &Link) -> Option<RangeInclusive<Seq>> {
-        if self.is_searching() || self.sampler.is_some() {
-            return self.search.as_ref()?.next().filter(|_| self.asked.is_empty());
-        }
         let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
         let at_once = if self.measured.is_some() && !link.is_thin() { PAGES_ASKED } else { 1 };
         if next > end || self.unconsumed_bytes >= allowance {

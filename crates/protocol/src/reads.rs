@@ -15,9 +15,8 @@ use crate::queries::{Asker, HEAD, Open, Queries};
 use crate::read::{Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
-use crate::sampler::Step;
 use crate::view::View;
-use keelway_format::wire::{Query, Request, Tag};
+use keelway_format::wire::{Query, Tag};
 use keelway_format::{Decline, Era, NsId, Page, PolicyPage, ProofError};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -62,8 +61,6 @@ pub(crate) struct Reads {
     audit_at: Option<Duration>,
     /// The follow that was audited last, and whether its answer is still to come.
     audited: Option<(Id, bool)>,
-    /// When samplers may give their next entries.
-    alarms: BTreeSet<(Duration, Id)>,
 }
 
 impl Reads {
@@ -77,13 +74,6 @@ impl Reads {
             && cursor.is_ahead()
         {
             read.from = Start::At(cursor.seq.saturating_add(1));
-        }
-        if read.latest.is_some() {
-            read.follow = true;
-            if let Start::After(cursor) = &mut read.from {
-                // It will not read the next entry, by whose page a root is checked.
-                cursor.root = None;
-            }
         }
         if read.follow {
             self.followers.insert((read.ns, id));
@@ -100,7 +90,7 @@ impl Reads {
         let Read { ns, ref access, to, follow, wait, group, .. } = reader.read;
         let allowance = self.budget.allowance(&reader.share, reads, &link.tuning);
         let query = match reader.fixed_start() {
-            _ if follow => follow_query(reader),
+            _ if follow => Query::Follow,
             Some(from) if group.is_none() => {
                 let wanted = to.map_or(u64::MAX, |to| to.saturating_sub(from - 1));
                 Query::Read { from, limit: wanted.min(reader.page_entries(allowance, link)) as u32 }
@@ -202,9 +192,6 @@ impl Reads {
     fn stop(&mut self, link: &mut Link, id: Id) -> Option<Reader> {
         let mut reader = self.readers.remove(&id)?;
         self.followers.remove(&(reader.read.ns, id));
-        if let Some(at) = reader.sampler.as_ref().and_then(|sampler| sampler.alarm()) {
-            self.alarms.remove(&(at, id));
-        }
         if self.followers.is_empty() {
             self.audit_at = None;
         }
@@ -293,12 +280,8 @@ impl Reads {
         }
     }
 
-    /// Lets the reads ask that have waited for room in the budget, or for their time.
+    /// Lets the reads ask that have waited for room in the budget.
     pub fn take_turns(&mut self, link: &mut Link) {
-        while let Some(&(at, id)) = self.alarms.first().filter(|(at, _)| *at <= link.now.elapsed) {
-            self.alarms.remove(&(at, id));
-            self.advance(link, id);
-        }
         while let Some(id) = self.groups.next_turn(self.budget.has_room(&link.tuning)) {
             self.advance(link, id);
         }
@@ -375,7 +358,7 @@ impl Reads {
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
     /// them back and answer pings.
     pub fn audit(&mut self, link: &mut Link) {
-        if self.audit_at.is_none_or(|at| link.now.elapsed < at) {
+        if link.now.elapsed < self.deadline() {
             return;
         }
         self.audit_at = Some(link.after(link.tuning.audit_every));
@@ -400,7 +383,7 @@ impl Reads {
     }
 
     pub fn deadline(&self) -> Duration {
-        self.audit_at.unwrap_or(NEVER).min(self.alarms.first().map_or(NEVER, |(at, _)| *at))
+        self.audit_at.unwrap_or(NEVER)
     }
 
     fn allowance(&self, link: &Link, reader: &Reader) -> usize {
@@ -415,10 +398,8 @@ impl Reads {
         })
     }
 
-    /// The follows that take live pages.
     fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
-        let all = self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id);
-        all.filter(|id| self.readers.get(id).is_some_and(|reader| reader.sampler.is_none()))
+        self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id)
     }
 
     fn arrive(&mut self, link: &mut Link, to: Recipient, page: Arc<Page>) -> Result<(), Fault> {
@@ -506,7 +487,7 @@ impl Reads {
         let asked_for_head = self.queries.calls.get(tag).is_some_and(|call| call.what.query == HEAD);
         if is_follows_opener && asked_for_head && size > 0 {
             // The namespace exists, though the follow was told otherwise.
-            reader.opener = self.queries.replace(link, tag, follow_query(reader));
+            reader.opener = self.queries.replace(link, tag, Query::Follow);
             return Ok(());
         }
         if !reader.has_started() {
@@ -519,7 +500,7 @@ impl Reads {
                 // All of a namespace that does not exist yet is new.
                 match reader.read.from {
                     Start::Next if reader.read.follow => reader.read.from = Start::At(1),
-                    Start::Last | Start::LastData if reader.read.follow => reader.read.from = Start::Earliest,
+                    Start::Last if reader.read.follow => reader.read.from = Start::Earliest,
                     _ => {}
                 }
                 self.queries.calls.set(tag, Stage::Resting(link.after(link.tuning.poll_every)));
@@ -527,25 +508,15 @@ impl Reads {
             } else if size == 0 {
                 self.end(link, id, Err(ReadError::NotFound));
                 return Ok(());
-            } else if let Start::Time(time) = reader.read.from
-                && let early_ms @ 1.. = time.0.saturating_sub(opened.page.head.item.time.0)
-                && reader.read.follow
-            {
-                reader.opener =
-                    self.queries.put_off(link, tag, Duration::from_millis(early_ms), reader.timeout());
-                return Ok(());
             }
             reader.start(&opened.page.head);
         }
-        let is_audit = is_follows_opener && self.audited == Some((id, true));
-        let withheld = match &reader.sampler {
-            Some(sampler) => !is_follows_opener && sampler.was_owed(&opened),
-            None => is_audit && size > reader.height().size && !reader.lively,
-        };
+        let mut withheld = false;
         if is_follows_opener {
             self.queries.calls.keep_open(tag);
-            if is_audit {
+            if self.audited == Some((id, true)) {
                 self.audited = Some((id, false));
+                withheld = size > reader.height().size && !reader.lively;
             }
         } else {
             self.queries.calls.remove(tag);
@@ -557,7 +528,7 @@ impl Reads {
             }
         }
         reader.is_stalled = false;
-        reader.take(opened, reader.opener == Some(tag), is_audit);
+        reader.hold(opened);
         self.advance(link, id);
         if withheld {
             mark("protocol.entries-withheld");
@@ -569,22 +540,11 @@ impl Reads {
     /// Delivers what can be delivered, and asks for what is missing.
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
-        reader.end_search();
         if let Some((head, cursor)) = reader.announce() {
             link.emit(Event::Started(id, head, cursor));
             if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
                 reader.shed(link.tuning.least_read_ahead_bytes());
             }
-        }
-        match (reader.sample(link.now.elapsed), reader.opener) {
-            (Step::Deliver(batch), _) => link.emit(Event::Entries(id, batch)),
-            (Step::Sleep(until), _) => _ = self.alarms.insert((until, id)),
-            // A follow that is not granted now asks again when it is.
-            (Step::Ask, Some(tag)) if self.queries.expecting(tag).is_some() => {
-                reader.lively = true;
-                link.send(Request::Latest { tag });
-            }
-            _ => {}
         }
         loop {
             match reader.next_batch() {
@@ -612,7 +572,7 @@ impl Reads {
             if let Some(group) = &mut group {
                 if !group.may_ask(is_seeking, self.budget.has_room(&link.tuning)) {
                     return group.wait(id, is_seeking);
-                } else if is_seeking && !reader.is_searching() {
+                } else if is_seeking {
                     range = *range.start()..=*range.start();
                 }
             }
@@ -632,10 +592,6 @@ impl Reads {
             reader.asked.insert(tag, range);
         }
     }
-}
-
-fn follow_query(reader: &Reader) -> Query {
-    if reader.sampler.is_some() { Query::FollowLatest } else { Query::Follow }
 }
 
 fn cancel_queries(queries: &mut Queries, link: &mut Link, reader: &mut Reader) {

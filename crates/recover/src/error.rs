@@ -54,31 +54,12 @@ pub enum Error {
          `keelway status` says what a stalled one waits for, and --give-up PREFIX replaces it all the same"
     )]
     NothingLost,
-    #[error(
-        "no answer from {0}: start each, on a new disk if need be, or name it with --lost in a new plan. \
-         If one has a later key than the backups of a lost roster know, give the plan its card with --card"
-    )]
+    #[error("no answer from {0}: start each, on a new disk if need be, or name it with --lost in a new plan")]
     Silent(Named),
     #[error("no backup holds what is on {0}: run `keelway node backup` there, and add the files")]
     NeedsBackups(Named),
-    #[error(
-        "no node that answers can take a seat: start one that the roster lists, or give its card with --card"
-    )]
+    #[error("no node that answers can take a seat: start one that the roster lists")]
     NoMembers,
-    #[error(
-        "leave out the card of {node}, and add that node after the recovery. The roster's backup refuses it, since {why}"
-    )]
-    Card { node: String, why: keelway_roster::Ignored },
-    #[error(
-        "the roster's committee answers, so leave out --card, and list the nodes with `keelway node add`"
-    )]
-    NeedlessCards,
-    #[error(
-        "committee {committee} has its majority, but a signed plan for era {era} replaces it, and no node holds that \
-         plan. Ask everybody who had it. If `recover apply` began that era, or may have, pass --applied {era}. \
-         If it surely did not, pass --never-applied {era}"
-    )]
-    MaybeApplied { committee: Prefix, era: Era },
     #[error("the roster's committee does not answer: see `keelway status`, and repeat this once it does")]
     RosterSilent,
     #[error("the roster refuses the plan ({0}): plan again")]

@@ -21,7 +21,7 @@ pub use error::{Error, Named, Stopped};
 pub use frames::FileError;
 pub use holdings::{Range, holdings};
 pub use network::Network;
-pub use plan::{Fate, Findings, Options, PassedOver, Plan, Tail, Taken, Totals, Unsettled, is_plan, plan};
+pub use plan::{Findings, Options, PassedOver, Plan, Tail, Taken, Totals, Unsettled, is_plan, plan};
 pub use seed::{Piece, SeedPart};
 
 use keelway_format::Hash;

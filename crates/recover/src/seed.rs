@@ -4,7 +4,7 @@
 //! checks each part before it touches its disk, and needs to remember only the one hash that it awaits.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Hash, NodeInfo, NsId, Run, Seq, Ticket};
+use keelway_format::{Hash, NsId, Run, Seq, Ticket};
 use keelway_store::Remains;
 
 /// About a mebibyte of a seed. An empty seed has one part with no pieces.
@@ -37,8 +37,6 @@ pub enum Piece {
         ns: NsId,
         floor: Seq,
     },
-    /// Where a fellow member is, since the roster in this seed does not say.
-    Card(Box<NodeInfo>),
 }
 
 impl SeedPart {

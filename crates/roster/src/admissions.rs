@@ -47,7 +47,7 @@ impl Admissions {
             _ => false,
         };
         if bears {
-            Policy::fold(&mut self.policy, &entry.write, entry.seq, entry.time);
+            Policy::fold(&mut self.policy, &entry.write, entry.seq);
         }
         bears || is_recovery
     }
@@ -57,19 +57,10 @@ impl Admissions {
         self.policy.as_deref().map(Policy::owners)
     }
 
-    /// Whether this key's signature alone is enough for the stewards.
-    pub fn signs_for_stewards(&self, key: &PublicKey) -> bool {
-        self.stewards().is_some_and(|all| all.threshold == 1 && all.keys.contains(key))
-    }
-
-    /// Whether the stewards have signed the next entry.
-    pub(crate) fn is_stewards(&self, entry: &Entry) -> bool {
-        self.stewards().is_some_and(|stewards| stewards.are_signers(&entry.write.signers))
-    }
-
     /// The decrees that the next entry records, if the stewards have signed it.
     pub(crate) fn decrees_in(&self, entry: &Entry) -> Vec<DecreeProof> {
-        if self.is_stewards(entry) { self.recoveries.decrees_in(&entry.write) } else { Vec::new() }
+        let is_stewards = self.stewards().is_some_and(|stewards| stewards.are_signers(&entry.write.signers));
+        if is_stewards { self.recoveries.decrees_in(&entry.write) } else { Vec::new() }
     }
 
     pub(crate) fn has_fallen(&self, operator: &PublicKey) -> bool {

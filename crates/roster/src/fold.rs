@@ -3,11 +3,11 @@
 //! The log has judged each entry's right to be there. The fold adds one rule: a record counts only if
 //! it is about its own signer, or its signer's own node. Any other is skipped, never an error.
 
-use crate::{Admissions, NetworkVersion, Record, Standing};
+use crate::{Admissions, Record, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, Time,
-    decode, limits,
+    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode,
+    limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,18 +31,6 @@ pub struct Roster {
     pub admissions: Admissions,
     /// The entry that gave each node its present URL, unless the founding did. Nodes do not store this.
     pub url_since: BTreeMap<PublicKey, Seq>,
-    pub successions: Successions,
-    /// The latest date of the tickets that are withdrawn, by the key that was named and the key that named it.
-    pub withdrawals: BTreeMap<(PublicKey, PublicKey), Time>,
-    pub version: NetworkVersion,
-}
-
-/// The keys that have been replaced, each with the next. A key that has been replaced never comes back.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Successions {
-    pub nodes: BTreeMap<PublicKey, PublicKey>,
-    /// With the time of the change.
-    pub operators: BTreeMap<PublicKey, (PublicKey, Time)>,
 }
 
 /// What one entry brought.
@@ -56,10 +44,6 @@ pub struct Folded {
     pub decrees: Vec<DecreeProof>,
     /// Whether a stored roster must keep the entry, for [`Admissions::take`].
     pub is_kept: bool,
-    pub has_succession: bool,
-    pub has_version: bool,
-    /// The key in [`Roster::withdrawals`] that it set.
-    pub withdrawal: Option<(PublicKey, PublicKey)>,
 }
 
 /// Why a record does not count.
@@ -79,8 +63,6 @@ pub enum Ignored {
     BadText,
     #[error("an operator may list {NODES_PER_OPERATOR} nodes in all: ask the stewards to admit another key")]
     TooManyNodes,
-    #[error("the new key is in the roster already: make another")]
-    KeyTaken,
 }
 
 impl Roster {
@@ -92,9 +74,11 @@ impl Roster {
             (info.key, Listing { info: info.clone(), standing })
         };
         Self {
+            size: 0,
             operators: genesis.operators.iter().map(|one| (one.key, one.name.clone())).collect(),
             nodes: (0..).zip(&genesis.nodes).map(listing).collect(),
-            ..Self::default()
+            admissions: Admissions::default(),
+            url_since: BTreeMap::new(),
         }
     }
 
@@ -109,18 +93,8 @@ impl Roster {
         let record = entry.write.payload().and_then(|payload| decode(payload).ok());
         let folded = match (&entry.write.body.action, entry.write.author(), record) {
             (Action::Change(change), ..) => Folded { nodes: self.change(change), ..Folded::default() },
-            (.., Some(Record::OperatorKey { old, new })) if self.admissions.is_stewards(entry) => {
-                self.replace_operator(old, new, entry.time)
-            }
-            (.., Some(Record::Version(version))) if self.admissions.is_stewards(entry) => {
-                self.version.raise(version);
-                Folded { has_version: true, ..Folded::default() }
-            }
-            (.., Some(Record::Card(info))) if self.admissions.is_stewards(entry) => {
-                self.take_card(&info).unwrap_or_default()
-            }
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
-                self.record(signer, record, entry.time)
+                self.record(signer, record)
             }
             (_, Author::Owners, Some(Record::Handovers(handovers))) => {
                 Folded { handovers, ..Folded::default() }
@@ -159,10 +133,6 @@ impl Roster {
             Some(Listing { standing: Standing::Retired, .. }) => Err(Ignored::Retired),
             Some(listing) => Ok(listing.info.operator),
         };
-        let has_room = || {
-            let held = self.nodes.values().filter(|one| one.info.operator == signer).count();
-            demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
-        };
         match record {
             Record::Name(name) => {
                 is_operator?;
@@ -181,23 +151,12 @@ impl Roster {
                 if self.nodes.contains_key(&info.key) {
                     return is_own(listed(&info.key)?);
                 }
-                has_room()
+                let held = self.nodes.values().filter(|one| one.info.operator == signer).count();
+                demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
             }
             Record::Standing(node, _) => is_own(listed(node)?),
-            Record::Card(_) => Ok(()),
             Record::Disk(_) => listed(&signer).map(drop),
-            Record::Withdrawal { .. } => is_operator,
-            Record::NodeKey { old, new, url } => {
-                is_own(listed(old)?)?;
-                demand(is_text(url, URL_BYTES), Ignored::BadText)?;
-                demand(!self.nodes.contains_key(new), Ignored::KeyTaken)?;
-                has_room()
-            }
-            Record::Handovers(_)
-            | Record::Decree(_)
-            | Record::Decrees(_)
-            | Record::OperatorKey { .. }
-            | Record::Version(_) => Ok(()),
+            Record::Handovers(_) | Record::Decree(_) | Record::Decrees(_) => Ok(()),
         }
     }
 
@@ -218,10 +177,9 @@ impl Roster {
         self.nodes.values().filter(is_it).find(|one| one.standing != Standing::Retired)
     }
 
-    fn record(&mut self, signer: PublicKey, record: Record, time: Time) -> Folded {
+    fn record(&mut self, signer: PublicKey, record: Record) -> Folded {
         let mut folded = Folded::default();
         match record {
-            Record::Card(_) => {}
             Record::Name(name) => drop(self.operators.insert(signer, name)),
             Record::Node(info) => {
                 // Only the node knows its disk: the operator's copy of its card may be old.
@@ -242,63 +200,9 @@ impl Roster {
                 folded.nodes.push(signer);
             }
             Record::Handovers(handovers) => folded.handovers = handovers,
-            Record::Withdrawal { key, through } => {
-                let latest = self.withdrawals.entry((key, signer)).or_default();
-                (*latest, folded.withdrawal) = (through.max(time).max(*latest), Some((key, signer)));
-            }
-            Record::NodeKey { old, new, url } => {
-                let former = self.nodes.get_mut(&old).expect("the record was checked");
-                let standing = std::mem::replace(&mut former.standing, Standing::Retired);
-                let info = NodeInfo { key: new, url, ..former.info.clone() };
-                // A URL may end with the node's key, which is no part of its place.
-                let is_moved = info.url.split('#').next() != former.info.url.split('#').next();
-                let since = if is_moved { Some(self.size) } else { self.url_since.get(&old).copied() };
-                self.url_since.extend(since.map(|since| (new, since)));
-                self.nodes.insert(new, Listing { info, standing });
-                self.successions.nodes.insert(old, new);
-                (folded.nodes, folded.has_succession) = (vec![old, new], true);
-            }
-            Record::Decree(_) | Record::Decrees(_) | Record::OperatorKey { .. } | Record::Version(_) => {}
+            Record::Decree(_) | Record::Decrees(_) => {}
         }
         folded
-    }
-
-    /// Lists a node as its operator would, in place of any that has its name. It changes nothing if it fails.
-    pub fn take_card(&mut self, info: &NodeInfo) -> Result<Folded, Ignored> {
-        let (node, operator) = (Record::Node(Box::new(info.clone())), info.operator);
-        let succession = match self.check(operator, &node) {
-            Err(Ignored::NameTaken(name)) => {
-                let old = self.named(&name).expect("the name is taken").info.key;
-                let record = Record::NodeKey { old, new: info.key, url: info.url.clone() };
-                self.check(operator, &record)?;
-                Some(self.record(operator, record, Time(0)))
-            }
-            checked => checked.map(|()| None)?,
-        };
-        let listed = self.record(operator, node, Time(0));
-        Ok(succession.unwrap_or(listed))
-    }
-
-    fn replace_operator(&mut self, old: PublicKey, new: PublicKey, time: Time) -> Folded {
-        let is_present =
-            |key| self.operators.contains_key(key) && !self.successions.operators.contains_key(key);
-        if old == new || !is_present(&old) || !is_present(&new) {
-            return Folded::default();
-        }
-        let name = self.operators.remove(&old).expect("it is present");
-        self.operators.insert(new, name);
-        self.successions.operators.insert(old, (new, time));
-        let mut folded = Folded { has_succession: true, ..Folded::default() };
-        for Listing { info, .. } in self.nodes.values_mut().filter(|one| one.info.operator == old) {
-            info.operator = new;
-            folded.nodes.push(info.key);
-        }
-        folded
-    }
-
-    /// The key under which the data folder of `node` goes on, if that is another.
-    pub fn heir(&self, node: PublicKey) -> Option<PublicKey> {
-        std::iter::successors(Some(node), |key| self.successions.nodes.get(key).copied()).skip(1).last()
     }
 
     /// Returns the nodes whose standing it sets.

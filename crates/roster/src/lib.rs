@@ -8,15 +8,12 @@
 
 mod admissions;
 mod fold;
-mod issuers;
 pub mod placement;
 mod record;
 mod recoveries;
 pub mod shares;
-mod version;
 
 pub use admissions::Admissions;
-pub use fold::{Folded, Ignored, Listing, Roster, Successions};
-pub use record::{Record, Standing, admission, dismissal, succession};
+pub use fold::{Folded, Ignored, Listing, Roster};
+pub use record::{Record, Standing, admission, dismissal};
 pub use recoveries::Recoveries;
-pub use version::{FIRST_VERSION, NetworkVersion, Version};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Change, Decree, DecreeProof, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, Time, encode,
+    Action, Change, Decree, DecreeProof, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode,
 };
 use std::fmt;
 
@@ -23,17 +23,6 @@ pub enum Record {
     Decree(Decree),
     /// From the stewards: the earlier decrees that a recovered roster lacks.
     Decrees(Vec<DecreeProof>),
-    /// From an operator: it withdraws its tickets for the app `key`, or all that its former `key` signed. That holds for
-    /// those dated up to `through` or this entry's time, whichever is later.
-    Withdrawal { key: PublicKey, through: Time },
-    /// From the stewards: the operator `new` takes the place of `old`, with its name, nodes and tickets.
-    OperatorKey { old: PublicKey, new: PublicKey },
-    /// From a node's operator: the node `old` is retired, and the same data folder goes on as `new`, at this URL.
-    NodeKey { old: PublicKey, new: PublicKey, url: String },
-    /// From the stewards: it raises the network's version.
-    Version(crate::NetworkVersion),
-    /// From the stewards, in a recovery: a node that the backups lack. It succeeds its operator's node of the same name.
-    Card(Box<NodeInfo>),
 }
 
 impl Record {
@@ -80,10 +69,4 @@ pub fn admission(operator: PublicKey) -> Change {
 /// What the stewards sign to remove an operator, which retires all its nodes.
 pub fn dismissal(operator: PublicKey) -> Change {
     Change::Revoke { keys: vec![operator], grants: Grants::Fall }
-}
-
-/// What the stewards sign, in this order, to replace an operator's key. Its nodes keep their right to write.
-pub fn succession(old: PublicKey, new: PublicKey) -> [Action; 3] {
-    let revocation = Change::Revoke { keys: vec![old], grants: Grants::Stand };
-    [Action::change(admission(new)), Record::OperatorKey { old, new }.action(), Action::change(revocation)]
 }

@@ -34,7 +34,7 @@ pub struct Process {
     /// Jobs that have not run yet, in the order of their issue.
     pub jobs: BTreeMap<u64, (Duration, Job)>,
     jobs_issued: u64,
-    pub peers: BTreeSet<PublicKey>,
+    peers: BTreeSet<PublicKey>,
     /// By peer, by whether it is for catch-up, and by whether this end dialled.
     links: BTreeMap<(usize, bool, bool), Socket>,
     /// The world's name for each of its sessions. Like the real driver, each start numbers them from 0.
@@ -169,14 +169,6 @@ impl World {
                 self.watch_event(node, event);
             }
             Output::Stop(why)
-                if why.contains("install a later release") && !self.plan.upgraded.contains(&node) =>
-            {
-                say!(self, Story, "n{node} stops: {why}");
-                self.kill(node);
-                self.plan.upgraded.push(node);
-                self.after(RESTART_WAIT, Event::Start(node));
-            }
-            Output::Stop(why)
                 if host.may_stop || (self.has_faulty_build && why.contains("fails its check")) =>
             {
                 host.needs_new_disk = host.is_damaged && why.contains("--new-disk");
@@ -250,8 +242,7 @@ impl World {
         self.transmit(socket, bytes, message.live());
     }
 
-    /// Returns whether the node takes the connection. A peer's replaces its last, and ends those that the peer has
-    /// lost, as the new ID of a real link does.
+    /// Returns whether the node takes the connection. A peer's replaces its last.
     pub(crate) fn accept(&mut self, node: usize, from: Party, socket: Socket, is_bulk: bool) -> bool {
         let Party::Node(peer) = from else {
             self.feed(node, Input::Request(Session(socket.connection), Request::Ping));
@@ -274,13 +265,8 @@ impl World {
         if process.links.get(&link).is_some_and(|last| *last > socket) {
             return false;
         }
-        let is_over = |of: &(usize, bool, bool), old: &mut Socket| {
-            *of == link || (of.0 == peer && self.net.is_severed(*old))
-        };
-        let ended = Vec::from_iter(process.links.extract_if(.., is_over).map(|(_, old)| old));
-        process.links.insert(link, socket);
-        ended.iter().for_each(|old| self.hang_up(*old));
-        if !ended.is_empty() {
+        if let Some(replaced) = process.links.insert(link, socket) {
+            self.hang_up(replaced);
             self.feed(node, Input::PeerDown(key));
         }
         true

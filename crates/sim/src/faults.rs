@@ -51,7 +51,6 @@ enum Fault {
     LyingGateway,
     Standing,
     Retire,
-    NewKey,
     Drain,
     Transfer,
     Vouch,
@@ -61,7 +60,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 38] = [
+const MIX: [(Fault, u32); 37] = [
     (Fault::Kill, 6),
     (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
@@ -92,7 +91,6 @@ const MIX: [(Fault, u32); 38] = [
     (Fault::LyingGateway, 1),
     (Fault::Standing, 1),
     (Fault::Retire, 1),
-    (Fault::NewKey, 2),
     (Fault::Drain, 1),
     (Fault::Transfer, 3),
     (Fault::Vouch, 1),
@@ -108,7 +106,6 @@ pub enum Cure {
     Start(usize),
     Restart(usize),
     Thaw(usize),
-    TakeNewKey(usize),
     Mend,
     Repair(usize),
     RepairAll,
@@ -125,7 +122,6 @@ impl Cure {
                 world.start(node);
             }
             Self::Thaw(node) => world.thaw(node),
-            Self::TakeNewKey(node) => _ = world.take_new_key(node),
             Self::Mend => world.mend(),
             Self::Repair(node) => {
                 let host = &mut world.hosts[node];
@@ -205,12 +201,7 @@ impl Faults {
                 world.isolate(&[anyone]);
                 vec![]
             }
-            Fault::Restore
-            | Fault::Wipe
-            | Fault::FlipBit
-            | Fault::StalePolicy
-            | Fault::Retire
-            | Fault::NewKey
+            Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy | Fault::Retire
                 if !self.victims.is_empty() =>
             {
                 self.damage(world, fault)
@@ -420,12 +411,6 @@ impl Faults {
             }
             Fault::Wipe => world.wipe(node),
             Fault::Retire => world.post_standing(0, node, Standing::Retired),
-            Fault::NewKey => {
-                if !world.take_new_key(node) {
-                    world.post_new_key(0, node);
-                }
-                return vec![Cure::TakeNewKey(node); 3];
-            }
             Fault::StalePolicy => {
                 say!(world, Story, "n{node} judges by a stale policy until the healing");
                 // A faulty build may come to drop what it has acknowledged, so nobody vouches for it.

@@ -33,9 +33,6 @@ pub struct Host {
     provenance: Provenance,
     pub(crate) needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
-    /// The keys that it has run under before, and the next, with the write that lists that.
-    pub(crate) former_keys: Vec<SecretKey>,
-    pub(crate) next_key: Option<(SecretKey, keelway_protocol::Id)>,
     /// The others must go on without it.
     pub(crate) is_given_up: bool,
     /// A rule that this node's build leaves out.
@@ -65,11 +62,6 @@ pub struct Host {
 }
 
 impl Host {
-    /// Whether the roster lists a disk or a key of its that does not answer. Of two keys, only one runs.
-    pub(crate) fn has_lost_something(&self) -> bool {
-        self.has_new_disk || self.is_given_up || self.next_key.is_some() || !self.former_keys.is_empty()
-    }
-
     pub(crate) fn new(key: SecretKey, id: DiskId, segment_bytes: u32, flush: Duration) -> Self {
         let memory = Memory::with_segment_bytes(segment_bytes);
         let (witness, disk) = Witness::watch(&memory);
@@ -89,8 +81,6 @@ impl Host {
             provenance: Provenance::Original,
             needs_new_disk,
             has_new_disk: false,
-            former_keys: Vec::new(),
-            next_key: None,
             is_given_up: false,
             lacks: None,
             link_rate: None,
@@ -123,8 +113,7 @@ impl World {
         self.hosts[node].process.is_some()
     }
 
-    /// Starts the node, unless it runs. A disk that it calls damaged is replaced, and so is a release that is too
-    /// old, as the error advises.
+    /// Starts the node, unless it runs. A disk that it calls damaged is replaced, as the error advises.
     pub fn start(&mut self, node: usize) {
         if self.is_running(node) {
             return;
@@ -137,9 +126,7 @@ impl World {
         self.truth.see_clock(node, self.hosts[node].clock_ms, true);
         let (now, host) = (self.clock(node), &mut self.hosts[node]);
         let mut tuning = self.plan.tuning.clone();
-        if self.plan.upgraded.contains(&node) {
-            tuning.version = keelway_core::TEST_VERSION;
-        }
+        tuning.version -= u16::from(self.plan.old_nodes.contains(&node));
         let config = Config {
             key: host.key.clone(),
             founding: self.founding.clone(),
@@ -155,11 +142,6 @@ impl World {
                 if self.is_healed {
                     self.vouch_if_needed();
                 }
-            }
-            Err(error @ StoreError::Raised { .. }) if !self.plan.upgraded.contains(&node) => {
-                say!(self, Story, "n{node} cannot start: {error}");
-                self.plan.upgraded.push(node);
-                self.start(node);
             }
             Err(error) if host.may_stop => {
                 host.needs_new_disk = host.is_damaged && matches!(error, StoreError::Damaged(_));

@@ -18,7 +18,7 @@ const TRIES: usize = 5;
 const REST: Duration = ms(3_000);
 
 impl World {
-    /// Ends every fault. An operator vouches only if a node, disk or key was lost, and only for disks that
+    /// Ends every fault. An operator vouches only if a node or disk was lost, and only for disks that
     /// were never damaged.
     pub fn heal(&mut self) {
         self.tell("everything heals");
@@ -44,7 +44,9 @@ impl World {
 
     pub(crate) fn vouch_if_needed(&mut self) {
         for node in self.nodes() {
-            if self.hosts.iter().any(Host::has_lost_something) && !self.hosts[node].is_damaged {
+            if self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up)
+                && !self.hosts[node].is_damaged
+            {
                 self.command(node, Command::Vouch);
             }
         }
@@ -88,17 +90,15 @@ impl World {
 
         // A stray copy of a write may yet land, so the record ends before the logs are read.
         let (mut record, roster_log) = (self.record.clone(), self.final_log(user, &roster)?);
-        let is_a_nodes = |entry: &&Entry| {
-            entry.write.signatures().all(|(key, _)| self.node_with(key).is_some() || self.is_former_key(key))
-        };
+        let is_a_nodes =
+            |entry: &&Entry| entry.write.signatures().all(|(key, _)| self.node_with(key).is_some());
         roster_log.iter().filter(is_a_nodes).for_each(|entry| record.sent(&entry.write));
         let checker = Checker::new(self.network, record);
         checker.whole_log(roster.ns, roster_log);
         let mut rooms = Ok(());
         for app in apps {
             let log = self.final_log(user, app)?;
-            rooms = rooms.and(self.judge_room(app.ns, &log)).and(self.judge_starts(app.ns, &log));
-            rooms = rooms.and(self.await_samplers(user, app, &log));
+            rooms = rooms.and(self.judge_room(app.ns, &log));
             checker.whole_log(app.ns, log);
         }
         for ns in
@@ -221,24 +221,18 @@ impl World {
         Ok(entries)
     }
 
-    /// What a lying gateway has kept back, a client finds only by its audits: one quiet follow each period.
-    pub(crate) fn followers_patience(&self) -> std::time::Duration {
-        let deceived =
-            self.calls.readings.values().filter(|reading| self.users[reading.user].was_lied_to).count();
-        PATIENCE + self.plan.client.audit_every * if deceived == 0 { 0 } else { deceived as u32 + 2 }
-    }
-
     /// Every read ends, and every follow that is still open gets the last entry.
     fn await_followers(&mut self, heads: &[Head]) -> Result<(), Failure> {
         let lagging = |world: &Self| {
             let mut open = world.calls.readings.iter().filter(|(_, reading)| reading.end.is_none());
             let size = |ns| heads.iter().find(|head| head.ns == ns).map_or(0, |head| head.size);
-            open.find(|(_, reading)| {
-                !reading.follows || (reading.pace.is_none() && reading.at < size(reading.ns))
-            })
-            .map(|(id, _)| *id)
+            open.find(|(_, reading)| !reading.follows || reading.at < size(reading.ns)).map(|(id, _)| *id)
         };
-        self.run_until(self.followers_patience(), |world| lagging(world).is_none())?;
+        // What a lying gateway has kept back, a client finds only by its audits: one quiet follow each period.
+        let deceived =
+            self.calls.readings.values().filter(|reading| self.users[reading.user].was_lied_to).count();
+        let audits = if deceived == 0 { 0 } else { deceived as u32 + 2 };
+        self.run_until(PATIENCE + self.plan.client.audit_every * audits, |world| lagging(world).is_none())?;
         lagging(self).map_or(Ok(()), |id| {
             Err(self.stuck(&format!("reader #{} stays at {}", id.0, self.reading(id).at)))
         })

@@ -92,12 +92,6 @@ pub struct Net {
     neighbours: BTreeSet<(usize, usize)>,
 }
 
-impl Net {
-    pub(crate) fn is_severed(&self, socket: Socket) -> bool {
-        self.ends.get(&socket).is_some_and(|end| end.is_severed)
-    }
-}
-
 impl World {
     pub(crate) fn dial(&mut self, from: Party, to: Party, is_bulk: bool) -> Socket {
         self.net.connections += 1;

@@ -19,8 +19,8 @@ pub struct Plan {
     pub neighbours: BTreeMap<usize, usize>,
     /// Nodes that an earlier node's operator runs, each with that node.
     pub colleagues: BTreeMap<usize, usize>,
-    /// The nodes that run the release of the test version. A storm that starts with any goes on with the upgrade.
-    pub upgraded: Vec<usize>,
+    /// The nodes that run the version before the latest.
+    pub old_nodes: Vec<usize>,
     /// The nodes that are not among the founders, and wait for [`crate::World::join`]. They come after all that have seats.
     pub latecomers: Vec<usize>,
     pub own_committees: bool,
@@ -51,7 +51,7 @@ impl Plan {
             sites: usize::MAX,
             neighbours: BTreeMap::new(),
             colleagues: BTreeMap::new(),
-            upgraded: Vec::new(),
+            old_nodes: Vec::new(),
             latecomers: Vec::new(),
             own_committees: false,
             tickets: false,
@@ -84,7 +84,7 @@ impl Plan {
             sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
             neighbours: BTreeMap::new(),
             colleagues: (operators..nodes).map(|node| (node, node % operators)).collect(),
-            upgraded: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes * 3 / 4])].to_vec(),
+            old_nodes: dice.shuffled(0..nodes)[..dice.pick(&[0, 0, 0, nodes / 2])].to_vec(),
             latecomers: Vec::new(),
             own_committees: dice.chance(0.1),
             tickets: dice.chance(0.15),

@@ -12,7 +12,7 @@ use keelway_format::{
 };
 use keelway_protocol::{Command, Outcome, Read, ReadError};
 use keelway_recover::backup::in_turn;
-use keelway_recover::{self as recover, Applied, Fate, Findings, Options, Stopped};
+use keelway_recover::{self as recover, Applied, Findings, Options, Stopped};
 use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,9 +38,6 @@ pub struct PlanInputs {
     /// Nodes to name lost even if they answer.
     pub lost: Vec<usize>,
     pub replace: Vec<Prefix>,
-    /// Nodes whose cards it is given.
-    pub cards: Vec<usize>,
-    /// Decrees that may have been applied.
     pub earlier: Vec<Arc<DecreeProof>>,
 }
 
@@ -78,8 +75,7 @@ pub trait Scene {
             lost_silent: true,
             urls: Vec::new(),
             replace: inputs.replace,
-            cards: inputs.cards.iter().map(|node| world.cards[*node].clone()).collect(),
-            earlier: inputs.earlier.into_iter().map(|proof| (proof, Fate::Applied)).collect(),
+            earlier: inputs.earlier,
             spread: &in_turn,
         };
         let files = inputs.backups.into_iter().map(|kwb| (kwb.name, Cursor::new(kwb.bytes))).collect();

@@ -6,9 +6,7 @@ use crate::trace::say;
 use crate::world::{Event, Failure, World, url_of};
 use keelway_check::{Ask, ClientId, ReaderId};
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{
-    Certified, Entry, Era, Head, NsId, Prefix, PublicKey, Seq, Time, decode, encode, era_of,
-};
+use keelway_format::{Certified, Entry, Era, Head, NsId, Prefix, Seq, Time, decode, encode, era_of};
 use keelway_protocol::{
     self as protocol, Access, Answer, Client, Command, Config, Conn, Fault, Id, Input, Now, Outcome, Output,
     Question, ReadError, Start, Trust, Written,
@@ -23,7 +21,6 @@ pub(crate) const EVERYONE: ClientId = ClientId(0);
 pub struct User {
     client: Client,
     link: Option<(Conn, Socket)>,
-    visit: Option<(Conn, Socket)>,
     poll_at: Option<Duration>,
     pub clock_ms: i64,
     last_write: Tag,
@@ -46,13 +43,6 @@ pub struct Reading {
     pub eras: Vec<Era>,
     pub end: Option<Result<(), ReadError>>,
     reader: ReaderId,
-    key: Option<PublicKey>,
-    pub(crate) from: Start,
-    pub(crate) waits: bool,
-    /// The entry before the first that was wanted.
-    pub(crate) started_at: Seq,
-    /// For a read of the latest entries: its pause, and when that ends.
-    pub(crate) pace: Option<(Duration, Duration)>,
 }
 
 /// What users have asked for, and what has come of it.
@@ -85,7 +75,6 @@ impl World {
         self.users.push(User {
             client,
             link: None,
-            visit: None,
             poll_at: None,
             clock_ms: 0,
             last_write: 0,
@@ -104,8 +93,7 @@ impl World {
     /// Ends the user's program, with whatever it has open.
     pub(crate) fn dismiss(&mut self, user: usize) {
         self.users[user].is_gone = true;
-        let User { link, visit, .. } = &mut self.users[user];
-        [link.take(), visit.take()].into_iter().flatten().for_each(|(_, socket)| self.hang_up(socket));
+        self.users[user].link.take().into_iter().for_each(|(_, socket)| self.hang_up(socket));
     }
 
     /// Gives a user's client a command.
@@ -123,7 +111,7 @@ impl World {
                 let from = match read.from {
                     Start::At(seq) => Some(seq),
                     Start::After(cursor) => Some(cursor.seq + 1),
-                    _ => None,
+                    Start::Earliest | Start::Last | Start::Next => None,
                 };
                 let (ns, follows) = (read.ns, read.follow && read.to.is_none());
                 let reader = self.record.reader(EVERYONE, ns, key, from);
@@ -137,11 +125,6 @@ impl World {
                     eras: Vec::new(),
                     end: None,
                     reader,
-                    key,
-                    from: read.from,
-                    waits: read.wait,
-                    started_at: 0,
-                    pace: read.latest.map(|every| (every, Duration::ZERO)),
                 };
                 self.calls.readings.insert(id, reading);
                 self.calls.asks.insert(id, self.record.ask(EVERYONE, ns));
@@ -242,12 +225,10 @@ impl World {
 
     fn serve_user(&mut self, user: usize, output: Output) {
         match output {
-            Output::Connect(conn, ref url) | Output::Visit(conn, ref url) => {
-                let node = self.nodes().find(|node| url_of(*node) == *url).unwrap_or(0);
+            Output::Connect(conn, url) => {
+                let node = self.nodes().find(|node| url_of(*node) == url).unwrap_or(0);
                 let socket = self.dial(Party::User(user), Party::Node(node), false);
-                let User { link, visit, .. } = &mut self.users[user];
-                let place = if matches!(output, Output::Visit(..)) { visit } else { link };
-                if let Some((_, replaced)) = place.replace((conn, socket)) {
+                if let Some((_, replaced)) = self.users[user].link.replace((conn, socket)) {
                     self.hang_up(replaced);
                 }
             }
@@ -262,12 +243,7 @@ impl World {
                 self.rogue.overhear_user(request);
             }
             Output::Close(conn) => {
-                let User { link, visit, .. } = &mut self.users[user];
-                if link.is_some_and(|link| link.0 == conn) || link.is_none() {
-                    std::mem::swap(link, visit);
-                }
-                let closed = [link, visit].into_iter().find_map(|one| one.take_if(|one| one.0 == conn));
-                if let Some((_, socket)) = closed {
+                if let Some((_, socket)) = self.users[user].link.take_if(|link| link.0 == conn) {
                     self.hang_up(socket);
                 }
             }
@@ -307,16 +283,11 @@ impl World {
             protocol::Event::Started(id, head, cursor) => {
                 self.told(id, head.item.size);
                 let reading = self.calls.readings.get_mut(&id).expect("it is a read");
-                (reading.head, reading.at, reading.started_at) = (Some(head), cursor.seq, cursor.seq);
+                (reading.head, reading.at) = (Some(head), cursor.seq);
             }
             protocol::Event::Entries(id, batch) => {
                 let consumed = Input::Command(id, Command::Consumed { bytes: batch.weight() });
-                self.judge_sample(id, &batch.entries);
                 let reading = self.calls.readings.get_mut(&id).expect("it is a read");
-                if reading.pace.is_some() {
-                    // To the checker, each of its entries is a read of its own.
-                    reading.reader = self.record.reader(EVERYONE, reading.ns, reading.key, None);
-                }
                 self.record.read(reading.reader, &batch.entries);
                 reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
                 reading.entries.extend(batch.entries);
@@ -364,8 +335,7 @@ impl World {
         if self.tool_hears(socket, Some(&bytes)) {
             return;
         }
-        let User { link, visit, .. } = self.users[user];
-        if let Some((conn, _)) = [link, visit].into_iter().flatten().find(|one| one.1 == socket) {
+        if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
             self.users[user].was_lied_to |=
                 matches!(from, Party::Node(node) if self.lie_as_gateway(node, &mut bytes));
             let mut reply = decode(&bytes).expect("what was encoded decodes");
@@ -380,9 +350,7 @@ impl World {
 
     pub(crate) fn user_loses(&mut self, user: usize, socket: Socket) {
         self.tool_hears(socket, None);
-        let User { link, visit, .. } = &mut self.users[user];
-        let lost = [link, visit].into_iter().find_map(|one| one.take_if(|one| one.1 == socket));
-        if let Some((conn, _)) = lost {
+        if let Some((conn, _)) = self.users[user].link.take_if(|link| link.1 == socket) {
             self.feed_user(user, Input::Closed(conn, "the connection ended".into()));
         }
     }

@@ -356,17 +356,8 @@ impl Workload {
             let era = head.certificate.statement.era();
             Start::After(Cursor { ns, seq: head.item.size, root: Some(head.item.root), era })
         });
-        let time = keelway_format::Time(
-            world.time().0.saturating_add_signed(self.dice.pick(&[-3_000, -300, -30, 300])),
-        );
-        let found = self.dice.pick(&[Start::LastData, Start::Time(time)]);
-        let starts = [
-            Start::At(1),
-            Start::At(self.dice.within(1..=20)),
-            Start::Last,
-            resumed.unwrap_or(Start::Next),
-            found,
-        ];
+        let starts =
+            [Start::At(1), Start::At(self.dice.within(1..=20)), Start::Last, resumed.unwrap_or(Start::Next)];
         let read = Read { access: access.clone(), from: self.dice.pick(&starts), ..Read::new(ns) };
         let command = match (step, earlier) {
             (Step::Cancel, Some((&id, _))) => {
@@ -374,14 +365,7 @@ impl Workload {
                 return 0;
             }
             (Step::Read, _) => Command::Read(read.timeout(ms(5_000))),
-            (Step::Follow, _) => {
-                let follow = Read { wait: self.dice.chance(0.7), ..read.follow() };
-                if self.dice.chance(0.4) {
-                    let latest = follow.clone().latest(ms(self.dice.pick(&[0, 20, 500])));
-                    world.call(self.user(), Command::Read(latest));
-                }
-                Command::Read(follow)
-            }
+            (Step::Follow, _) => Command::Read(Read { wait: self.dice.chance(0.7), ..read.follow() }),
             (Step::Hop, _) if self.dice.chance(0.7) => Command::SwitchNode,
             (Step::Hop, _) => Command::DialLeader(ns),
             _ => {

@@ -34,8 +34,6 @@ pub(crate) const PATIENCE: Duration = ms(60_000);
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
-    #[error("reader #{reader} {what}")]
-    Misread { reader: u64, what: &'static str },
     #[error("a promise is broken: {0}")]
     Broken(Report),
     #[error("n{node} acknowledged a write under {signers} signatures, when it was on {disks} disks")]
@@ -120,11 +118,11 @@ pub struct World {
     /// A failure that is reported last, since what comes of it says more.
     pub(crate) omen: Option<Failure>,
     /// Whether any node has ever run with a rule left out.
-    pub has_faulty_build: bool,
+    pub(crate) has_faulty_build: bool,
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
     pub(crate) terms_led: BTreeSet<(Prefix, Era, u64)>,
-    pub(crate) keys: Vec<PublicKey>,
+    keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.
     asked: BTreeMap<(Session, Tag), Vec<Write>>,

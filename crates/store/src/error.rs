@@ -12,7 +12,7 @@ pub enum StoreError {
     )]
     Damaged(String),
     #[error(
-        "the disk is full, or has no inodes or quota left (see `df`, `df -i` and `quota`). Make room outside the data folder, then start the node again"
+        "the disk is full. Enlarge it, or free some space outside the data folder, then start the node again"
     )]
     Full,
     #[error(
@@ -27,10 +27,6 @@ pub enum StoreError {
         "the data folder is in format {0}, which this version cannot read. Run the version that wrote it"
     )]
     Version(u32),
-    #[error(
-        "the data folder is at version {found}, and this release speaks up to version {spoken}. Its data is sound: install a later release"
-    )]
-    Raised { found: u16, spoken: u16 },
     #[error("the entries below {floor} have been trimmed. Read from {floor} on")]
     Trimmed { floor: Seq },
     #[error(

@@ -150,20 +150,13 @@ pub(crate) fn file(step: &mut Step, mut heads: Vec<Certified<Head>>) -> Result<(
             changes.entry(old).or_default().0 -= 1;
         }
     }
-    let keys = Vec::from_iter(changes.keys().map(|id| Key::certificate(*id)));
-    let rows = rows::get_many(&*step.view, &keys)?;
-    for ((key, row), (change, certificate)) in keys.into_iter().zip(rows).zip(changes.into_values()) {
-        let row = step.changes.get(&key.0).unwrap_or(&row).as_deref().map(decode).transpose()?;
-        count(step, (key, row), change, certificate)?;
-    }
-    Ok(())
+    changes.into_iter().try_for_each(|(id, (change, certificate))| count(step, id, change, certificate))
 }
 
 pub(crate) fn forget(step: &mut Step, ns: NsId) -> Result<()> {
     let Some(HeadRow { certificate, .. }) = step.get(Key::head(ns))? else { return Ok(()) };
     step.delete(Key::head(ns));
-    let row = step.get(Key::certificate(certificate))?;
-    count(step, (Key::certificate(certificate), row), -1, None)
+    count(step, certificate, -1, None)
 }
 
 fn size_after(step: &Step, ns: NsId) -> Result<Seq> {
@@ -176,19 +169,14 @@ fn size_after(step: &Step, ns: NsId) -> Result<Seq> {
 }
 
 /// Changes the number of heads that refer to a certificate.
-fn count(
-    step: &mut Step,
-    (key, row): (Key, Option<CertificateRow>),
-    change: i64,
-    new: Option<Arc<Certificate>>,
-) -> Result<()> {
+fn count(step: &mut Step, id: CertificateId, change: i64, new: Option<Arc<Certificate>>) -> Result<()> {
     let first = || new.map(|new| CertificateRow { heads: 0, certificate: Arc::unwrap_or_clone(new) });
-    let mut row = row.or_else(first).ok_or_else(lost_certificate)?;
+    let mut row = step.get(Key::certificate(id))?.or_else(first).ok_or_else(lost_certificate)?;
     row.heads = row.heads.saturating_add(change);
     if row.heads > 0 {
-        step.put(key, &row);
+        step.put(Key::certificate(id), &row);
     } else {
-        step.delete(key);
+        step.delete(Key::certificate(id));
     }
     Ok(())
 }

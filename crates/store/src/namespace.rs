@@ -26,27 +26,21 @@ pub struct Stored {
 
 /// Reads the namespace's summary and policy entries. The horizon that it returns is no earlier than `horizon`.
 pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
-    extent::with_view(disk, |view| stored(disk, view, Summary::read(view, ns)?, horizon))
-}
-
-/// As [`load`] for each of these, which must be in order. Neighbours share their reads of the index.
-pub fn load_many(disk: &Disk, wanted: &[(NsId, Bucket)]) -> Result<Vec<Stored>> {
-    let keys = Vec::from_iter(wanted.iter().map(|(ns, _)| Key::summary(*ns)));
     extent::with_view(disk, |view| {
-        let load = |(row, (_, horizon)): (Option<Vec<u8>>, &(NsId, Bucket))| {
-            stored(disk, view, row.as_deref().map(decode).transpose()?.unwrap_or_default(), *horizon)
-        };
-        rows::get_many(view, &keys)?.into_iter().zip(wanted).map(load).collect()
+        let mut summary = Summary::read(view, ns)?;
+        let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
+        let horizon = horizon.max(summary.shelved_until);
+        summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
+        let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
+        Ok(Stored {
+            tree: summary.tree,
+            time,
+            data_time: summary.data_time,
+            policy,
+            horizon,
+            recent: summary.ids,
+        })
     })
-}
-
-fn stored(disk: &Disk, view: &dyn View, mut summary: Summary, horizon: Bucket) -> Result<Stored> {
-    let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
-    let horizon = horizon.max(summary.shelved_until);
-    summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
-    let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
-    let Summary { tree, data_time, ids: recent, .. } = summary;
-    Ok(Stored { tree, time, data_time, policy, horizon, recent })
 }
 
 /// About a page of the policy entries in `from..=size`, and whether that range has more.

@@ -55,8 +55,8 @@ export const hammer = (client: Client, { bids }: Room): Promise<number> =>
 
 async function lastPrice(client: Client, room: Room): Promise<{ price: Price; seq: number }> {
   let last!: { price: Price; seq: number };
-  for await (const { kind, text, seq } of await client.read(room.prices, { from: "last-data" })) {
-    last = { price: kind === "data" ? (JSON.parse(text) as Price) : last.price, seq };
+  for await (const { text, seq } of await client.read(room.prices, { from: "last" })) {
+    last = { price: JSON.parse(text) as Price, seq };
   }
   return last;
 }

@@ -3,8 +3,6 @@
 import { type Client, ReadError, type Written } from "keelway";
 import type { Bid, Price, Venue } from "./rules.js";
 
-/** A person reads no faster, so the prices in between are not even fetched. */
-const PRICE_EVERY_MS = 500;
 const SIGN_UP_MS = 10_000;
 /** How often a page asks whether the lot's nodes can answer, and how long they have. */
 const PROBE_MS = 3_000;
@@ -29,9 +27,12 @@ export class Bidder {
     private isAdmitted = false,
   ) {}
 
-  /** The latest price, and then the newest at each turn until the lot is closed. */
+  /** The latest price, and then each new one until the lot is closed. */
   async *prices(): AsyncGenerator<Price> {
-    for await (const entry of await this.follow()) {
+    const reader = await this.follow();
+    for await (const entries of reader.batches()) {
+      const entry = entries.findLast(({ kind }) => kind === "data");
+      if (!entry) continue;
       const price = JSON.parse(entry.text) as Price;
       yield price;
       if (price.closed) return;
@@ -42,7 +43,7 @@ export class Bidder {
   private async follow(): ReturnType<Client["read"]> {
     for (;;) {
       try {
-        return await this.client.read(this.venue.prices, { latestMs: PRICE_EVERY_MS });
+        return await this.client.read(this.venue.prices, { from: "last", follow: true });
       } catch (error) {
         if (!isStall(error)) throw error;
       }

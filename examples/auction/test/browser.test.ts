@@ -83,51 +83,6 @@ test("a late bid extends the lot, and the page shows the new time and then the c
   assert.equal((await house.result).leads[0]?.amount, 500);
 });
 
-/**
- * Has a page bid `leadMs` before the close to which a rush of bids has extended a lot. Returns how long before that
- * close the committee stamped the bid, or 0 if it was too late.
- */
-async function snipe(t: TestContext, leadMs: number): Promise<number> {
-  const [house, extendMs] = [await openHouse(options, 600, 0, 2), 2000];
-  t.after(house.close);
-  const [page, { bids }] = [await visit(t, house.url, "Bidder A"), house.room];
-  const lastBid = async () => {
-    for await (const entry of await auditor.read(bids, { from: "last-data" })) return entry;
-    assert.fail("there is no bid");
-  };
-  await bid(page, 450);
-  await numberOf(page, 450);
-  await page.getByLabel("Your bid").fill("99000");
-  const rush = Array.from({ length: 1000 }, (_, at) =>
-    JSON.stringify({ name: "Rival", amount: 500 + 10 * at }),
-  );
-  saved(await auditor.set(bids, { writesPerKey: null }));
-  (await Promise.all(rush.map((text) => auditor.write(bids, text)))).forEach((written) => saved(written));
-  saved(await auditor.set(bids, { closeAt: auditor.time() }));
-  const closesAt = (await lastBid()).time + extendMs;
-  const submit = "document.querySelector('form').requestSubmit()";
-  await page.evaluate(`setTimeout(() => ${submit}, ${closesAt - leadMs} - Date.now())`);
-  await page.locator("#clock", { hasText: "Closed" }).waitFor();
-  const [{ lot, leads }, { time, text }] = [await house.result, await lastBid()];
-  const isInTime = parseBid(text)?.amount === 99_000;
-  await page
-    .getByText(isInTime ? "You won" : "Too late")
-    .first()
-    .waitFor();
-  assert.deepEqual([lot.closesAt, leads[0]?.amount === 99_000], [time + extendMs, isInTime]);
-  return isInTime ? closesAt - time : 0;
-}
-
-test("a bid in the last 100 ms of a rush extends the lot, and wins it", async (t) => {
-  // Every try is judged by its own stamp. A busy host may take several to place one in the last 100 ms.
-  for (let leadMs = 70, tries = 0; ; tries++) {
-    const spareMs = await snipe(t, leadMs);
-    if (0 < spareMs && spareMs <= 100) return t.diagnostic(`${spareMs} ms before the close`);
-    assert.ok(tries < 30, "no bid came in the last 100 ms");
-    leadMs += 60 - spareMs;
-  }
-});
-
 test("a bid that is on its way survives a reload, with a wrong clock, and counts once", async (t) => {
   const house = await open(t);
   const page = await visit(t, house.url, "Bidder A");

@@ -27,7 +27,6 @@ from ..record import (
     Vouched,
 )
 from ..wire import Change, Cursor, PolicyChange
-from .consumers import judge_consumers
 from .floors import judge_floors
 from .namespace import History, Namespace
 from .parallel import map_all
@@ -106,7 +105,6 @@ def judge(events: Iterable[Event]) -> Verdict:
     for ns, history in histories.items():
         namespace = Namespace(founding.network, ns, history, clock_ms)
         found += namespace.judge()
-        found += (Trouble(promise, f"{ns[:12]}: {what}") for promise, what in judge_consumers(namespace))
         for promise, what, is_old in judge_floors(namespace, upgraded_at):
             (by_old_build if is_old else found).append(Trouble(promise, f"{ns[:12]}: {what}"))
         changes = (entry.write.action for entry in namespace.log if isinstance(entry.write.action, PolicyChange))

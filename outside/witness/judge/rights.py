@@ -1,4 +1,4 @@
-"""The rules of crates/log/README.md, apart from open namespaces and recovery, which the load does not use."""
+"""The rules of docs/rights.md, apart from open namespaces and recovery, which the load does not use."""
 
 from collections import defaultdict
 from math import inf
@@ -45,9 +45,8 @@ class Policy:
         self.retentions: list[Retention] = []
         self.closed_at: int | None = None
         self.settings: dict[str, Any] = {}
-        self.last_data = -inf
-        """The last data entry's time, or that of the entry that first set an extension if it came later."""
-        self.ever_extended = False
+        self.last_data: float | None = None
+        """The last data entry's time, once an extension has been set."""
         self.is_catalog = False
         self.deleted_at: int | None = None
 
@@ -140,7 +139,7 @@ class Policy:
 
     def apply(self, entry: Entry) -> None:
         seq, write = entry.seq, entry.write
-        if isinstance(write.action, bytes):
+        if isinstance(write.action, bytes) and self.last_data is not None:
             self.last_data = entry.time
         if isinstance(write.action, FirstPolicy) and seq == 1:
             owners = PolicyChange(Change.SET_OWNERS, write.action.owners, write.action.threshold)
@@ -151,12 +150,11 @@ class Policy:
         elif write.invitation:
             issuer = write.invitation.issuer
             self.grants[write.signer].append(Grant(seq, Role.WRITER, issuer, self._rank([issuer]) == OWNER))
-        if self.settings.get("extend_ms") and not self.ever_extended:
-            self.ever_extended = True
-            self.last_data = entry.time if self.last_data > -inf else -inf
 
     def _change(self, seq: int, write: Write, change: PolicyChange) -> None:
         self.settings.update(change.settings)
+        if self.settings.get("extend_ms") and self.last_data is None:
+            self.last_data = -inf
         match change.kind:
             case Change.SET:
                 for name, kind in (("public", Change.SET_PUBLIC), ("max_age_ms", Change.SET_RETENTION)):

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any
 
-from . import cli, consumers, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
+from . import cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -87,10 +87,6 @@ def bidders_of_lots(client: Client) -> list[Awaitable[None]]:
     return [lots.lots(client) for _ in range(4)]
 
 
-def group_and_watcher(client: Client) -> list[Awaitable[None]]:
-    return [_follow(client, "mixed", follower) for follower in (consumers.group, consumers.watcher)]
-
-
 def governors(client: Client) -> list[Awaitable[None]]:
     return [council.councils(client), retention.retention(client)]
 
@@ -125,7 +121,6 @@ SIDESHOWS: dict[str, Parts] = {
     "hall": ([hall_writers, ushers], []),
     "oddities": ([odd_writers], []),
     "lots": ([bidders_of_lots], []),
-    "consumers": ([], [group_and_watcher]),
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
 }

@@ -27,7 +27,6 @@ NOT_YETS = [
     *[("no_namespace", 0), ("not_writer", 0), ("not_entitled", 0), ("seq_ahead", 8)],
     *[("predecessor_missing", 0), ("deadline_too_far", 8), ("no_ticket", 0), ("over_quota", 0)],
     *[("blocked", 0), ("disk_full", 0), ("stale_copy", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
-    *[("outdated", 0), ("ticket_lapsed", 0)],
 ]
 DECLINES = [
     ("busy", 4),
@@ -178,7 +177,7 @@ class Socket:
 
     async def _serve(self) -> None:
         with suppress(aiohttp.ClientError, OSError):
-            async with self.http.ws_connect(f"{self.url}/v1/socket?version=2", max_msg_size=MESSAGE_BYTES + 1) as ws:
+            async with self.http.ws_connect(f"{self.url}/v1/socket", max_msg_size=MESSAGE_BYTES + 1) as ws:
                 sender = asyncio.create_task(self._send(ws))
                 try:
                     async for message in ws:

@@ -22,13 +22,12 @@ pub struct Keelway {
     urls: Vec<String>,
     label: String,
     trust: Trust,
-    roams: bool,
 }
 
 impl Keelway {
-    pub async fn connect(urls: Vec<String>, label: String, roams: bool) -> Result<Self> {
+    pub async fn connect(urls: Vec<String>, label: String) -> Result<Self> {
         let trust = Trust::new(network_of(&urls[0]).await?);
-        Ok(Self { urls, label, trust, roams })
+        Ok(Self { urls, label, trust })
     }
 
     fn key(&self, role: &str, index: usize) -> SecretKey {
@@ -43,10 +42,9 @@ impl Keelway {
         client.namespace(self.owner().public(), AUCTION)
     }
 
-    /// The client starts on node number `node`. Unless it roams, it moves only to this machine's other nodes.
+    /// The client starts on node number `node`, and fails over only to this machine's other nodes.
     async fn dial(&self, node: usize) -> Result<Client> {
-        let mut options =
-            Options { discover: self.roams, ..Options::with_trust(&self.urls, self.trust.clone()) };
+        let mut options = Options { discover: false, ..Options::with_trust(&self.urls, self.trust.clone()) };
         options.urls.rotate_left(node % self.urls.len());
         Ok(Client::connect_with(options).await?)
     }

@@ -10,8 +10,6 @@ use serde_json::Value;
 use std::sync::Arc;
 
 const AUCTION: &str = "auction";
-/// A leaf node reaches JetStream only by its domain, which `peers/trials/systems.py` sets.
-const DOMAIN: &str = "hubs";
 /// The client's queues are long enough that a spike neither blocks the schedule nor drops a reply.
 const QUEUED_REPLIES: usize = 1 << 21;
 const QUEUED_WRITES: usize = 1 << 18;
@@ -35,7 +33,7 @@ impl Nats {
 
     async fn auction(&self, node: usize) -> Result<(Client, stream::Stream)> {
         let client = self.dial(node).await?;
-        Ok((client.clone(), jetstream::with_domain(client, DOMAIN).get_stream(AUCTION).await?))
+        Ok((client.clone(), jetstream::new(client).get_stream(AUCTION).await?))
     }
 }
 
@@ -54,9 +52,7 @@ fn outcome(reply: &Message) -> Result<u64, String> {
 
 impl System for Nats {
     async fn create(&self, members: usize) -> Result<()> {
-        jetstream::with_domain(self.dial(0).await?, DOMAIN)
-            .create_stream(stream_named(AUCTION.into(), members))
-            .await?;
+        jetstream::new(self.dial(0).await?).create_stream(stream_named(AUCTION.into(), members)).await?;
         Ok(())
     }
 
@@ -70,8 +66,7 @@ impl System for Nats {
 
     async fn bidders(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
         let (client, auction) = self.auction(0).await?;
-        let (streams, members) =
-            (jetstream::with_domain(client, DOMAIN), auction.cached_info().config.num_replicas);
+        let (streams, members) = (jetstream::new(client), auction.cached_info().config.num_replicas);
         for nth in load.share(load.quiet) {
             streams.create_stream(stream_named(format!("quiet{nth}"), members)).await?;
         }

@@ -6,7 +6,7 @@ use crate::reader::Entry;
 use crate::session::Session;
 use crate::task::Task;
 use futures::lock::Mutex;
-use keelway_client::{AppError, AppReader, Cursor, Group, GroupError, Shares, Trust, Turn, Worker};
+use keelway_client::{AppReader, Cursor, Group, GroupError, Shares, Trust, Turn, Worker};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -48,13 +48,6 @@ pub fn group_error(error: GroupError, source: &Subject, trust: &Trust) -> Raised
     }
 }
 
-pub fn app_error(error: AppError, trust: &Trust) -> Raised {
-    match error {
-        AppError::Write(_, written) => write_error(written.outcome, None).into(),
-        AppError::Read(ns, error) => Subject::of(ns).error(error, trust),
-    }
-}
-
 /// How far a group is behind.
 #[pyclass(frozen, get_all, module = "keelway")]
 pub struct Lag {
@@ -90,21 +83,13 @@ enum Given {
 pub enum Origin {
     App(Box<AppReader>),
     Group(Worker),
-    Closed,
-}
-
-/// A batch stays here until Python has it, so that an interrupt on the way loses nothing.
-#[derive(Default)]
-struct Hand {
-    batch: Option<keelway_client::AppBatch>,
-    /// An app reader's places before that batch. A group keeps its own.
-    places: Option<BTreeMap<keelway_client::format::NsId, Cursor>>,
+    /// With the last places of an app's reader.
+    Closed(Vec<Cursor>),
 }
 
 #[pyclass(frozen, module = "keelway._native")]
 pub struct Turns {
     origin: Arc<Mutex<Origin>>,
-    hand: Arc<std::sync::Mutex<Hand>>,
     source: Arc<Subject>,
     closing: CancellationToken,
     session: Arc<Session>,
@@ -112,12 +97,7 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(origin: Origin, source: Subject, session: Arc<Session>) -> Self {
-        let mut hand = Hand::default();
-        if let Origin::App(reader) = &origin {
-            hand.places = Some(reader.cursors().map(|cursor| (cursor.ns, cursor)).collect());
-        }
         Self {
-            hand: Arc::new(hand.into()),
             origin: Arc::new(origin.into()),
             source: source.into(),
             closing: CancellationToken::new(),
@@ -134,47 +114,30 @@ impl Turns {
 
 #[pymethods]
 impl Turns {
-    /// A batch, a claim, one namespace's error, or None at the end. A batch comes again until it is taken.
+    /// A batch, a claim, one namespace's error, or None at the end.
     fn next(&self) -> PyResult<Task> {
         let (origin, source, closing) = (self.origin.clone(), self.source.clone(), self.closing.clone());
-        let hand = self.hand.clone();
         self.session.ask(|client| async move {
             let turn = closing.run_until_cancelled(async {
-                let mut origin = origin.lock().await;
-                if let Some(batch) = &hand.lock().expect("no holder panics").batch {
-                    return Some(Ok(Turn::Entries(batch.clone())));
-                }
-                let turn = match &mut *origin {
+                match &mut *origin.lock().await {
                     Origin::App(reader) => reader.next().await.map(|turn| Ok(turn?)),
                     Origin::Group(worker) => worker.next().await,
-                    Origin::Closed => None,
-                };
-                if let Some(Ok(Turn::Entries(batch))) = &turn {
-                    hand.lock().expect("no holder panics").batch = Some(batch.clone());
+                    Origin::Closed(_) => None,
                 }
-                turn
             });
             let turn = turn
                 .await
                 .flatten()
                 .transpose()
                 .map_err(|error| group_error(error, &source, client.trust()))?;
-            Ok::<_, Raised>(turn.map(|turn| {
-                match turn {
-                    Turn::Entries(batch) => Given::Entries(
-                        (batch.entries.into_iter().enumerate())
-                            .map(|(at, entry)| Entry(entry, batch.skipped.get(at).copied()))
-                            .collect(),
-                        batch
-                            .cursors
-                            .iter()
-                            .map(|cursor| (cursor.ns.to_string(), cursor.to_string()))
-                            .collect(),
-                        batch.claim.map(claim),
-                    ),
-                    Turn::Claimed(new) => Given::Claimed(claim(new)),
-                    Turn::Failed(ns, error) => Given::Failed(Subject::of(ns).error(error, client.trust())),
-                }
+            Ok::<_, Raised>(turn.map(|turn| match turn {
+                Turn::Entries(batch) => Given::Entries(
+                    batch.entries.into_iter().map(Entry).collect(),
+                    batch.cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())).collect(),
+                    batch.claim.map(claim),
+                ),
+                Turn::Claimed(new) => Given::Claimed(claim(new)),
+                Turn::Failed(ns, error) => Given::Failed(Subject::of(ns).error(error, client.trust())),
             }))
         })
     }
@@ -185,23 +148,12 @@ impl Turns {
         Ok(())
     }
 
-    fn __iter__(this: Py<Self>) -> Py<Self> {
-        this
-    }
-
-    /// Takes the batch in hand. Nothing else moves a place.
-    fn __next__(&self) -> Option<bool> {
-        let mut hand = self.hand.lock().expect("no holder panics");
-        let batch = hand.batch.take()?;
-        if let Some(places) = &mut hand.places {
-            places.extend(batch.cursors.into_iter().map(|cursor| (cursor.ns, cursor)));
-        }
-        Some(true)
-    }
-
-    fn cursors(&self) -> Vec<String> {
-        let hand = self.hand.lock().expect("no holder panics");
-        hand.places.iter().flat_map(BTreeMap::values).map(Cursor::to_string).collect()
+    fn cursors(&self) -> PyResult<Vec<String>> {
+        Ok(match &*self.idle()? {
+            Origin::App(reader) => reader.cursors().map(|cursor| cursor.to_string()).collect(),
+            Origin::Closed(cursors) => cursors.iter().map(Cursor::to_string).collect(),
+            Origin::Group(_) => Vec::new(),
+        })
     }
 
     /// Ends the turns now. The task leaves the group.
@@ -210,8 +162,10 @@ impl Turns {
         let origin = self.origin.clone();
         Task::new(async move {
             let mut origin = origin.lock().await;
-            if let Origin::Group(worker) = std::mem::replace(&mut *origin, Origin::Closed) {
-                worker.leave().await;
+            match std::mem::replace(&mut *origin, Origin::Closed(Vec::new())) {
+                Origin::App(reader) => *origin = Origin::Closed(reader.cursors().collect()),
+                Origin::Group(worker) => worker.leave().await,
+                closed => *origin = closed,
             }
             PyResult::Ok(())
         })

@@ -1,6 +1,6 @@
 //! One connection. Namespaces are IDs here; Python resolves names.
 
-use crate::apps::{self, GroupName, Lag, Origin, Turns, app_error, group_error};
+use crate::apps::{self, GroupName, Lag, Origin, Turns, group_error};
 use crate::closing::{self, Watch};
 use crate::errors::{Raised, Subject, connect_error, parse};
 use crate::key::{Key, seconds, time};
@@ -12,7 +12,7 @@ use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
-use keelway_client::{Access, AppChange, Changes, Cursor, Draft, Group, Options, Read, Start, Written};
+use keelway_client::{Access, Changes, Cursor, Draft, Group, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -68,13 +68,6 @@ impl Connection {
         let (done, result) = self.reporter(ns, changes.id().map(Into::into));
         client.change_all_with(ns, key, changes, done);
         Ok(Task::new(result))
-    }
-
-    fn change_app(&self, app: &str, key: &Key, change: AppChange) -> PyResult<Task> {
-        let app = self.0.open()?.app(parse(app)?, &key.0);
-        self.0.ask(|client| async move {
-            app.change(&change).await.map(drop).map_err(|error| app_error(error, client.trust()))
-        })
     }
 
     /// A callback for one outcome, and the wait for it. The callback holds the session.
@@ -183,7 +176,13 @@ impl Connection {
         roles: Vec<String>,
         id: Option<String>,
     ) -> PyResult<Task> {
-        let roles = parse_roles(&roles)?;
+        let role = |name: &String| {
+            [Role::Reader, Role::Writer, Role::Inviter, Role::Admin]
+                .into_iter()
+                .find(|known| known.name() == name)
+        };
+        let roles = (roles.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
+            .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))?;
         let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::grant(roles.clone(), keys));
         self.change_all(ns, key, changes, id)
     }
@@ -324,29 +323,15 @@ impl Connection {
         })
     }
 
-    fn app_create(&self, app: &str, name: String, key: &Key, accept_era: u32) -> PyResult<Task> {
-        let app = self.0.open()?.with_accept_era(accept_era).app(parse(app)?, &key.0);
-        self.0.ask(|client| async move {
-            app.create(&name).await.map(|ns| ns.to_string()).map_err(|error| app_error(error, client.trust()))
-        })
-    }
-
-    fn app_grant(&self, app: &str, key: &Key, keys: Vec<String>, roles: Vec<String>) -> PyResult<Task> {
-        self.change_app(app, key, AppChange::grant(&key.public_keys(&keys)?, &parse_roles(&roles)?))
-    }
-
-    fn app_revoke(&self, app: &str, key: &Key, keys: Vec<String>, grants_fall: bool) -> PyResult<Task> {
-        self.change_app(app, key, AppChange::revoke(&key.public_keys(&keys)?, grants_fall))
-    }
-
     fn read_app(
         &self,
         app: Subject,
         key: Option<&Key>,
         places: Option<&Places>,
-        range: Range,
+        start: Place,
+        follow: bool,
     ) -> PyResult<Task> {
-        let read = Read { access: access(key, None)?, ns: app.ns, ..range.try_into()? };
+        let read = Read { access: access(key, None)?, from: start.try_into()?, follow, ..Read::new(app.ns) };
         let (places, session) = (places.map(Places::all).unwrap_or_default(), self.0.clone());
         self.0.ask(|client| async move {
             let reader =
@@ -388,11 +373,13 @@ impl Connection {
         places: Option<&Places>,
         range: Range,
     ) -> PyResult<Task> {
-        let read = Read { access: access(key, token)?, ..range.try_into()? };
+        let (Range(start, to, follow, wait), access) = (range, access(key, token)?);
+        let start = start.try_into()?;
         let group = matches!(subjects, Subjects::Many(_)).then(|| LISTS.fetch_add(1, Ordering::Relaxed));
         let open = |subject: Subject| {
-            let from = places.and_then(|places| places.get(subject.ns)).map_or(read.from, Start::After);
-            let read = Read { ns: subject.ns, from, group, ..read.clone() };
+            let from = places.and_then(|places| places.get(subject.ns)).map_or(start, Start::After);
+            let read =
+                Read { access: access.clone(), from, to, follow, wait, group, ..Read::new(subject.ns) };
             Source::open(self.0.clone(), subject, read)
         };
         let (is_lone, opening) = match subjects {
@@ -415,29 +402,14 @@ enum Subjects {
     Many(Vec<Subject>),
 }
 
-/// Start, end, follow, wait and latest.
+/// Start, end, follow and wait.
 #[derive(FromPyObject)]
-struct Range(Place, Option<u64>, bool, bool, Option<f64>);
-
-impl TryFrom<Range> for Read {
-    type Error = PyErr;
-    fn try_from(Range(start, to, follow, wait, latest): Range) -> PyResult<Self> {
-        let read = Self { from: start.try_into()?, to, follow, wait, ..Self::new(NsId::default()) };
-        match latest.map(Duration::try_from_secs_f64) {
-            None => Ok(read),
-            Some(Ok(every)) if to.is_none() => Ok(read.latest(every)),
-            Some(_) => {
-                Err(PyValueError::new_err("latest is a number of seconds, 0 or more, and takes no `to`"))
-            }
-        }
-    }
-}
+struct Range(Place, Option<u64>, bool, bool);
 
 #[derive(FromPyObject)]
 enum Place {
     Seq(u64),
     Text(String),
-    Seconds(f64),
 }
 
 impl TryFrom<Place> for Start {
@@ -447,23 +419,12 @@ impl TryFrom<Place> for Start {
             Place::Seq(seq) => Self::At(seq),
             Place::Text(text) if text == "earliest" => Self::Earliest,
             Place::Text(text) if text == "last" => Self::Last,
-            Place::Text(text) if text == "last-data" => Self::LastData,
-            Place::Seconds(seconds) => Self::Time(time(seconds)?),
             Place::Text(text) if text == "next" => Self::Next,
             Place::Text(_) => {
-                return Err(PyValueError::new_err(
-                    "start is a number, a datetime, 'earliest', 'last', 'last-data' or 'next'",
-                ));
+                return Err(PyValueError::new_err("start is a number, 'earliest', 'last' or 'next'"));
             }
         })
     }
-}
-
-fn parse_roles(names: &[String]) -> PyResult<Vec<Role>> {
-    let all = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
-    let role = |name: &String| all.into_iter().find(|known| known.name() == name);
-    (names.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
-        .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))
 }
 
 fn access(key: Option<&Key>, token: Option<&str>) -> PyResult<Access> {

@@ -11,7 +11,7 @@ mod python {
     macro_rules! import {
         ($($name:ident)*) => { $(pyo3::import_exception!(keelway._errors, $name);)* };
     }
-    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Outdated Closed);
+    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Closed);
 }
 
 pub fn closed() -> PyErr {
@@ -116,7 +116,6 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
         ReadError::Frozen { era } => python::Frozen::new_err((text, era)),
-        ReadError::Outdated => python::Outdated::new_err(text),
         ReadError::Diverged { at, recovery: Some(recovery) } => {
             let lost: Vec<String> = recovery.decree.lost.iter().map(ToString::to_string).collect();
             let (decree, cursor) = ((recovery.decree.era, lost), recovery.cursor);

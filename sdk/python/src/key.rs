@@ -71,12 +71,11 @@ impl Key {
         self.0.public().to_string()
     }
 
-    /// Lets `guest` write to the namespace with this ID, if its first write comes before `expires`. With `app`,
-    /// the ID is a catalog's, and the invitation is to all the namespaces of that app.
-    #[pyo3(signature = (ns, guest, *, expires, may_read = false, app = false))]
-    fn invite(&self, ns: &str, guest: &str, expires: f64, may_read: bool, app: bool) -> PyResult<String> {
-        let sign = if app { Invitation::sign_for_app } else { Invitation::sign };
-        Ok(sign(&self.0, parse(ns)?, self.public_keys(&[guest])?[0], may_read, time(expires)?).to_string())
+    /// Lets `guest` write to the namespace with this ID, if its first write comes before `expires`.
+    #[pyo3(signature = (ns, guest, *, expires, may_read = false))]
+    fn invite(&self, ns: &str, guest: &str, expires: f64, may_read: bool) -> PyResult<String> {
+        Ok(Invitation::sign(&self.0, parse(ns)?, self.public_keys(&[guest])?[0], may_read, time(expires)?)
+            .to_string())
     }
 
     /// Lets its bearer read the namespace with this ID until `expires`, at most an hour away.

@@ -18,7 +18,7 @@ pub struct Policy(pub PolicyTrail, pub keelway_client::ClosingState);
 impl Policy {
     #[getter]
     fn entries(&self) -> Vec<Entry> {
-        self.0.entries().iter().cloned().map(|entry| Entry(entry, None)).collect()
+        self.0.entries().iter().cloned().map(Entry).collect()
     }
 
     /// The owners and settings, as `keelway ns policy --json` prints them.

@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 
 /// A write that has a number.
 #[pyclass(frozen, module = "keelway")]
-pub struct Entry(pub format::Entry, pub Option<u64>);
+pub struct Entry(pub format::Entry);
 
 #[pymethods]
 impl Entry {
@@ -52,12 +52,6 @@ impl Entry {
     #[getter]
     fn keys(&self) -> Vec<String> {
         self.0.write.body.action.keys().iter().map(ToString::to_string).collect()
-    }
-
-    /// In a read with `latest`, how many entries were passed over just before this one.
-    #[getter]
-    fn skipped(&self) -> u64 {
-        self.1.unwrap_or(0)
     }
 
     fn __repr__(&self) -> String {
@@ -129,7 +123,7 @@ impl Source {
     /// The next entry, if it is in the page in hand.
     fn next_in_page(&self) -> Option<Entry> {
         let State::Open(reader) = &mut *self.state() else { return None };
-        reader.next_at_hand().map(|entry| Entry(entry, reader.skipped()))
+        reader.next_at_hand().map(Entry)
     }
 
     /// Waits until a page is in hand.

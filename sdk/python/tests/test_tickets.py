@@ -12,7 +12,7 @@ def test_a_ticket_lets_a_key_create_namespaces(tmp_path: Path) -> None:
     try:
         network.run("dev", "--detach", "--tickets")
         network.start()
-        issued = network.run("ticket", "issue", key.public, "--writes-until", "1d", "--key", "dev-operator")
+        issued = network.run("ticket", "issue", key.public, "--key", "dev-operator")
         with keelway.connect(network.urls, network.id, key=key) as client:
             with pytest.raises(keelway.NotYet, match="ticket"):
                 client.create("room")

@@ -1,17 +1,13 @@
 /**
  * All the namespaces of an app, read as one. The catalog is read beside them, so a follow takes up later ones too.
  * Each keeps its own order and its own place, and one that fails stops no other.
- *
- * The catalog has a place too, which is its size at the first read. All of a namespace that is listed after that is
- * owed to the reader, so a trim there is a failure, and so is a trim of the catalog past its place.
- * A recovery gives the catalog's numbers again, so after one that holds for every namespace that has no place.
  */
 
-import type { Catalog } from "./catalog.js";
-import { Feed, isRelative, type Place, printPlace, type Span } from "./feed.js";
+import { Feed, type Place, printPlace, type Span } from "./feed.js";
 import type { Entry } from "./format/page.js";
 import { ReadError } from "./outcome.js";
 import type { Access } from "./queries.js";
+import type { Reader } from "./reader.js";
 import { Rota } from "./rota.js";
 import type { Session } from "./session.js";
 
@@ -21,7 +17,6 @@ const BATCH = { bytes: 4 << 20, namespaces: 2048 };
 const RETRY_MS = { first: 100, longest: 10_000 };
 /** A new namespace is listed before its readers are granted, so a follow reports only this try's failure. */
 const REPORTED_TRY = 5;
-const FIRST: Place = { seq: 0, root: undefined };
 const CAN_PASS: ReadError["code"][] = [
   "no_namespace",
   "not_reader",
@@ -34,11 +29,11 @@ const CAN_PASS: ReadError["code"][] = [
 /** Verified entries of one or more namespaces, each in its own order. */
 export interface AppBatch {
   entries: Entry[];
-  /** By namespace, the places that they have moved. A start from the log's end is one, and may come with no entries. */
+  /** By namespace, the places that they have moved. A start at "last" or "next" is one, and may come with no entries. */
   cursors: Map<string, string>;
 }
 
-export interface Plan extends Pick<Span, "from" | "follow" | "timeoutMs" | "latestMs"> {
+export interface Plan extends Pick<Span, "from" | "follow" | "timeoutMs"> {
   access: Access;
   onError: (error: ReadError) => void;
 }
@@ -54,11 +49,23 @@ interface Part {
 }
 
 /** All of a namespace that comes later is new. */
-export const ofLater = (from: Span["from"]): Span["from"] => (isRelative(from) ? "earliest" : from);
+export const ofLater = (from: Span["from"]): Span["from"] =>
+  from === "last" || from === "next" ? "earliest" : from;
 
-type Began = Place & { ns: string };
+/** A payload as JSON, or nothing. */
+export function jsonOf(entry: Entry): unknown {
+  try {
+    return JSON.parse(entry.text);
+  } catch {
+    return undefined;
+  }
+}
 
-export const printBegan = (began: Began): string => printPlace(began.ns, began);
+/** The namespace that a catalog's entry lists. */
+export function listedBy(entry: Entry): string | undefined {
+  const ns = (jsonOf(entry) as { ns?: unknown } | null | undefined)?.ns;
+  return typeof ns === "string" && /^[0-9a-f]{64}$/i.test(ns) ? ns.toLowerCase() : undefined;
+}
 
 export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal */
@@ -71,31 +78,18 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private readonly starts = new Map<string, string>();
   private readonly parts = new Map<string, Part>();
   private readonly running = new Set<Part>();
-  /** @internal The catalog's place. A reader of one namespace has none. */
-  readonly began: Began | undefined;
-  /** @internal Whether the next batch gives that place. */
-  owesBegan = false;
-  /** The catalog's last entry that has been trimmed, or 0. */
-  private trimmed = 0;
-  /** The catalog's era. */
-  private era = 0;
-  private catalog: Catalog | undefined;
-  private listing: Promise<void> | undefined;
+  private catalog: Reader | undefined;
   private failure: Error | undefined;
 
   /** @internal It reads nothing before `seek`. A namespace in place of a catalog stands for an app of just that. */
   constructor(
     private readonly session: Session,
     private readonly plan: Plan,
-    source: string | { catalog: Catalog; size: number },
+    source: string | { catalog: Reader; size: number },
   ) {
     this.rota = new Rota(session.budget);
     if (typeof source === "string") this.listed.set(source, plan.from);
-    else {
-      const { catalog, size } = source;
-      [this.catalog, this.trimmed, this.era] = [catalog, catalog.trimmed, catalog.era];
-      this.began = { ns: catalog.ns, seq: size, root: undefined, era: catalog.era };
-    }
+    else void this.list((this.catalog = source.catalog), source.size);
   }
 
   /** Leaving the loop closes the reader. */
@@ -112,10 +106,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
   }
 
-  /** Text for `resume`, with a line for each namespace that has a place, and one for the catalog. */
+  /** Text for `resume`, with a line for each namespace that has a place. */
   cursor(): string {
-    const lines = [...this.places].map(([ns, place]) => printPlace(ns, place));
-    return lines.concat(this.began ? printBegan(this.began) : []).join("\n");
+    return [...this.places].map(([ns, place]) => printPlace(ns, place)).join("\n");
   }
 
   /** Ends the loop, even while it waits. */
@@ -139,26 +132,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
       this.stop(part);
       this.parts.delete(ns);
     }
-    const { began, trimmed } = this;
-    if (began && began.seq < trimmed && covers(began.ns) && !this.covers(began.ns))
-      this.report(new ReadError("trimmed", began.ns, { floor: trimmed + 1 }));
     [this.covers, this.places] = [
       covers,
       new Map([...this.places].filter(([ns]) => !covers(ns)).concat([...places])),
     ];
-    if (began) this.places.delete(began.ns);
-    // A trim or a recovery may have taken the listing of a namespace that has a place.
-    for (const [ns, { era = 0 }] of this.places)
-      if (trimmed > 0 || era < this.era) this.listed.set(ns, FIRST);
     for (const ns of this.listed.keys()) this.open(ns);
-    this.listing ??= this.catalog && this.list(this.catalog);
-  }
-
-  /** @internal The next `seek` takes up what has been listed since the catalog was last read. */
-  async listAgain(catalog: Catalog): Promise<void> {
-    this.catalog?.close();
-    await this.listing;
-    [this.catalog, this.trimmed, this.era, this.listing] = [catalog, catalog.trimmed, catalog.era, undefined];
   }
 
   /** @internal All that has come. */
@@ -187,19 +165,19 @@ export class AppReader implements AsyncIterable<AppBatch> {
         this.failed(ns, part, error as Error);
       }
     }
-    if (cursors.size === 0) return this.failure && this.take();
-    if (this.owesBegan) cursors.set(this.began!.ns, printBegan(this.began!));
-    this.owesBegan = false;
-    return { entries: pages.flat(), cursors };
+    if (cursors.size > 0) return { entries: pages.flat(), cursors };
+    return this.failure && this.take();
   }
 
-  private async list(catalog: Catalog): Promise<void> {
-    const later = ofLater(this.plan.from) === "earliest" ? FIRST : this.plan.from;
+  private async list(catalog: Reader, sizeAtStart: number): Promise<void> {
     try {
-      for await (const { ns, seq } of catalog.listings) {
-        const isOld = seq <= this.began!.seq && this.began!.era! >= this.era;
-        if (!this.listed.has(ns)) this.listed.set(ns, isOld ? this.plan.from : later);
-        this.open(ns);
+      for await (const entries of catalog.batches()) {
+        for (const entry of entries) {
+          const ns = listedBy(entry);
+          if (ns === undefined || this.listed.has(ns)) continue;
+          this.listed.set(ns, entry.seq <= sizeAtStart ? this.plan.from : ofLater(this.plan.from));
+          this.open(ns);
+        }
       }
     } catch (error) {
       this.failure = error as Error;
@@ -209,24 +187,24 @@ export class AppReader implements AsyncIterable<AppBatch> {
   }
 
   private open(ns: string): void {
-    if (!this.covers(ns) || this.parts.has(ns) || ns === this.began?.ns) return;
+    if (!this.covers(ns) || this.parts.has(ns)) return;
     const part = { failures: 0 };
     this.parts.set(ns, part);
     this.start(ns, part);
   }
 
   private start(ns: string, part: Part): void {
-    const { access, follow, timeoutMs, latestMs } = this.plan;
+    const { access, follow, timeoutMs } = this.plan;
     const [place, start] = [this.places.get(ns), this.listed.get(ns)!];
-    const from = place ?? (start === "earliest" && !part.isTrimmed ? FIRST : start);
+    const from = place ?? (start === "earliest" && !part.isTrimmed ? { seq: 0, root: undefined } : start);
     const floor = place && !place.isAhead ? { era: place.era!, size: place.seq } : undefined;
-    const span = { from, floor, to: Infinity, follow, wait: false, timeoutMs, latestMs };
+    const span = { from, floor, to: Infinity, follow, wait: false, timeoutMs };
     const feed = new Feed(this.session.queries, ns, access, span, this.rota);
     this.running.add(Object.assign(part, { feed, hasStarted: false }));
     feed.start().then(
       () => {
         if (part.feed !== feed) return;
-        if (isRelative(from)) {
+        if (from === "last" || from === "next") {
           this.places.set(ns, feed.place);
           this.starts.set(ns, printPlace(ns, feed.place));
         }
@@ -262,14 +240,10 @@ export class AppReader implements AsyncIterable<AppBatch> {
       part.timer = setTimeout(() => this.start(ns, part), waitMs);
       this.running.add(part);
     }
-    // A namespace that is listed and not created yet will all be new.
-    if (error.code === "no_namespace") this.listed.set(ns, ofLater(this.listed.get(ns)!));
-    else if (!goesOn || part.failures === REPORTED_TRY) this.report(error);
-  }
-
-  private report(error: ReadError): void {
     try {
-      this.plan.onError(error);
+      // A namespace that is listed and not created yet will all be new.
+      if (error.code === "no_namespace") this.listed.set(ns, ofLater(this.listed.get(ns)!));
+      else if (!goesOn || part.failures === REPORTED_TRY) this.plan.onError(error);
     } catch (thrown) {
       this.failure = thrown as Error;
     }

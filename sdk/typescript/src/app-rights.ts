@@ -1,20 +1,11 @@
 /** An app's roles and bans, and the entries that bring them to one of its namespaces. */
 
-import { ownersIn } from "./catalog.js";
 import type { Entry } from "./format/page.js";
 import { grantOf, settingsOf } from "./format/settings.js";
 import { type Change, LIMITS, type Role } from "./format/types.js";
 
 const changesOf = ({ write: { action } }: Entry): Change[] =>
   action.kind === "data" ? [] : action.kind === "create" ? action.policy.changes : [action.change];
-
-const signedIn = (policy: Entry[]): (readonly [signer: string, change: Change])[] =>
-  policy.flatMap((entry) => changesOf(entry).map((change) => [entry.signer, change] as const));
-
-const givenBy = (change: Change): Role[] =>
-  change.kind === "grant" ? [change.role] : change.kind === "grant_roles" ? change.roles : [];
-
-const mayInvite = (roles: Role[]): boolean => roles.includes("inviter") || roles.includes("admin");
 
 /** The keys of each kind, in lists that fit one entry. */
 function* inLists(all: [key: string, kind: string][]): Generator<[kind: string, keys: string[]]> {
@@ -30,63 +21,43 @@ export class Rights {
   private readonly roles = new Map<string, Role[]>();
   /** Whether the app has ever had an inviter or an admin, and so its namespaces take its invitations. */
   private invites = false;
-  private readonly owners: string[] = [];
 
   constructor(
     private readonly catalog: string,
     policy: Entry[],
   ) {
-    // An inviter of the catalog can grant any key there, and so revoke it. That must not take away a role that
-    // the owners gave.
-    const changes = policy.flatMap(changesOf);
-    const granted = new Set(changes.flatMap((change) => (change.kind === "app_grant" ? change.keys : [])));
-    const admins = new Set<string>();
-    for (const entry of policy) {
-      this.owners = ownersIn(entry) ?? this.owners;
-      for (const change of changesOf(entry)) {
-        if ("keys" in change && givenBy(change).includes("admin"))
-          change.keys.forEach((key) => admins.add(key));
-        if (change.kind !== "revoke") continue;
-        const { grants } = change;
-        const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
-        const isByChief = this.owners.includes(entry.signer) || admins.has(entry.signer);
-        for (const key of change.keys.filter((key) => isByChief || !granted.has(key)))
-          this.bans.set(key, Math.min(trusted, this.bans.get(key) ?? Infinity));
-      }
+    for (const change of policy.flatMap(changesOf)) {
+      if (change.kind !== "revoke") continue;
+      const { grants } = change;
+      const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
+      for (const key of change.keys) this.bans.set(key, Math.min(trusted, this.bans.get(key) ?? Infinity));
     }
     for (const entry of policy) for (const change of changesOf(entry)) this.takeGrant(entry, change);
   }
 
   private takeGrant({ seq, signer, write: { signers } }: Entry, change: Change): void {
     if (change.kind !== "app_grant") return;
-    this.invites ||= mayInvite(change.roles);
+    this.invites ||= change.roles.includes("inviter") || change.roles.includes("admin");
     const isByOne = signers.kind === "key" || signers.shares.length === 1;
     if (isByOne && (this.bans.get(signer) ?? Infinity) < seq) return;
-    // This is how an owner's first invitation makes it an inviter, which it is only while it is an owner.
-    const isOwn = isByOne && change.keys.join() === signer && change.roles.join() === "inviter";
-    if (isOwn && !this.owners.includes(signer)) return;
     for (const key of change.keys.filter((key) => !this.bans.has(key)))
       this.roles.set(key, [...new Set([...(this.roles.get(key) ?? []), ...change.roles])].sort());
   }
 
   /**
    * The changes that a namespace with these policy entries lacks, in the order in which they must land.
-   * What it has had once is not given again, so that a repeat undoes no later change. Only grants by the
-   * owners and by `giver` count, since those of others can fall.
+   * What it has had once is not given again, so that a repeat undoes no later change.
    */
-  missing(giver: string, policy: Entry[]): Change[] {
+  missing(policy: Entry[]): Change[] {
     const [bans, roles] = [new Map(this.bans), new Map(this.roles)];
-    const owners = policy.reduce<string[]>((before, entry) => ownersIn(entry) ?? before, []);
-    let { invites } = this;
-    for (const [signer, change] of signedIn(policy)) {
-      const lasts = signer === giver || owners.includes(signer);
+    const { action } = policy[0]!.write;
+    let [owners, invites] = [action.kind === "create" ? action.policy.owners.keys : [], this.invites];
+    for (const change of policy.flatMap(changesOf)) {
+      if ("owners" in change) owners = change.owners.keys;
       if (change.kind === "revoke")
-        for (const key of change.keys) {
-          if (change.grants.kind === "fall" || bans.get(key) !== 0) bans.delete(key);
-          roles.delete(key);
-        }
-      if (lasts && (change.kind === "grant" || change.kind === "grant_roles")) {
-        const given = givenBy(change);
+        for (const key of change.keys) [bans, roles].forEach((all) => all.delete(key));
+      if (change.kind === "grant" || change.kind === "grant_roles") {
+        const given = change.kind === "grant" ? [change.role] : change.roles;
         for (const key of change.keys.filter((key) => roles.has(key)))
           roles.set(
             key,

@@ -7,14 +7,13 @@
 
 import pLimit from "p-limit";
 import { Rights } from "./app-rights.js";
-import { readCatalog } from "./catalog.js";
 import type { Client } from "./client.js";
 import { parseKey } from "./format/printed.js";
 import { inOrder } from "./format/settings.js";
 import { LIMITS, type Role } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { invite, type Terms } from "./key.js";
-import { ReadError, saved } from "./outcome.js";
+import { saved } from "./outcome.js";
 
 /** One policy may be tens of megabytes. */
 const IN_FLIGHT = 64;
@@ -51,18 +50,17 @@ export class App {
     await this.inEach((ns) => this.complete(ns, rights));
   }
 
-  /** Bars keys from the catalog and all that it lists, later ones too. It then throws if listings have been trimmed. */
+  /** Bars keys from the catalog and all the app's namespaces, later ones too. */
   async revoke(
     keys: string | string[],
     { grants = "stand" }: { grants?: "stand" | "fall" } = {},
   ): Promise<void> {
     const revoke = (ns: string) => this.client.revoke(ns, keys, { ...this.as, grants: { kind: grants } });
     saved(await revoke(this.catalog));
-    const trimmed = await this.inEach(async (ns) => {
+    await this.inEach(async (ns) => {
       const written = await revoke(ns);
       if (written.outcome !== "refused" || written.reason !== "deleted") saved(written);
     });
-    if (trimmed > 0) throw new ReadError("trimmed", this.catalog, { floor: trimmed + 1 });
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
@@ -72,29 +70,28 @@ export class App {
 
   /** The catalog's last entry that has been trimmed, or 0. */
   private async trimmed(): Promise<number> {
-    const catalog = await readCatalog(this.client, this.catalog, this.as);
-    catalog.close();
-    return catalog.trimmed;
+    const reader = await this.client.read(this.catalog, { ...this.as, from: "earliest" });
+    reader.close();
+    return parseInt(reader.cursor().split(":")[1]!);
   }
 
   private async rights(): Promise<Rights> {
     return new Rights(this.catalog, await this.client.policy(this.catalog, this.as));
   }
 
-  /** A namespace that fails holds up no other. Returns the catalog's last entry that has been trimmed, or 0. */
-  private async inEach(work: (ns: string) => Promise<void>): Promise<number> {
-    const [listed, inTurn] = [new Set<string>(), pLimit(IN_FLIGHT)];
-    const { listings, trimmed } = await readCatalog(this.client, this.catalog, this.as);
-    for await (const { ns } of listings) listed.add(ns);
-    const others = [...listed].filter((ns) => ns !== this.catalog);
+  /** A namespace that fails holds up no other. */
+  private async inEach(work: (ns: string) => Promise<void>): Promise<void> {
+    const [listed, inTurn] = [new Set<string | undefined>(), pLimit(IN_FLIGHT)];
+    for await (const { text } of await this.client.read(this.catalog, { ...this.as, from: "earliest" }))
+      listed.add(listedBy(text));
+    const others = [...listed].filter((ns) => ns !== undefined).filter((ns) => ns !== this.catalog);
     for (const result of await Promise.allSettled(others.map((ns) => inTurn(work, ns))))
       if (result.status === "rejected") throw result.reason;
-    return trimmed;
   }
 
   private async complete(ns: string, rights: Rights): Promise<void> {
     if (ns === this.catalog) return;
-    for (const change of rights.missing(this.as.key.public, await this.client.policy(ns, this.as))) {
+    for (const change of rights.missing(await this.client.policy(ns, this.as))) {
       const written = await this.client.change(ns, change, this.as);
       const refusal = written.outcome === "refused" && written.reason;
       if (refusal === "deleted") return;
@@ -102,5 +99,15 @@ export class App {
       if (refusal === "names_revoked_key") return this.complete(ns, rights);
       saved(written);
     }
+  }
+}
+
+/** The namespace that a catalog's entry lists, if it lists one. */
+export function listedBy(text: string): string | undefined {
+  try {
+    const { ns } = JSON.parse(text) as { ns: unknown };
+    return typeof ns === "string" && /^[0-9a-f]{64}$/i.test(ns) ? ns.toLowerCase() : undefined;
+  } catch {
+    return undefined;
   }
 }

@@ -1,7 +1,6 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
 import { AppReader, ofLater, type Plan } from "./app-reader.js";
-import { readCatalog } from "./catalog.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
@@ -13,7 +12,7 @@ import { changeFor, grantOf, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
-import { isRelative, type Landmark, type Span } from "./feed.js";
+import type { Span } from "./feed.js";
 import { GroupLog, type Lag } from "./group/log.js";
 import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
@@ -73,9 +72,7 @@ export interface AccessOptions {
 
 export interface ReadOptions extends AccessOptions {
   /** The first entry: 1 by default. `earliest` passes over what was trimmed, and `next` is the one after the last. */
-  from?: number | Landmark;
-  /** Makes it a follow that gives only the newest data entry, at most once in so many milliseconds. */
-  latestMs?: number;
+  from?: number | "earliest" | "last" | "next";
   /** The last entry wanted. */
   to?: number;
   /** Goes on past the present end. */
@@ -88,12 +85,9 @@ export interface ReadOptions extends AccessOptions {
   savedAs?: string;
 }
 
-export interface AppOptions extends Pick<
-  ReadOptions,
-  "key" | "timeoutMs" | "follow" | "resume" | "latestMs"
-> {
-  /** Where a namespace with no place starts. A start from the end holds only for those that are listed now, and only without `resume`. */
-  from?: Landmark;
+export interface AppOptions extends Pick<ReadOptions, "key" | "timeoutMs" | "follow" | "resume"> {
+  /** Where a namespace with no place starts. `last` and `next` hold only for those that are listed now, and only without `resume`. */
+  from?: "earliest" | "last" | "next";
   /** Is told of each namespace that cannot be read. The default is `console.warn`. If it throws, the loop does. */
   onError?: (error: ReadError) => void;
 }
@@ -273,27 +267,14 @@ export class Client {
 
   /** Reads one namespace or several, with no gap or repeat. Resolves once the range is fixed. Throws `ReadError`. */
   async read(ns: string | string[], options: ReadOptions = {}): Promise<Reader> {
-    const {
-      from = 1,
-      to = Infinity,
-      follow = false,
-      wait = false,
-      resume = "",
-      savedAs,
-      latestMs,
-    } = withLatest(options);
+    const { from = 1, to = Infinity, follow = false, wait = false, resume = "", savedAs } = options;
     const isNumber = (seq: unknown) => Number.isSafeInteger(seq) && (seq as number) >= 0;
     if (
-      !(
-        isNumber(from) ||
-        from === "earliest" ||
-        isRelative(from) ||
-        (from instanceof Date && !isNaN(+from))
-      ) ||
+      !(isNumber(from) || from === "earliest" || from === "last" || from === "next") ||
       !(isNumber(to) || to === Infinity)
     ) {
       throw new RangeError(
-        '`from` and `to` are whole numbers, and `from` may be a Date, "earliest", "last", "last-data" or "next"',
+        '`from` and `to` are whole numbers, and `from` may be "earliest", "last" or "next"',
       );
     }
     const { store } = this.options;
@@ -315,7 +296,6 @@ export class Client {
         to,
         follow,
         wait,
-        latestMs,
         timeoutMs: this.timeout(options),
       });
     }
@@ -324,16 +304,12 @@ export class Client {
 
   /** Reads every namespace that an app's catalog lists, in batches. A follow takes up later ones too. */
   async readApp(app: string, options: AppOptions = {}): Promise<AppReader> {
-    options = withLatest(options);
     const [places, { from = "earliest" }] = [parseCursor(options.resume ?? "", "the cursor"), options];
     const reader = await this.appReader(
       { ns: this.id(app), isApp: true },
       options,
       places.size > 0 ? ofLater(from) : from,
     );
-    const began = places.get(reader.began!.ns);
-    Object.assign(reader.began!, began);
-    reader.owesBegan = !began;
     reader.seek(() => true, places);
     return reader;
   }
@@ -423,7 +399,7 @@ export class Client {
     options: AppOptions,
     from: Plan["from"],
   ): Promise<AppReader> {
-    const { key, timeoutMs, follow = false, latestMs } = options;
+    const { key, timeoutMs, follow = false } = options;
     const { lastSeq: size } = await this.head(ns, options);
     if (size === 0) throw new ReadError("no_namespace", ns);
     const onError = (error: ReadError) => {
@@ -431,15 +407,10 @@ export class Client {
       if (!isApp) throw error;
       (options.onError ?? console.warn)(error);
     };
-    const plan = {
-      from,
-      follow,
-      latestMs,
-      onError,
-      access: this.access(options),
-      timeoutMs: this.timeout(options),
-    };
-    const source = isApp ? { catalog: await readCatalog(this, ns, { key, timeoutMs, follow }), size } : ns;
+    const plan = { from, follow, onError, access: this.access(options), timeoutMs: this.timeout(options) };
+    const source = isApp
+      ? { catalog: await this.read(ns, { key, timeoutMs, follow, from: "earliest" }), size }
+      : ns;
     return new AppReader(this.session, plan, source);
   }
 
@@ -524,11 +495,3 @@ function dataAction(data: string | Uint8Array, invitation: Invitation | null): A
 
 /** Connects to the first of `options.urls` that answers for `options.network`. */
 export const connect = (options: Options): Promise<Client> => Client.connect(options);
-
-/** A read of the latest entries is a follow, and by default starts at the present one. */
-function withLatest<T extends ReadOptions>(options: T): T {
-  const { latestMs, to = Infinity, from = "last-data" } = options;
-  if (latestMs === undefined) return options;
-  if (!(latestMs >= 0) || to !== Infinity) throw new RangeError("`latestMs` is 0 or more, and takes no `to`");
-  return { ...options, from, follow: true };
-}

@@ -19,7 +19,7 @@ export interface Reading {
 export interface Listener {
   /** The node has shown that it serves this network. */
   greeted(connection: Connection, reading: Reading, directory: Directory): void;
-  reply(connection: Connection, reply: Reply, bytes: number): void;
+  reply(reply: Reply, bytes: number): void;
   lost(connection: Connection, why: string, wasLie: boolean): void;
 }
 
@@ -41,7 +41,7 @@ export class Connection {
     private readonly listener: Listener,
   ) {
     try {
-      this.open(dial(socketUrl(target.url, target.isVisit)!, LIMITS.messageBytes, target.turns++));
+      this.open(dial(socketUrl(target.url)!, LIMITS.messageBytes, target.turns++));
     } catch (error) {
       // A browser refuses some URLs at once, such as a `ws://` one on an HTTPS page.
       queueMicrotask(() => this.lose(describe(error)));
@@ -87,7 +87,7 @@ export class Connection {
 
   private receive(reply: Reply, bytes: number): void {
     if (this.isGreeted) {
-      this.listener.reply(this, reply, bytes);
+      this.listener.reply(reply, bytes);
     } else if (reply.kind === "hello") {
       this.hello(reply);
     } else if (reply.kind === "founding" && this.reading) {
@@ -98,8 +98,8 @@ export class Connection {
   }
 
   private hello({ version, network, time }: ReplyOf<"hello">): void {
-    if (version > VERSION) {
-      return this.lose(`the node needs version ${version}, and this client knows ${VERSION}: upgrade it`);
+    if (version !== VERSION) {
+      return this.lose(`the node speaks version ${version} and this client ${VERSION}: upgrade the older`);
     }
     if (network !== this.network) return this.lose(`the node belongs to another network, ${network}`);
     this.reading = { time, askedAt: this.dialledAt, heardAt: performance.now() };

@@ -14,9 +14,7 @@ import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, sharedEntries } from "./policy.js";
-import type { Access, Queries, Question } from "./queries.js";
-import { Sampler } from "./sampler.js";
-import { search } from "./search.js";
+import type { Access, Queries } from "./queries.js";
 import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
@@ -30,8 +28,6 @@ const HELD_BYTES = 8 << 20;
 const HELD_PAGES = 1024;
 /** How often a namespace that does not exist yet is asked for. */
 const POLL_MS = 500;
-/** How often a follow that waits for its time asks again, since clocks drift apart. */
-const CLOCK_POLL_MS = 10_000;
 
 /** A place in a namespace: the last entry read, and the root up to it. */
 export interface Place {
@@ -49,16 +45,8 @@ export function printPlace(ns: string, { seq, root, era, isAhead }: Place): stri
   return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}` : ""}`;
 }
 
-/** A start that is found in the log. */
-export type Landmark = "earliest" | "last" | "last-data" | "next" | Date;
-
-/** Whether a start counts from the log's end, so that a later read would start elsewhere. */
-export const isRelative = (from: unknown): boolean =>
-  from === "last" || from === "last-data" || from === "next";
-
 export interface Span {
-  from: Place | Landmark;
-  latestMs?: number | undefined;
+  from: Place | "earliest" | "last" | "next";
   /** What a cursor says the namespace has reached. */
   floor: Height | undefined;
   to: number;
@@ -119,8 +107,6 @@ export class Feed {
   /** Withdraws the follow, or the first read. */
   private withdraw: (() => void) | undefined;
   private failure: Error | undefined;
-  private follow: Question<Extract<Query, { kind: "follow" | "follow_latest" }>> | undefined;
-  private readonly sampler: Sampler | undefined;
 
   constructor(
     private readonly queries: Queries,
@@ -130,17 +116,7 @@ export class Feed {
     private readonly owner: Owner,
   ) {
     this.to = span.to;
-    const { from, latestMs } = span;
-    this.mayMove =
-      latestMs === undefined && from !== "next" && (typeof from === "string" || from instanceof Date);
-    if (latestMs === undefined) return;
-    this.sampler = new Sampler(latestMs, {
-      fetch: (from, limit) => this.fetch(from, limit, Infinity),
-      ask: () => queries.askLatest(this.follow!),
-      wake: () => owner.wake(this),
-      blame: () => queries.link.leave("the node kept entries back"),
-      fail: (error) => this.fail(error),
-    });
+    this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
   get isDone(): boolean {
@@ -156,71 +132,32 @@ export class Feed {
     const { follow, wait } = this.span;
     let { from } = this.span;
     // All of a namespace that does not exist yet is new. Only a read gets a head that proves it absent.
-    if (isRelative(from) && follow && wait && (await this.open(false)).head.size === 0)
+    if ((from === "next" || from === "last") && follow && wait && (await this.open(false)).head.size === 0)
       from = from === "next" ? { seq: 0, root: undefined } : "earliest";
     let page: OpenPage;
     const { floor } = this.span;
     const isOutlived = ({ era }: OpenPage) => floor !== undefined && floor.size > 0 && floor.era < era;
-    for (;;) {
-      page = await this.open(follow);
-      const isAbsent = page.head.size === 0 && !isOutlived(page);
-      const earlyMs = follow && from instanceof Date ? from.getTime() - page.head.time : 0;
-      if (!isAbsent && earlyMs <= 0) break;
-      this.follow = undefined;
+    while ((page = await this.open(follow)).head.size === 0 && !isOutlived(page)) {
       this.withdraw?.();
-      if (isAbsent && !wait) throw new ReadError("no_namespace", this.ns);
-      await new Promise((resolve) =>
-        setTimeout(resolve, isAbsent ? POLL_MS : Math.min(earlyMs, CLOCK_POLL_MS)),
-      );
+      if (!wait) throw new ReadError("no_namespace", this.ns);
+      await new Promise((resolve) => setTimeout(resolve, POLL_MS));
     }
     const { size } = page.head;
     this.throwIfFailed();
+    const { seq, root } =
+      typeof from === "object"
+        ? from
+        : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
     this.era = page.era;
-    const { seq, root } =
-      from === "last-data" || from instanceof Date
-        ? await this.find(from, Math.min(size, this.to))
-        : typeof from === "object"
-          ? // A sampler will not read the next entry, by whose page a root is checked.
-            { seq: from.seq, root: this.sampler ? undefined : from.root }
-          : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     this.place = isOutlived(page)
       ? { seq, root, era: floor!.era }
-      : {
-          seq,
-          root: root ?? (this.sampler ? undefined : rootIn(page, seq)),
-          era: page.era,
-          isAhead: seq > size,
-        };
+      : { seq, root: root ?? rootIn(page, seq), era: page.era, isAhead: seq > size };
     if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
     this.measure(page);
     this.hold(page);
     await this.weighing;
     if (isOutlived(page)) this.throwIfFailed();
-  }
-
-  /** The place before the entry that a search finds, or else `end`. */
-  private async find(goal: "last-data" | Date, end: number): Promise<Place> {
-    let seq = end;
-    await this.owner.inTurn(async () => {
-      const found = await search(goal, 0, end, (from, limit) => this.fetch(from, limit, this.span.timeoutMs));
-      if (found) seq = found.entry.seq - 1;
-      if (goal === "last-data") this.sampler?.offer(found);
-    });
-    return { seq, root: undefined };
-  }
-
-  /** Reads a range for a search. It is withdrawn with the others. */
-  private fetch(from: number, limit: number, timeoutMs: number): Promise<OpenPage> {
-    const [{ ns, access }, query] = [this, this.range(from, limit)];
-    const range: Ask = { first: from, last: from + limit - 1, release: () => {} };
-    return new Promise<OpenPage>((answer, fail) => {
-      this.throwIfFailed();
-      this.asked.add(range);
-      range.cancel = this.queries.start({ ns, query, access, timeoutMs, answer, fail });
-    })
-      .catch((error: Error) => Promise.reject(this.failure ?? error))
-      .finally(() => this.asked.delete(range));
   }
 
   /** Moves the start past what was trimmed, so that no cursor names a place that cannot be resumed. */
@@ -242,7 +179,6 @@ export class Feed {
 
   /** The entries that come next, if they are here. Otherwise it asks for them. */
   next(): Batch | undefined {
-    if (this.sampler) return this.sample(this.sampler);
     while (!this.weighing && this.held[0] && this.held[0].first <= this.place.seq + 1) {
       const page = this.held.shift()!;
       const { seq, root } = this.place;
@@ -267,14 +203,6 @@ export class Feed {
     return undefined;
   }
 
-  private sample(sampler: Sampler): Batch | undefined {
-    this.throwIfFailed();
-    const found = this.weighing ? undefined : sampler.next(this.place.seq);
-    if (!found) return undefined;
-    this.place = { seq: found.entry.seq, root: undefined, era: found.page.era };
-    return { page: found.page, entries: [found.entry] };
-  }
-
   close(): void {
     this.fail(new ReadError("stopped", this.ns));
     this.dropHeld();
@@ -286,7 +214,6 @@ export class Feed {
 
   private dropHeld(): void {
     this.held = [];
-    this.sampler?.reset();
     this.count(-this.heldBytes);
   }
 
@@ -298,7 +225,7 @@ export class Feed {
     const timeoutMs = wait ? Infinity : this.span.timeoutMs;
     if (!follow) {
       // Without room in the budget, only the head is asked for.
-      const seq = typeof from === "object" && "seq" in from ? from.seq : undefined;
+      const seq = typeof from === "object" ? from.seq : undefined;
       const limit =
         seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, this.to - seq));
       const query = { kind: "read", from: limit > 0 ? seq! + 1 : 1, limit } as const;
@@ -309,23 +236,22 @@ export class Feed {
     }
     return new Promise((resolve, reject) => {
       let isLive = false;
-      const follow: typeof this.follow = {
+      this.withdraw = this.queries.start({
         ns,
-        query: { kind: this.sampler ? "follow_latest" : "follow" },
+        query: { kind: "follow" },
         access,
         timeoutMs,
         floor,
         mayWait: wait,
-        answer: (page, isAudit) => {
-          if (isLive) this.hold(page, isAudit);
+        answer: (page) => {
+          if (isLive) this.hold(page);
           isLive ||= page.head.size > 0;
           resolve(page);
         },
-        fail: (error) => (isLive && this.follow === follow ? this.fail(error) : reject(error)),
+        fail: (error) => (isLive ? this.fail(error) : reject(error)),
         hasRoom: () => share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
         grow: (height) => this.grow(height),
-      };
-      this.withdraw = this.queries.start((this.follow = follow));
+      });
     });
   }
 
@@ -374,10 +300,9 @@ export class Feed {
       });
   }
 
-  private hold(page: OpenPage, isAudit = false): void {
+  private hold(page: OpenPage): void {
     if (page.era < this.era) return;
     this.grow({ era: page.era, size: page.head.size });
-    if (this.sampler) return this.sampler.take(page, isAudit);
     // An empty page ahead of the feed proves nothing that the pages before it won't.
     const isUseful = page.entries.length > 0 || (page.first <= this.place.seq + 1 && this.held.length === 0);
     if (isUseful) {

@@ -4,8 +4,6 @@
  * A node is left at once when it closes the connection or is caught in a lie. One that is silent or keeps
  * a request waiting is only suspected: other nodes are dialled, and it is left when one of them answers
  * before it does. So a slow link or a paused program costs a spare dial, and nothing that was under way.
- *
- * A node that another hints at is dialled in the same way, and takes over once it has greeted and no answer is owed.
  */
 
 import { Connection, describe, type Listener, type Reading } from "./connection.js";
@@ -13,7 +11,7 @@ import type { Directory } from "./format/directory.js";
 import { ProofError } from "./format/tree.js";
 import type { Reply, Request } from "./format/types.js";
 import { Pace } from "./pace.js";
-import { Target, Urls } from "./urls.js";
+import { Urls } from "./urls.js";
 import { Owed, Watch } from "./watch.js";
 
 const TICK_MS = 50;
@@ -25,12 +23,7 @@ const DIAL_WITHIN_MS = 20_000;
 const LAST_CHANCE_MS = 10_000;
 /** Each node in a row that is left for stalling doubles the time that the next gets, so many times at most. */
 const DOUBLINGS = 4;
-/** A visit to a node that was hinted at is given up after this long, and no other begins sooner. */
-const VISIT_MS = 5000;
-/** After a move, no hint is taken for this long. So the client does not keep returning to a node that fails it. */
-const SETTLES_MS = 60_000;
 
-const MOVED = "another node was asked for";
 const SILENT = "the node did not answer in time";
 const STALLING = "the node kept a request waiting too long";
 
@@ -58,9 +51,6 @@ export class Link {
   /** What the node in use is suspected of. */
   private suspicion: string | undefined;
   private readonly dialling = new Set<Connection>();
-  private visit: { connection: Connection; reading?: Reading } | undefined;
-  /** When the visit ends, and the next may begin. */
-  private visitUntil = 0;
   private nextDialAt = 0;
   private stalls = 0;
   private lastTag = 0;
@@ -71,18 +61,10 @@ export class Link {
   private isClosed = false;
 
   private readonly listener: Listener = {
-    greeted: (connection, reading, directory) => {
-      if (connection === this.visit?.connection) this.visit.reading = reading;
-      // The suspect may have answered since the last tick.
-      else if (!this.current || this.judge(performance.now())) this.takeUp(connection, reading, directory);
-    },
-    reply: (connection, reply, bytes) => {
-      if (connection === this.visit?.connection) this.endVisit();
-      else this.receive(reply, bytes);
-    },
+    greeted: (connection, reading, directory) => this.greeted(connection, reading, directory),
+    reply: (reply, bytes) => this.receive(reply, bytes),
     lost: (connection, why, wasLie) => {
-      if (connection === this.visit?.connection) this.endVisit();
-      else if (connection !== this.current?.connection) this.dialFailed(connection, why);
+      if (connection !== this.current?.connection) this.dialFailed(connection, why);
       else if (wasLie) this.blame(why);
       else this.leave(why, true);
     },
@@ -150,44 +132,16 @@ export class Link {
     this.dial();
   }
 
-  /** The node in use says that the one at `url` would carry this client's writes more cheaply. */
-  hint(url: string): void {
-    if (performance.now() < this.visitUntil || url === this.url || !this.urls.mayVisit(url)) return;
-    this.endVisit();
-    this.visit = {
-      connection: new Connection(new Target(url, true), this.network, this.directory, this.listener),
-    };
-    this.visitUntil = performance.now() + VISIT_MS;
-  }
-
   close(): void {
     this.isClosed = true;
     clearInterval(this.ticker);
-    this.endVisit();
     this.stopDialling();
     this.current?.connection.close();
     this.current = undefined;
     this.epoch++;
   }
 
-  private endVisit(): void {
-    this.visit?.connection.close();
-    this.visit = undefined;
-  }
-
-  /** Moves to the visited node, if that has greeted and nothing would be sent twice. */
-  private move(now: number, owed: Owed): void {
-    if (now >= this.visitUntil) this.endVisit();
-    if (!this.visit?.reading || owed.since < Infinity || owed.isFollowing) return;
-    const { connection, reading } = this.visit;
-    this.visit = undefined;
-    this.visitUntil = now + SETTLES_MS;
-    this.drop(MOVED);
-    this.takeUp(connection, reading, this.directory);
-  }
-
   private drop(why: string): void {
-    this.endVisit();
     if (!this.current) return;
     const { connection } = this.current;
     connection.close();
@@ -229,7 +183,9 @@ export class Link {
     this.nextDialAt = 0;
   }
 
-  private takeUp(connection: Connection, reading: Reading, directory: Directory): void {
+  private greeted(connection: Connection, reading: Reading, directory: Directory): void {
+    // The suspect may have answered since the last tick.
+    if (this.current && !this.judge(performance.now())) return;
     this.dialling.delete(connection);
     this.stopDialling();
     connection.target.restsUntil = 0;
@@ -298,7 +254,6 @@ export class Link {
     this.suspicion = silenceMs > 0 ? SILENT : isStalling ? STALLING : undefined;
     if (!this.suspicion) this.stopDialling();
     else if (silenceMs > LAST_CHANCE_MS) this.drop(SILENT);
-    if (!this.suspicion) this.move(now, owed);
     return !this.current || this.suspicion !== undefined;
   }
 }

@@ -68,8 +68,7 @@ export class Pace {
     return Math.max(SHORTEST_LIMIT_MS, MARGIN * this.slowestMs);
   }
 
-  /** The slowest recent round trip. */
-  get slowestMs(): number {
+  private get slowestMs(): number {
     return this.slowest.ms / 2 ** ((performance.now() - this.slowest.at) / FADE_MS);
   }
 }

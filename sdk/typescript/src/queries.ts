@@ -8,7 +8,6 @@ import { Agreement } from "./agreement.js";
 import type { Clock } from "./clock.js";
 import { eraOf } from "./format/decree.js";
 import { checkHead } from "./format/directory.js";
-import { Received } from "./format/latest.js";
 import { lastOf, OpenPage } from "./format/page.js";
 import { ProofError } from "./format/tree.js";
 import type { Decline, Page, Query, ReplyOf, Token } from "./format/types.js";
@@ -57,7 +56,6 @@ export interface Answers {
   read_on: OpenPage;
   fill: OpenPage;
   follow: OpenPage;
-  follow_latest: OpenPage;
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
   locate_after: ReplyOf<"located">;
@@ -82,7 +80,7 @@ export interface Question<Q extends Query = Query> {
   /** Called with the time that a node names as it turns the question away. */
   told?: ((time: number) => void) | undefined;
   /** Called once, or for a follow with each head and live page. */
-  answer(answer: Answers[Q["kind"]], isAudit?: boolean): void;
+  answer(answer: Answers[Q["kind"]]): void;
   fail(error: Error): void;
   /** For a follow: whether it would keep a live page, and the height that it learns if not. */
   hasRoom?(): boolean;
@@ -109,7 +107,6 @@ interface OpenQuery {
   isGranted?: boolean;
   /** For a follow: whether a node's word that the namespace is absent is being checked. */
   isChecking?: boolean;
-  received?: Received;
   heardAt: number;
   /** When the last page came that it had to wait for. */
   turnAt?: number;
@@ -159,7 +156,7 @@ export class Queries {
       doubt: "timeout",
     };
     this.open.set(open.tag, open);
-    if (isFollow(query)) this.follows.set(ns, (this.follows.get(ns) ?? new Set()).add(open));
+    if (query.kind === "follow") this.follows.set(ns, (this.follows.get(ns) ?? new Set()).add(open));
     if (this.isClosed) this.end(open, new ReadError("stopped", ns));
     else this.send(open);
     return () => this.end(open, new ReadError("stopped", ns));
@@ -167,26 +164,6 @@ export class Queries {
 
   ask<Q extends Query>(ns: string, query: Q, access: Access, timeoutMs: number): Promise<Answers[Q["kind"]]> {
     return new Promise((answer, fail) => this.start({ ns, query, access, timeoutMs, answer, fail }));
-  }
-
-  /** Asks a `follow_latest` for one more answer. One that is not granted now must ask again when it is. */
-  askLatest(question: Question): void {
-    const open = [...(this.follows.get(question.ns) ?? [])].find((open) => open.question === question);
-    if (!open?.isGranted) return;
-    open.heardAt = performance.now();
-    this.link.send({ kind: "latest", tag: open.tag });
-  }
-
-  /** The page that a short answer stands for, if anything waits for it. */
-  restore({ tag, latest }: ReplyOf<"latest">): ReplyOf<"page"> | undefined {
-    const open = this.open.get(tag);
-    return (
-      open && {
-        kind: "page",
-        tag,
-        page: (open.received ??= new Received()).restore(open.question.ns, latest),
-      }
-    );
   }
 
   /** Asks a question that nobody waits for. It gives nothing if it fails. */
@@ -365,7 +342,7 @@ export class Queries {
     const open = this.expecting(reply.tag);
     if (!open) return;
     const { ns, query } = open.question;
-    const expected = isRange(query) || isFollow(query) ? "page" : query.kind;
+    const expected = isRange(query) || query.kind === "follow" ? "page" : query.kind;
     if (reply.kind !== expected) throw new ProofError("wrong_answer", "it answered another question");
     const head = reply.page.head.item;
     if (head.ns !== ns) throw new ProofError("wrong_answer", "it answered for another namespace");
@@ -391,12 +368,10 @@ export class Queries {
     if (!this.view.witness(reply.page.head)) return this.end(open, new ReadError("broken_promise", ns));
     const wasWithheld =
       this.audited?.open === open &&
-      query.kind !== "follow_latest" &&
       height.era === this.audited.height.era &&
       head.size > this.audited.height.size;
-    const isAudit = this.audited?.open === open;
-    if (isAudit) this.audited = undefined;
-    this.settle(open, answer, isAudit);
+    if (this.audited?.open === open) this.audited = undefined;
+    this.settle(open, answer);
     if (wasWithheld) this.link.leave("the node kept entries back");
   }
 
@@ -438,19 +413,21 @@ export class Queries {
       return this.retry(open, "busy");
     }
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
-    const isOfCharters = query.kind.startsWith("locate") || query.kind === "decree";
-    if (why.kind === "not_yet" && why.why.kind === "outdated" && !isOfCharters) return end("outdated");
     if (why.kind === "not_yet" && why.why.kind === "frozen") {
       // A follow that has started waits for the owners, as it does through any other outage.
       open.question.stalled?.();
       return open.giveUpAt === Infinity ? this.retry(open, "unavailable", THAW_POLL_MS) : end("frozen");
     }
     if (why.kind === "unavailable" || why.kind === "not_yet") {
-      if (why.kind === "not_yet" && isFollow(query)) this.checkAbsence(open);
+      if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();
       return retryInTime("unavailable");
     }
-    if (isOfCharters || (why.kind === "invalid" && !access.token)) {
+    if (
+      query.kind.startsWith("locate") ||
+      query.kind === "decree" ||
+      (why.kind === "invalid" && !access.token)
+    ) {
       throw new ProofError("wrong_answer", "it turned away a valid query");
     }
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
@@ -513,7 +490,7 @@ export class Queries {
     const { tag, question } = open;
     const { ns, query } = question;
     const { epoch } = this.link;
-    if (isFollow(query) && !this.granting.has(open)) {
+    if (query.kind === "follow" && !this.granting.has(open)) {
       if (this.granting.size >= FOLLOWS_ASKED) return void this.waiting.add(open);
       this.granting.add(open);
     }
@@ -551,9 +528,9 @@ export class Queries {
     open.timer = setTimeout(() => this.send(open), backoffMs(open.tries++, hintMs));
   }
 
-  private settle(open: OpenQuery, answer: Answers[keyof Answers], isAudit = false): void {
+  private settle(open: OpenQuery, answer: Answers[keyof Answers]): void {
     open.sentAt = open.declinedAt = undefined;
-    if (isFollow(open.question.query)) {
+    if (open.question.query.kind === "follow") {
       this.grantedAt = performance.now();
       this.passTurn(open);
       Object.assign(open, {
@@ -567,7 +544,7 @@ export class Queries {
     } else {
       this.open.delete(open.tag);
     }
-    open.question.answer(answer, isAudit);
+    open.question.answer(answer);
   }
 
   private end(open: OpenQuery, error: Error): void {
@@ -584,14 +561,11 @@ export class Queries {
 
 const isPage = (query: Query): boolean => query.kind === "policy" || (isRange(query) && query.limit > 0);
 
-const isFollow = ({ kind }: Query): boolean => kind === "follow" || kind === "follow_latest";
-
 const isRange = (query: Query) => "limit" in query;
 
 /** Whether a page is the one asked for. */
 function fits(query: Query, page: Page): boolean {
   const { size } = page.head.item;
-  if (query.kind === "follow_latest") return lastOf(page) - page.left.size <= 1;
   if (!isRange(query) || query.limit === 0 || query.from > size) {
     return page.left.size === size && page.runs.length === 0;
   }

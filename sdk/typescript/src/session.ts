@@ -107,7 +107,6 @@ export class Session implements Party {
   }
 
   reply(reply: Reply, bytes: number): void {
-    if (reply.kind === "hint") return this.options.discover ? this.link.hint(reply.url) : undefined;
     const { epoch } = this.link;
     const weight = bytes + OVERHEAD_BYTES;
     if (this.waitingBytes + weight > WAITING_BYTES)
@@ -126,10 +125,6 @@ export class Session implements Party {
   }
 
   private async check(reply: Reply, bytes: number, epoch: number): Promise<void> {
-    if (reply.kind === "latest") {
-      const restored = this.queries.restore(reply);
-      return restored && this.check(restored, bytes, epoch);
-    }
     const { directory } = this.link;
     const certificate =
       "page" in reply

@@ -4,7 +4,6 @@
  */
 
 import { digitsOf } from "./format/printed.js";
-import { VERSION } from "./format/types.js";
 import { backoffMs } from "./pace.js";
 
 /** The most named URLs that are kept. A new one replaces the one at the back of the queue. */
@@ -13,11 +12,11 @@ const URL_BYTES = 2048;
 /** The named URLs count as out of reach after this many dials in a row without a greeting, or one for each. */
 const VAIN_DIALS = 7;
 
-export function socketUrl(url: string, isVisit = false): string | undefined {
+export function socketUrl(url: string): string | undefined {
   const [, base, named] = /^((?:http|ws)s?:\/\/[^#?]*)(?:#(.*))?$/i.exec(url) ?? [];
   const key = named === undefined ? undefined : digitsOf(named);
   if (!base || !URL.canParse(base) || (named !== undefined && !(key && isTls(base)))) return undefined;
-  return `${base.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket?version=${VERSION}${isVisit ? "&visit=true" : ""}${key ? `#${key}` : ""}`;
+  return `${base.replace(/^http/i, "ws").replace(/\/+$/, "")}/v1/socket${key ? `#${key}` : ""}`;
 }
 
 const isTls = (url: string): boolean => /^(https|wss):/i.test(url);
@@ -30,11 +29,7 @@ export class Target {
   /** How often it has been dialled. */
   turns = 0;
 
-  /** It `isVisit` if a node has hinted at it. */
-  constructor(
-    readonly url: string,
-    readonly isVisit = false,
-  ) {}
+  constructor(readonly url: string) {}
 
   /** The first failure earns no rest, since the node behind a balancer may simply have restarted. */
   failed(): void {
@@ -72,21 +67,11 @@ export class Urls {
     if (!this.given.includes(target)) this.vainDials = 0;
   }
 
-  /** Whether a URL that a node named is fit to dial. A client that was given only TLS URLs takes no others. */
-  private mayDial(url: string): boolean {
-    const isSafe = isTls(url) || !this.given.every((target) => isTls(target.url));
-    return isSafe && url.length <= URL_BYTES && socketUrl(url) !== undefined;
-  }
-
-  /** A client that was given one URL stays there. */
-  mayVisit(url: string): boolean {
-    return this.given.length > 1 && this.mayDial(url);
-  }
-
-  /** Adds a URL that a node named. */
+  /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
   admit(url: string): void {
+    const isSafe = isTls(url) || !this.given.every((target) => isTls(target.url));
     const isNew = ![...this.given, ...this.named].some((target) => target.url === url);
-    if (!isNew || !this.mayDial(url)) return;
+    if (!isSafe || !isNew || url.length > URL_BYTES || !socketUrl(url)) return;
     this.named.unshift(new Target(url));
     this.named.splice(NAMED_URLS);
   }

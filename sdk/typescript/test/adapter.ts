@@ -25,10 +25,6 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   count: number;
   accept_era?: number;
   open: boolean;
-  role: Role;
-  to_the_end: boolean;
-  since?: number;
-  latest_ms?: number;
   group: string;
   lease_ms?: number;
   places?: string[];
@@ -79,31 +75,14 @@ const ops: Record<string, (call: Call) => unknown> = {
   grant: ({ ns, keys, key, id, roles }: Call) => outcome(client.grant(ns, keys, { key, id, role: roles })),
   set({ ns, settings, key, id }: Call) {
     const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
-    const fields = JSON.parse(JSON.stringify(settings).replace(/"\w+":/g, camel)) as Settings;
+    const fields: Settings = Object.fromEntries(
+      Object.entries(settings).map(([name, value]) => [camel(name), value]),
+    );
     return outcome(client.set(ns, fields, { key, id }));
   },
   revoke: ({ ns, keys, key, id }: Call) => outcome(client.revoke(ns, keys, { key, id })),
   close_at: ({ ns, time, key, id }: Call) =>
     outcome(client.change(ns, { kind: "close_at", time }, { key, id })),
-  async closing({ ns, key, to_the_end }: Call) {
-    for await (const { closesAt, closed } of client.closing(ns, { key }))
-      if (closed || !to_the_end) return { closes_at: closesAt, closed };
-    return {};
-  },
-  app_create: async ({ ns, key, name }: Call) => ({ ns: await client.app(ns, { key }).create(name) }),
-  app_grant: ({ ns, key, keys, role }: Call) =>
-    client
-      .app(ns, { key })
-      .grant(keys, { role })
-      .then(() => ({})),
-  app_revoke: ({ ns, key, keys }: Call) =>
-    client
-      .app(ns, { key })
-      .revoke(keys)
-      .then(() => ({})),
-  app_invite: async ({ ns, key, guest, expires }: Call) => ({
-    text: await client.app(ns, { key }).invite(guest, { expires }),
-  }),
   close: ({ ns, key }: Call) => outcome(client.change(ns, { kind: "close" }, { key })),
   invite: async ({ key, ns, guest, expires }: Call) => ({
     text: await invite(key, ns, guest, { expires, mayRead: true }),
@@ -122,11 +101,7 @@ const ops: Record<string, (call: Call) => unknown> = {
   },
   policy: async (call: Call) => ({ kinds: (await client.policy(call.ns, call)).map(({ kind }) => kind) }),
   async open(call: Call) {
-    const reader = await client.read(call.ns, {
-      ...call,
-      from: call.since ? new Date(call.since) : call.start,
-      latestMs: call.latest_ms,
-    });
+    const reader = await client.read(call.ns, { ...call, from: call.start });
     readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });
     return {};
   },
@@ -169,13 +144,11 @@ const ops: Record<string, (call: Call) => unknown> = {
   async take({ ns, count }: Call) {
     const { reader, entries } = readers.get(ns)!;
     const taken = [];
-    let skipped = 0;
     for (let next; taken.length < count && !(next = await entries.next()).done;) {
       const { seq, time, kind, signer, data } = next.value;
       taken.push({ seq, time, kind, signer, data: hex(data) });
-      skipped += next.value.skipped ?? 0;
     }
-    return { entries: taken, cursor: reader.cursor(), skipped };
+    return { entries: taken, cursor: reader.cursor() };
   },
 };
 

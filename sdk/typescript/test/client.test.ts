@@ -26,7 +26,7 @@ test("names, keys and receipts are the command line's", async (t) => {
 test("only a key with a ticket creates namespaces", async (t) => {
   const key = await Key.generate();
   await assert.rejects((await client(t, { key })).create("own"), /not_yet: .*ticket/);
-  const tickets = [cli("ticket", "issue", key.public, "--writes-until", "1d", "--key", "dev-operator")];
+  const tickets = [cli("ticket", "issue", key.public, "--key", "dev-operator")];
   const bus = await client(t, { key, tickets });
   assert.equal(await bus.create("own"), bus.namespace("own"));
 });

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { copyFileSync } from "node:fs";
-import { createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Status } from "keelway";
@@ -10,12 +9,6 @@ import type { Reply } from "../src/format/types.js";
 import { behind, cli, client, dev, gateway, home } from "./network.js";
 
 test("a late answer under a charter that the client lacks is no lie", async (t) => {
-  // Another network takes a block of 64 ports only if nobody listens on any, as is so while these nodes are down.
-  const port = Number(new URL(dev.urls[0]!).port);
-  const claim = createServer().unref();
-  const listen = () => claim.listen(port - (port % 64), "127.0.0.1");
-  listen().on("error", listen);
-
   let late: Reply | undefined;
   const { bus, ns } = await behind(t, { reply: (reply) => [reply.kind === "page" ? (late = reply) : reply] });
   const [backup, plan] = [join(home, "backup.kwb"), join(home, "plan")];

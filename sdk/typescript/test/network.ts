@@ -65,8 +65,8 @@ export async function gateway(t: TestContext, meddler: Meddler): Promise<string>
       }
     });
   };
-  server.on("connection", (near, { url }) => {
-    const far = new WebSocket(`${dev.urls[0]}${url}`);
+  server.on("connection", (near) => {
+    const far = new WebSocket(`${dev.urls[0]}/v1/socket`);
     const answer = (reply: Reply) => near.send(encode(Reply, reply));
     relay(near, far, Request, (request) => meddler.request?.(request, answer) ?? [request]);
     relay(far, near, Reply, (reply) => meddler.reply?.(reply) ?? [reply]);

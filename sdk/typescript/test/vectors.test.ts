@@ -95,7 +95,7 @@ test("keys as they are printed", () => {
     else assert.throws(() => parseKey(text), TypeError, text);
     assert.equal(
       socketUrl(`https://node.example#${text}`),
-      key ? `wss://node.example/v1/socket?version=2#${key}` : undefined,
+      key ? `wss://node.example/v1/socket#${key}` : undefined,
     );
   }
 });
@@ -148,16 +148,6 @@ test("every kind of write is signed and hashed to the same tree", async () => {
     tree.push(entry.leaf());
     if (body.action.kind !== "data" || body.action.invitation) policy.push(entry);
     assert.deepEqual([entry.leaf(), tree.root(), policyHash(policy)].map(toHex), [leaf, root, policy_hash]);
-  }
-});
-
-test("a first extension counts from itself if there is data", () => {
-  for (const hasBid of [true, false]) {
-    const closing = new Closing();
-    closing.see({ kind: "set", time: 0, settings: { closeAt: 8_000 } });
-    if (hasBid) closing.see({ kind: "data", time: 1_000, settings: {} });
-    closing.see({ kind: "set", time: 2_000, settings: { extendMs: 600_000 } });
-    assert.equal(closing.closesAt, hasBid ? 602_000 : 8_000);
   }
 });
 

@@ -180,9 +180,6 @@ pub struct Writes {
     pub gateways: usize,
     /// The default is one for each gateway.
     pub connections: Option<usize>,
-    /// Whether the clients use nodes that they hear of, as an application's do by default. Nodes may then steer them.
-    #[serde(default)]
-    pub roam: bool,
     /// Whether each connection is opened by its first write, and not before the run.
     #[serde(default)]
     pub new_connections: bool,

@@ -6,22 +6,30 @@
 //! A creation lists its namespace and then reads the rights. A change of rights goes into the catalog and then reads
 //! the list. The catalog orders the two, so whichever comes second sees the other, and no namespace is missed.
 
-mod catalog;
 mod rights;
 mod sweep;
 
-pub use catalog::{Catalog, Listing, NoListing};
 pub use sweep::AppChange;
 
 use crate::Client;
-use keelway_format::{Action, Change, Invitation, NsId, PublicKey, Refusal, SecretKey, Seq, Time};
+use keelway_format::{Action, Change, Entry, Invitation, NsId, PublicKey, Refusal, SecretKey, Seq, Time};
 use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start, Written};
 use rights::Rights;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tokio::sync::{Mutex, OnceCell, Semaphore};
 
 /// One policy may be tens of megabytes.
 const POLICIES_IN_FLIGHT: usize = 64;
+
+/// The payload of a catalog's entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub ns: NsId,
+    pub name: String,
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub seq: Option<Seq>,
+}
 
 /// The first step that failed, and its namespace. It is safe to repeat the whole call.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -113,8 +121,8 @@ impl App {
     /// Gives the app's bans and roles to this key's namespace, which the catalog lists at `listed_at`.
     /// Returns its next number if it is new, and so has no other entries.
     pub async fn copy_rights(&self, ns: NsId, listed_at: Seq) -> Result<Seq, AppError> {
-        let (key, rights, mut next) = (self.key.public(), self.rights(listed_at).await?, 2);
-        for change in rights.missing(key, &[key], &[]).into_iter().filter(|_| ns != self.catalog) {
+        let (rights, mut next) = (self.rights(listed_at).await?, 2);
+        for change in rights.missing(&[self.key.public()], &[]).into_iter().filter(|_| ns != self.catalog) {
             let written = self.client.send(self.draft(ns, change).expect_seq(next)).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
                 written.outcome
@@ -147,13 +155,15 @@ impl App {
     }
 
     async fn missing(&self, ns: NsId, rights: &Rights) -> Result<Vec<Change>, AppError> {
-        if ns == self.catalog || rights.missing(self.key.public(), &[], &[]).is_empty() {
+        if ns == self.catalog || rights.missing(&[], &[]).is_empty() {
             return Ok(Vec::new());
         }
         let _turn = self.policies.acquire().await;
         let entries = self.policy(ns).await?.entries;
-        let owners = entries.iter().rev().find_map(catalog::owners_in);
-        Ok(rights.missing(self.key.public(), owners.unwrap_or_default(), &entries))
+        let names_owners =
+            |entry: &&Entry| matches!(entry.write.body.action.kind(), "create" | "set_owners" | "recover");
+        let owners = entries.iter().rfind(names_owners).map(|entry| entry.write.body.action.keys());
+        Ok(rights.missing(owners.unwrap_or_default(), &entries))
     }
 
     /// As of the catalog's entry `since`, or later.

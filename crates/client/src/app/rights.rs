@@ -29,31 +29,16 @@ fn changes(entries: &[Entry]) -> impl Iterator<Item = (&Entry, &Change)> {
 impl Rights {
     pub fn new(PolicyPage { entries, head, .. }: &PolicyPage) -> Self {
         let mut rights = Self { catalog: head.item.ns, size: head.item.size, ..Self::default() };
-        // An inviter of the catalog can grant any key there, and so revoke it. That must not take away a role that
-        // the owners gave.
-        let granted = changes(entries).flat_map(|(_, change)| match change {
-            Change::AppGrant { keys, .. } => &keys[..],
-            _ => &[],
-        });
-        let (granted, mut admins, mut owners) = (BTreeSet::from_iter(granted), BTreeSet::new(), &[][..]);
-        for entry in entries {
-            owners = super::catalog::owners_in(entry).unwrap_or(owners);
-            for change in entry.write.body.action.changes() {
-                if change.roles().contains(&Role::Admin) {
-                    admins.extend(change.granted_keys().iter().copied());
-                }
-                let Change::Revoke { keys, grants } = change else { continue };
-                let is_by_chief =
-                    entry.write.signatures().any(|(key, _)| owners.contains(&key) || admins.contains(&key));
-                let trusted = match *grants {
-                    Grants::Stand => Seq::MAX,
-                    Grants::Fall => 0,
-                    Grants::FallAfter(seq) => seq,
-                };
-                for key in keys.iter().filter(|key| is_by_chief || !granted.contains(key)) {
-                    let until = rights.bans.entry(*key).or_insert(trusted);
-                    *until = trusted.min(*until);
-                }
+        for (_, change) in changes(entries) {
+            let Change::Revoke { keys, grants } = change else { continue };
+            let trusted = match *grants {
+                Grants::Stand => Seq::MAX,
+                Grants::Fall => 0,
+                Grants::FallAfter(seq) => seq,
+            };
+            for key in keys {
+                let until = rights.bans.entry(*key).or_insert(trusted);
+                *until = trusted.min(*until);
             }
         }
         for (entry, change) in changes(entries) {
@@ -61,12 +46,6 @@ impl Rights {
             rights.invites |= may_invite(roles);
             let signers = Vec::from_iter(entry.write.signatures());
             if matches!(signers[..], [(issuer, _)] if rights.bans.get(&issuer).is_some_and(|until| *until < entry.seq))
-            {
-                continue;
-            }
-            // This is how an owner's first invitation makes it an inviter, which it is only while it is an owner.
-            if matches!(signers[..], [(issuer, _)] if *keys == [issuer] && !owners.contains(&issuer))
-                && *roles == [Role::Inviter]
             {
                 continue;
             }
@@ -78,20 +57,16 @@ impl Rights {
     }
 
     /// The changes that a namespace with these owners and policy entries lacks, in the order in which they must land.
-    /// What it has had once is not given again, so that a repeat undoes no later change. Only grants by the
-    /// owners and by `giver` count, since those of others can fall.
-    pub fn missing(&self, giver: PublicKey, owners: &[PublicKey], entries: &[Entry]) -> Vec<Change> {
+    /// What it has had once is not given again, so that a repeat undoes no later change.
+    pub fn missing(&self, owners: &[PublicKey], entries: &[Entry]) -> Vec<Change> {
         let (mut bans, mut roles, mut invites) = (self.bans.clone(), self.roles.clone(), self.invites);
         bans.retain(|key, _| !owners.contains(key));
-        for (entry, change) in changes(entries) {
-            let lasts = entry.write.signatures().any(|(key, _)| key == giver || owners.contains(&key));
+        for (_, change) in changes(entries) {
             for key in change.listed_keys() {
-                if let Change::Revoke { grants, .. } = change {
-                    if *grants == Grants::Fall || bans.get(key) != Some(&0) {
-                        bans.remove(key);
-                    }
+                if matches!(change, Change::Revoke { .. }) {
+                    bans.remove(key);
                     roles.remove(key);
-                } else if let Some(lacked) = roles.get_mut(key).filter(|_| lasts) {
+                } else if let Some(lacked) = roles.get_mut(key) {
                     lacked.retain(|role| !change.roles().contains(role));
                 }
             }

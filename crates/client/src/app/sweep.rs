@@ -3,7 +3,7 @@
 use super::{App, AppError, Listing, rights::may_invite, saved};
 use crate::Changes;
 use futures::{StreamExt, TryStreamExt, future};
-use keelway_format::{Change, Grants, NotYet, NsId, PublicKey, Refusal, Role, Seq, encode};
+use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Refusal, Role, Seq, encode};
 use keelway_log::{Log, Policy, Right};
 use keelway_protocol::{Outcome, ReadError, Written};
 use sha2::{Digest, Sha256};
@@ -52,41 +52,35 @@ impl AppChange {
 impl App {
     /// Gives keys these roles in all the app's namespaces, later ones too. It takes an owner of the catalog.
     pub async fn grant(&self, keys: &[PublicKey], roles: &[Role]) -> Result<(), AppError> {
-        self.change(&AppChange::grant(keys, roles)).await.map(drop)
+        self.change(&AppChange::grant(keys, roles)).await
     }
 
-    /// Bars keys from the catalog and all the app's namespaces, later ones too. If the catalog has been trimmed,
-    /// it bars them from those that are still listed, and then fails.
+    /// Bars keys from the catalog and all the app's namespaces, later ones too.
     pub async fn revoke(&self, keys: &[PublicKey], grants_fall: bool) -> Result<(), AppError> {
-        self.change(&AppChange::revoke(keys, grants_fall)).await.map(drop)
+        self.change(&AppChange::revoke(keys, grants_fall)).await
     }
 
     /// As an owner, makes this key an inviter of the app, so that all its namespaces take the app's invitations.
-    /// Namespaces that are created after it has ceased to own the catalog do not give it that role.
-    /// Once the call is finished, a repeat is one question. Any other inviter has nothing to do, since its own grant did that.
+    /// Once that is finished, a repeat is one question.
     pub async fn take_invitations(&self) -> Result<(), AppError> {
         let (keys, roles) = (vec![self.key.public()], vec![Role::Inviter]);
         let change = AppChange::grant(&keys, &roles);
         let finished = self.draft(self.catalog, Change::AppGrant { roles, keys }).id("app/takes-invitations");
         if self.client.send(finished.clone().question()).await.saved().is_err() {
-            if self.record(&change).await.outcome == Outcome::NotYet(NotYet::NotEntitled) {
-                return Ok(());
-            }
-            self.change(&change).await.map(drop)?;
+            self.change(&change).await?;
             saved(self.catalog, self.client.send(finished).await)?;
         }
         Ok(())
     }
 
-    /// Makes a change in the catalog and every namespace, and returns the catalog's entry. A namespace that fails
-    /// holds up no other.
-    pub async fn change(&self, change: &AppChange) -> Result<Written, AppError> {
-        let recorded = self.record(change).await;
-        let recorded_at = saved(self.catalog, recorded.clone())?;
+    /// A namespace that fails holds up no other.
+    async fn change(&self, change: &AppChange) -> Result<(), AppError> {
+        let recorded_at = saved(self.catalog, self.record(change).await)?;
         let unread = |error| AppError::Read(self.catalog, error);
-        let catalog = self.client.read_catalog(self.listings()).await.map_err(unread)?;
-        let listings = catalog.entries.try_filter_map(|listing| future::ok(listing.ok()));
-        let listings: Vec<Listing> = listings.try_collect().await.map_err(unread)?;
+        let listed = |entry: Entry| serde_json::from_slice::<Listing>(entry.write.payload()?).ok();
+        let listings = self.client.read(self.listings()).await.map_err(unread)?;
+        let listings: Vec<Listing> =
+            listings.try_filter_map(|entry| future::ok(listed(entry))).try_collect().await.map_err(unread)?;
         let results = futures::stream::iter(listings).map(|Listing { ns, .. }| async move {
             let written = self.apply(ns, change, Some(recorded_at)).await?;
             if let Outcome::Refused(Refusal::Deleted { .. }) = written.outcome {
@@ -98,11 +92,7 @@ impl App {
         results
             .buffer_unordered(change.in_flight())
             .fold(Ok(()), |first, next| future::ready(first.and(next)))
-            .await?;
-        match catalog.after {
-            trimmed @ 1.. if change.is_revocation() => Err(unread(ReadError::Trimmed { floor: trimmed + 1 })),
-            _ => Ok(recorded),
-        }
+            .await
     }
 
     /// The first step of a change: puts it in the catalog, from which later namespaces copy it.
@@ -126,12 +116,9 @@ impl App {
             return Ok(self.record(change).await);
         }
         let written = self.make_stand(ns, change).await?;
-        let has_more = match written.outcome {
-            Outcome::Saved(_) => may_invite(change.changes[0].roles()),
-            // The other keys still get their roles.
-            outcome => matches!(outcome, Outcome::Refused(Refusal::NamesRevokedKey { .. })),
-        };
-        if let Some(seq) = recorded_at.filter(|_| has_more) {
+        if let Some(seq) =
+            recorded_at.filter(|_| written.saved().is_ok() && may_invite(change.changes[0].roles()))
+        {
             self.complete(ns, &*self.rights(seq).await?).await?;
         }
         Ok(written)

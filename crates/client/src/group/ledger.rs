@@ -1,7 +1,6 @@
 //! What a group's log adds up to: who holds which shares, and each namespace's place.
 //!
-//! It depends only on the entries and their times, so every worker gets the same answer.
-//! Before each entry, a worker whose lease has ended by that entry's time is dropped. `Record` has the other rules.
+//! It depends only on the entries and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
 
 use super::{Claim, Shares};
 use keelway_format::{Action, Era, NsId, Seq, Time};
@@ -36,10 +35,6 @@ pub(super) enum Record {
     },
     /// Sets places, and ends every claim.
     Seek {
-        places: Vec<Cursor>,
-    },
-    /// Stores those of the places that the group lacks.
-    Begin {
         places: Vec<Cursor>,
     },
     /// One of the `parts` that together are the ledger after entry `at`.
@@ -124,10 +119,6 @@ impl Ledger {
             Some(Record::Leave { worker }) => drop(self.workers.remove(&worker)),
             Some(Record::Seek { places }) => {
                 self.workers.clear();
-                self.set_places(places);
-            }
-            Some(Record::Begin { mut places }) => {
-                places.retain(|cursor| self.place(cursor.ns).is_none());
                 self.set_places(places);
             }
             Some(Record::Snapshot { .. }) | None => {}

@@ -13,10 +13,10 @@ use crate::app_reader::{AppReader, Turn};
 use crate::client::Client;
 use futures::{StreamExt, stream};
 use keelway_format::{Action, NsId, SecretKey, Seq};
-use keelway_protocol::{Access, Cursor, Draft, Outcome, Read, ReadError, Start};
+use keelway_protocol::{Access, Cursor, Draft, Outcome, Read, ReadError};
 use ledger::Record;
 use seat::{Ask, Log, Seat};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 /// How many heads are asked for at once, for a lag.
@@ -192,7 +192,11 @@ pub struct Lag {
 impl Client {
     /// Joins a group, which is created if need be.
     pub async fn join(&self, group: Group) -> Result<Worker, GroupError> {
-        let read = Read { from: Start::Earliest, follow: group.follow, ..group.read(group.source) };
+        let read = Read {
+            from: keelway_protocol::Start::Earliest,
+            follow: group.follow,
+            ..group.read(group.source)
+        };
         let reader = if group.is_app {
             AppReader::of_app(self, read).await?
         } else if self.head(group.source, read.access.clone()).await?.item.size > 0 {
@@ -213,18 +217,8 @@ impl Client {
     pub async fn lag(&self, group: &Group) -> Result<Lag, GroupError> {
         let log = Log::open(self, group.read(group.id(self))).await?;
         let source = group.read(group.source);
-        let (mut listed, mut overtaken) = (BTreeSet::from([group.source]), None);
-        if group.is_app {
-            let mut catalog = self.read_catalog(source.clone().start(Start::Earliest)).await?;
-            while let Some(listing) = catalog.entries.next().await {
-                listed.extend(listing?.map(|listing| listing.ns));
-            }
-            listed.extend(log.ledger.places().map(|cursor| cursor.ns).filter(|_| catalog.after > 0));
-            listed.remove(&group.source);
-            let began = log.ledger.place(group.source).filter(|began| began.seq < catalog.after);
-            overtaken = began
-                .map(|began| (began.ns, began.seq, Err(ReadError::Trimmed { floor: catalog.after + 1 })));
-        }
+        let mut listed = if group.is_app { self.listed(source.clone()).await? } else { vec![group.source] };
+        listed.sort_unstable();
         let heads = stream::iter(listed).map(|ns| {
             let (place, access) =
                 (log.ledger.place(ns).map_or(0, |cursor| cursor.seq), source.access.clone());
@@ -232,7 +226,6 @@ impl Client {
         });
         let mut namespaces: Vec<_> = heads.buffered(HEADS_IN_FLIGHT).collect().await;
         namespaces.retain(|(.., last)| !matches!(last, Err(ReadError::Deleted { .. })));
-        namespaces.extend(overtaken);
         Ok(Lag { workers: log.ledger.claims_at(log.time), namespaces })
     }
 

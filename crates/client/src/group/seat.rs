@@ -180,9 +180,6 @@ impl Seat {
     }
 
     async fn serve(&mut self, asks: &mut mpsc::UnboundedReceiver<Ask>) -> Result<(), GroupError> {
-        if let Some(began) = self.reader.began.filter(|began| self.log.ledger.place(began.ns).is_none()) {
-            self.post(&Record::Begin { places: vec![began] }).await?;
-        }
         while !asks.is_closed() {
             let (ledger, claim) = (&self.log.ledger, self.log.ledger.claim(&self.worker));
             let stage = self.serving.filter(|(served, _)| Some(*served) == claim).map(|(_, stage)| stage);
@@ -224,7 +221,6 @@ impl Seat {
             batch = self.log.next_batch() => self.hear(batch).await?,
             turn = self.reader.next(), if self.is_wanted && stage == Some(Stage::Reading) => match turn.transpose()? {
                 Some(Turn::Entries(batch)) => {
-                    self.begin(&batch).await?;
                     self.in_hand.clone_from(&batch.cursors);
                     self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
                 }
@@ -236,21 +232,6 @@ impl Seat {
                     self.renew_at = Instant::now();
                 }
             },
-        }
-        Ok(())
-    }
-
-    /// Stores where it starts in each namespace that has no place, so that a trim before the first commit shows.
-    async fn begin(&mut self, batch: &AppBatch) -> Result<(), GroupError> {
-        let new = batch.cursors.iter().filter(|cursor| self.log.ledger.place(cursor.ns).is_none());
-        let mut starts = BTreeMap::from_iter(new.map(|cursor| (cursor.ns, Cursor { root: None, ..*cursor })));
-        for entry in &batch.entries {
-            if let Some(start) = starts.get_mut(&entry.write.body.ns) {
-                start.seq = start.seq.min(entry.seq - 1);
-            }
-        }
-        for places in Vec::from_iter(starts.into_values()).chunks(PLACES_PER_RECORD) {
-            self.post(&Record::Begin { places: places.into() }).await?;
         }
         Ok(())
     }
@@ -277,7 +258,7 @@ impl Seat {
         let lease_ms = self.group.lease.as_millis() as u32;
         let seq = self.post(&Record::Claim { worker: self.worker.clone(), lease_ms, shares }).await?;
         self.joined.get_or_insert(seq);
-        Ok(self.reader.list_again().await?)
+        Ok(())
     }
 
     fn take_up(&mut self, claim: Claim) {
@@ -293,10 +274,7 @@ impl Seat {
     fn resume(&mut self, places: Vec<Cursor>) {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             *stage = Stage::Reading;
-            self.reader.began =
-                self.reader.began.map(|began| self.log.ledger.place(began.ns).unwrap_or(began));
-            let starts = self.log.ledger.places().filter(|cursor| cursor.root.is_none());
-            self.reader.seek(claim.shares, starts.chain(places));
+            self.reader.seek(claim.shares, places);
             let differing =
                 self.reader.cursors().filter(|cursor| self.log.ledger.place(cursor.ns) != Some(*cursor));
             self.unsaved = differing.map(|cursor| (cursor.ns, cursor)).collect();

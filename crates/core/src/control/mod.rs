@@ -10,5 +10,4 @@ pub(crate) struct Control {
     pub wishes: repair::Wishes,
     /// The owners' or stewards' consents to each committee's next move. A restart forgets them.
     pub consents: std::collections::BTreeMap<keelway_format::Prefix, Vec<keelway_format::Consent>>,
-    pub data_version: crate::versions::DataVersion,
 }

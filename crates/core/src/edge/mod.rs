@@ -93,7 +93,6 @@ impl Edge {
                     cx.out.reply(session, Reply::Declined { tag, why });
                 }
             }
-            Request::Latest { tag } => self.gateway.ask_latest(session, tag),
             request => {
                 let unchecked = Unchecked::new(Asker::direct(cx.out.me, session), None, request, cx.now);
                 if let Some(tag) = self.intake.take_in(unchecked, cx) {
@@ -120,7 +119,6 @@ impl Edge {
             for checked in requests {
                 match checked {
                     Checked::Cancel(asker, tag) => self.gateway.cancel(asker.session, tag),
-                    Checked::Run(..) => unreachable!("only gateways send runs"),
                     Checked::Ask { ask, .. } => {
                         if let Some(checking_bytes) = self.deferred.checking_bytes(ask.ns()) {
                             *checking_bytes = checking_bytes.saturating_sub(ask.bytes);
@@ -202,7 +200,7 @@ pub(crate) fn with_tickets(requests: Vec<Forwarded>, creators: &dyn Creators) ->
     let mut all = Vec::with_capacity(requests.len());
     for one in requests {
         let shown = tickets_for(&one).into_iter().map(|ticket| Request::Ticket(Box::new(ticket)));
-        all.extend(shown.map(|request| Forwarded::new(one.session, request)));
+        all.extend(shown.map(|request| Forwarded { session: one.session, request }));
         all.push(one);
     }
     all

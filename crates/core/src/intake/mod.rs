@@ -9,8 +9,8 @@ mod queue;
 use crate::outbox::Outbox;
 use crate::{Counters, Tuning};
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{Decline, Hashed, Plain, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
-use keelway_peer::{Ask, Asker, Question, Session, Tail, What, request_bytes};
+use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
+use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
 use quarantine::Quarantine;
 use queue::Queue;
 use std::sync::Arc;
@@ -59,35 +59,11 @@ pub(crate) struct Unchecked {
     pub came_at: Duration,
     /// Whether only its form is checked here.
     pub is_spared: bool,
-    /// More writes that came with it, and that `bytes` counts too.
-    pub tail: Option<Box<Tail>>,
 }
 
 impl Unchecked {
     pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
-        Self {
-            asker,
-            committee,
-            bytes: request_bytes(&request),
-            request,
-            came_at,
-            is_spared: false,
-            tail: None,
-        }
-    }
-
-    /// How many requests it holds.
-    pub fn count(&self) -> usize {
-        1 + self.tail.as_ref().map_or(0, |tail| tail.calls().len())
-    }
-
-    fn into_singles(mut self, mut take: impl FnMut(Self)) {
-        let Some(tail) = self.tail.take() else { return take(self) };
-        let Self { asker, committee, came_at, .. } = self;
-        take(Self { bytes: self.bytes - tail.bytes(), ..self });
-        for (session, request) in tail.into_requests() {
-            take(Self::new(Asker { session, ..asker }, committee, request, came_at));
-        }
+        Self { asker, committee, bytes: request_bytes(&request), request, came_at, is_spared: false }
     }
 }
 
@@ -97,8 +73,6 @@ pub(crate) enum Checked {
         committee: Option<Prefix>,
         validity: Result<(), Refusal>,
     },
-    /// Valid plain writes to one namespace, which one gateway sent to this committee together.
-    Run(Prefix, Vec<Ask>),
     /// It has no signature, and passes through here so as not to overtake its request.
     Cancel(Asker, Tag),
 }
@@ -133,24 +107,6 @@ impl Intake {
             return Some(tag);
         }
         None
-    }
-
-    /// Takes in a gateway's request and its tail. They stay one item, unless room is short or a suspect is among them.
-    pub fn take_in_run(&mut self, first: Unchecked, tail: Tail, cx: &mut Context) {
-        if tail.calls().is_empty() {
-            self.take_in(first, cx);
-            return;
-        }
-        let (asker, me) = (first.asker, cx.out.me);
-        let mut sessions = tail.calls().iter().map(|(session, _)| *session).chain([asker.session]);
-        let has_suspect =
-            sessions.any(|session| self.quarantine.holds(Asker { session, ..asker }, me, cx.now));
-        let run = Unchecked { bytes: first.bytes + tail.bytes(), tail: Some(Box::new(tail)), ..first };
-        if self.queue.has_room(cx.tuning) && !has_suspect {
-            self.queue.push(Sender::of(asker, me), run, cx.tuning);
-        } else {
-            run.into_singles(|one| _ = self.take_in(one, cx));
-        }
     }
 
     /// Whether the sender may have a ticket's signature checked, which is done at once.
@@ -200,25 +156,13 @@ fn decline(asker: Asker, committee: Option<Prefix>, tag: Tag, why: Decline, out:
 
 /// The worker's part.
 pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
-    let counts = Vec::from_iter(requests.iter().map(Unchecked::count));
-    let mut singles = Vec::with_capacity(counts.iter().sum());
-    requests.into_iter().for_each(|run| run.into_singles(|one| singles.push(one)));
-    let mut writes = Vec::with_capacity(singles.len());
-    writes.extend(singles.iter().filter_map(|one| match &one.request {
-        Request::Write { write, .. } => Some(write.clone()),
-        _ => None,
-    }));
-    let mut hashed = Hashed::all(writes);
-    let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared, .. }| {
+    let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared }| {
         let (tag, what) = match request {
-            Request::Write { tag, .. } => {
-                (tag, What::Write(Arc::new(hashed.next().expect("each write is hashed"))))
-            }
+            Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
             Request::Query { tag, ns, token, query } => {
                 (tag, What::Query(Arc::new(Question { ns, token, query })))
             }
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
-            Request::Latest { .. } => return None,
             Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => return None,
         };
         Some(Checked::Ask {
@@ -227,7 +171,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
             validity: Ok(()),
         })
     };
-    let mut checked: Vec<Checked> = singles.into_iter().filter_map(hash).collect();
+    let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
 
     let (mut writes, mut tokens) = (Vec::new(), Vec::new());
     for request in &mut checked {
@@ -245,71 +189,5 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
     for (validity, _) in validities.into_iter().zip(verify_each(&claims)).filter(|(_, holds)| !holds) {
         *validity = Err(Refusal::BadSignature);
     }
-    join_runs(checked, &counts)
-}
-
-/// Joins the requests that came as one, of which there were so many each time, if nothing is amiss with any.
-fn join_runs(singles: Vec<Checked>, counts: &[usize]) -> Vec<Checked> {
-    if counts.iter().all(|count| *count == 1) {
-        return singles;
-    }
-    let is_plain = |ask: &Ask| matches!(&ask.what, What::Write(write) if Plain::of(write).is_some());
-    let target = |one: &Checked| match one {
-        Checked::Ask { ask, committee: Some(committee), validity: Ok(()) } if is_plain(ask) => {
-            Some((*committee, ask.ns()))
-        }
-        _ => None,
-    };
-    let ask = |one| if let Checked::Ask { ask, .. } = one { ask } else { unreachable!("it has a target") };
-    let (mut joined, mut rest) = (Vec::with_capacity(counts.len()), singles.into_iter());
-    for &count in counts {
-        let (first, others) = (target(&rest.as_slice()[0]), &rest.as_slice()[1..count]);
-        match first.filter(|_| count > 1 && others.iter().all(|other| target(other) == first)) {
-            Some((committee, _)) => {
-                joined.push(Checked::Run(committee, rest.by_ref().take(count).map(ask).collect()))
-            }
-            None => joined.extend(rest.by_ref().take(count)),
-        }
-    }
-    joined
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use keelway_format::{Action, Body, NsId, SecretKey, Time, WriteId, decode, encode};
-
-    /// Three writes with their nonces as tags, of which `spoil` changes the second.
-    fn run(first: u64, spoil: impl Fn(&mut Write, &SecretKey)) -> Unchecked {
-        let (ns, key) = (NsId([1; 32]), SecretKey::from_seed([1; 32]));
-        let write =
-            |nonce| Body::new(ns, WriteId::Auto { deadline: Time(1), nonce }, Action::data("bid")).sign(&key);
-        let [head, mut second, third] = [first, first + 1, first + 2].map(write);
-        spoil(&mut second, &key);
-        let calls = vec![(Session(0), first + 1), (Session(1), first + 2)];
-        let tail: Tail = decode(&encode(&(calls, encode(&(second, third))))).unwrap();
-        let (asker, request) =
-            (Asker::direct(key.public(), Session(0)), Request::Write { tag: first, write: head });
-        let head = Unchecked::new(asker, Some(Prefix::default()), request, Duration::ZERO);
-        Unchecked { bytes: head.bytes + tail.bytes(), tail: Some(Box::new(tail)), ..head }
-    }
-
-    #[test]
-    fn a_run_falls_apart_if_it_holds_a_forgery_or_a_write_to_another_namespace() {
-        let forged = run(10, |write, _| write.body.action = Action::data("another"));
-        let astray =
-            run(20, |write, key| *write = Body { ns: NsId([2; 32]), ..write.body.clone() }.sign(key));
-        let tags = |checked| match checked {
-            Checked::Run(_, asks) => format!("{:?}", Vec::from_iter(asks.iter().map(|ask| ask.tag))),
-            Checked::Ask { ask, validity, .. } => {
-                format!("{}{}", ask.tag, if validity.is_ok() { "" } else { "!" })
-            }
-            Checked::Cancel(..) => unreachable!("none was sent"),
-        };
-        let checked = check(vec![run(0, |_, _| {}), forged, astray, run(30, |_, _| {})]);
-        assert_eq!(
-            Vec::from_iter(checked.into_iter().map(tags)).join(" "),
-            "[0, 1, 2] 10 11! 12 20 21 22 [30, 31, 32]"
-        );
-    }
+    checked
 }

@@ -1,7 +1,7 @@
 //! Checks the signatures of requests on workers, and hands the requests on in the order of their jobs.
 //!
-//! While fewer than two jobs run, a request is checked at once, alone. Each further job waits for more
-//! requests than the last, so the cost of each request falls as the load rises.
+//! While half of the workers are free, a request is checked at once, alone. The others start only for a
+//! whole batch, so the cost of each request falls as the load rises.
 //! Up to a job's worth wait in order of arrival. Any more wait in [`Lines`], and take turns.
 
 use super::lines::{Lines, Place};
@@ -24,9 +24,6 @@ pub(crate) struct Queue {
     /// For the next job, ahead of all that is in the lines.
     next: VecDeque<Unchecked>,
     next_bytes: usize,
-    /// The requests in `next`, and those in it and the lines together. A run counts as its writes.
-    next_count: usize,
-    waiting: usize,
     lines: Lines,
     /// Of all that waits, is being checked, or has not been handed on.
     bytes: usize,
@@ -61,10 +58,8 @@ impl Queue {
 
     pub fn push(&mut self, sender: Sender, request: Unchecked, tuning: &Tuning) {
         self.bytes += request.bytes;
-        self.waiting += request.count();
         if self.lines.len() == 0 && !self.is_next_full(tuning) {
             self.next_bytes += request.bytes;
-            self.next_count += request.count();
             self.next.push_back(request);
         } else {
             mark("core.request_waits_its_turn");
@@ -73,7 +68,7 @@ impl Queue {
     }
 
     fn is_next_full(&self, tuning: &Tuning) -> bool {
-        self.next_count >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
+        self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
     }
 
     pub fn dispatch(
@@ -83,28 +78,27 @@ impl Queue {
         out: &mut Outbox,
         mut prepare: impl FnMut(&mut Unchecked),
     ) {
-        let least = self.running.saturating_sub(1) * tuning.signatures_per_job.div_ceil(2);
-        let jobs = tuning.jobs_for(self.waiting).min(tuning.workers - self.running);
-        if jobs == 0 || (self.waiting < least && self.next_bytes < JOB_BYTES / 4) {
-            return;
-        }
-        let share = self.waiting.div_ceil(jobs).min(tuning.requests_per_job);
-        while self.running < tuning.workers && self.waiting > 0 {
-            let share = share.min(self.waiting);
-            while self.next_count < share && !self.is_next_full(tuning) {
+        while self.running < tuning.workers {
+            let waiting = self.next.len() + self.lines.len();
+            let is_free = self.running < tuning.workers.div_ceil(2);
+            if waiting < if is_free { 1 } else { tuning.signatures_per_job.div_ceil(2) } {
+                return;
+            }
+            let jobs = waiting.div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
+            let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
+            while self.next.len() < share && !self.is_next_full(tuning) {
                 self.lines.serve(|request| {
                     self.next_bytes += request.bytes;
-                    self.next_count += request.count();
                     self.next.push_back(request);
                 });
             }
-            let (mut requests, mut count, mut bytes) = (Vec::with_capacity(share.min(self.next.len())), 0, 0);
-            while let Some(request) = self.next.pop_front_if(|_| count < share && bytes < JOB_BYTES) {
-                (count, bytes) = (count + request.count(), bytes + request.bytes);
+            let (mut requests, mut bytes) = (Vec::with_capacity(share), 0);
+            while let Some(request) = self.next.pop_front_if(|_| requests.len() < share && bytes < JOB_BYTES)
+            {
+                bytes += request.bytes;
                 requests.push(request);
             }
             (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
-            (self.next_count, self.waiting) = (self.next_count - count, self.waiting - count);
             requests.iter_mut().for_each(&mut prepare);
             out.job(Work::CheckRequests {
                 side,

@@ -19,8 +19,6 @@ pub(crate) struct Watchdog {
     patience: Duration,
     flushes: Flushes,
     is_hung: bool,
-    /// A running mean of the time that a job of signature checks takes to come back.
-    pub check_time: Duration,
 }
 
 #[derive(Default)]
@@ -41,9 +39,6 @@ impl Watchdog {
         let watched = self.lanes.entry(lane).or_default();
         if let Some(out @ 2..) = watched.out.remove(&issued_at) {
             watched.out.insert(issued_at, out - 1);
-        }
-        if lane == Lane::Cpu {
-            self.check_time = (7 * self.check_time + now.saturating_sub(issued_at)) / 8;
         }
         // Reads run side by side, and one can hang on a bad sector while the others come back.
         if lane != Lane::Read {

@@ -3,9 +3,6 @@
 //! A replica comes only from the founding policy, a decree's seed, a carve-out that this node has applied, or an
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
-//!
-//! A replica whose seat names another key than the node's is *dormant*: the node has restarted with a new key. It is
-//! never driven, and hears nothing. It only keeps its namespaces here, until the new key is admitted in its place.
 
 use crate::Event;
 use crate::backlog::Backlog;
@@ -347,9 +344,9 @@ impl Committees {
         }
         // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
         let is_spent = |old: &Replica| {
-            let is_unwanted = !has(old.seat.member) && !old.raft.config().is_voter(old.seat.member);
-            let is_dormant = old.seat.member.node != to.node && rule("core.dormant_seats_give_way");
-            old.seat.member.number < to.number && (is_unwanted || is_dormant)
+            old.seat.member.number < to.number
+                && !has(old.seat.member)
+                && !old.raft.config().is_voter(old.seat.member)
         };
         let is_spent = self.get(&committee).is_some_and(is_spent);
         if !host.makes_room_for(committee, self.disk) {
@@ -374,18 +371,13 @@ impl Committees {
             parent.raft.learn_commit(birth.index, birth.term);
             parent.heed_birth(&birth, host.now.elapsed);
         }
-        if let Some(replica) = self.touch(&committee) {
-            replica.heed_latest_charter(host);
-            self.retire_if_left_out(committee, host);
-        }
-    }
-
-    fn retire_if_left_out(&mut self, committee: Prefix, host: &mut Host) {
-        if let Some((Replica { seat, .. }, charter)) =
-            self.get(&committee).zip(host.directory.latest(&committee))
-            && charter.generation > seat.generation
-            && !charter.everyone().any(|member| *member == seat.member)
-        {
+        let Some(seat) = self.touch(&committee).map(|replica| replica.seat) else { return };
+        let leaves_out = |charter: &keelway_format::Charter| {
+            charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
+        };
+        let replica = self.replicas.get_mut(&committee).expect("it has a seat");
+        replica.heed_latest_charter(host);
+        if host.directory.latest(&committee).is_some_and(leaves_out) {
             self.retire(committee, host);
         }
     }
@@ -408,17 +400,7 @@ impl Committees {
     pub fn drive(&mut self, host: &mut Host) {
         self.bear(host);
         while let Some(committee) = self.dirty.pop_first() {
-            // The charter may have been known before the replica was seeded or opened.
-            if rule("core.known_charters_end_seats") {
-                self.retire_if_left_out(committee, host);
-            }
             let Some(replica) = self.replicas.get_mut(&committee) else { continue };
-            if replica.seat.member.node != host.out.me {
-                mark("core.dormant_seat");
-                // Only a checkpoint moves its tail out of the cleaner's way.
-                self.unsaved.extend(rule("core.dormant_tails_move").then_some(committee));
-                continue;
-            }
             replica.drive(host);
             host.restore.leaps.note(replica);
             self.backlog.set(committee, replica.raft.spare_bytes(replica.applied));

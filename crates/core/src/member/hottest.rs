@@ -8,7 +8,7 @@
 use crate::Now;
 use crate::batch::Section;
 use crate::spaces::Spaces;
-use crate::status::{CommitWaits, Hot, Second, Traffic};
+use crate::status::{Hot, Second, Traffic};
 use keelway_format::{NsId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -34,7 +34,6 @@ pub(crate) struct Hottest {
     windows: std::collections::VecDeque<(u64, Window)>,
     /// The last batch's stamp, and when it was made.
     latest: Option<(Time, Duration)>,
-    pub waits: CommitWaits,
 }
 
 #[derive(Default)]
@@ -60,11 +59,7 @@ impl Hottest {
             self.windows.len() - 1
         });
         let (window, bucket) = (&mut self.windows[at].1, bucket(took));
-        for section in sections {
-            window.add(section.ns, section.accepted.count, bucket);
-            self.waits.counts[bucket / 4] += u64::from(section.accepted.count);
-            self.waits.total_us += u64::from(section.accepted.count) * took.as_micros() as u64;
-        }
+        sections.for_each(|section| window.add(section.ns, section.accepted.count, bucket));
         window.note_names(spaces);
     }
 

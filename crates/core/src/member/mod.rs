@@ -11,7 +11,6 @@ pub(crate) mod committees;
 pub(crate) mod doubts;
 pub(crate) mod frontend;
 pub(crate) mod heads;
-pub(crate) mod heirs;
 pub(crate) mod hottest;
 pub(crate) mod ids;
 pub(crate) mod lead;

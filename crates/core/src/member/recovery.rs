@@ -10,12 +10,10 @@ use crate::replica::Saved;
 use crate::roster::Folded;
 use crate::storage::Placed;
 use crate::upkeep::Retentions;
-use crate::versions::DataVersion;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use keelway_format::{Directory, Prefix, PublicKey, decode};
 use keelway_raft::{Entry, Index, Vote};
-use keelway_roster::Version;
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
 
@@ -30,10 +28,6 @@ pub(crate) struct Recovered {
     pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
     pub bodies: Bodies,
-    /// Zero if the data folder has never been raised.
-    pub data_version: Version,
-    /// The highest version that this node speaks.
-    spoken: Version,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
 }
@@ -49,10 +43,8 @@ pub(crate) fn recover(
     records: Vec<(Pos, Bytes)>,
     directory: &mut Directory,
     folded: &mut Folded,
-    spoken: Version,
 ) -> Result<Recovered, StoreError> {
-    let mut recovered = Recovered { spoken, ..Recovered::default() };
-    rows.iter().try_for_each(|(key, value)| DataVersion::check_row(key, value, spoken))?;
+    let mut recovered = Recovered::default();
     restore_decrees(rows, directory)?;
     // Keys sort by kind, so each replica's row comes before its other rows.
     for (key, value) in rows {
@@ -69,7 +61,6 @@ pub(crate) fn recover(
                 recovered.replica(&committee)?.origin.carved = decode(value).map_err(damaged)?
             }
             Row::Copied(_) => {}
-            Row::DataVersion => recovered.data_version = decode(value).map_err(damaged)?,
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
             }
@@ -87,16 +78,8 @@ pub(crate) fn recover(
             | Row::Listing(_)
             | Row::Posted(_)
             | Row::Admission(_)
-            | Row::Successions
-            | Row::NetworkVersion
-            | Row::Withdrawal(..)
             | Row::Fallen) => folded.restore(row, value, directory.genesis()).map_err(damaged)?,
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
-            Row::Traffic(app) => {
-                if let Ok(at) = recovered.apps.binary_search_by_key(&app, |(key, _)| *key) {
-                    recovered.apps[at].1.traffic = decode(value).map_err(damaged)?;
-                }
-            }
             Row::Decree(_) => {}
             Row::Range(era, committee) => {
                 recovered.decrees.restore((era, committee), decode(value).map_err(damaged)?)
@@ -147,10 +130,6 @@ impl Recovered {
                 return Err(damaged("the index has lost updates"));
             }
             Record::Needs { .. } | Record::Import | Record::Copy(..) => return Ok(()),
-            Record::DataVersion(found) => {
-                self.data_version = self.data_version.max(DataVersion::check(found, self.spoken)?);
-                return Ok(());
-            }
             Record::Piece { offset, is_last } => {
                 // A crash can leave a record's first pieces behind.
                 self.pieces.truncate(offset as usize);

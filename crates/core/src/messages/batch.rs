@@ -8,7 +8,6 @@ use bytes::Bytes;
 use keelway_format::{
     Action, Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
 };
-use keelway_roster::{FIRST_VERSION, Version};
 use std::ops::Range;
 
 /// No encoded write is shorter.
@@ -122,31 +121,14 @@ pub(crate) enum Op {
     Sure,
     /// By a majority's clocks, this batch's stamp is early by no more than this.
     Narrower { width_ms: u64 },
-    /// The batches after this one are judged by this version, which every member speaks.
-    Raise(Version),
-    /// The index of its batch. No release stores it, so it stays behind every other kind.
-    #[cfg(feature = "test-version")]
-    OwnIndex(keelway_raft::Index),
 }
 
 impl Op {
-    /// The version that a committee must be at to use this kind. There is no wildcard, so a new kind must name its own.
-    pub fn since(&self) -> Version {
+    /// The version that brought in this kind. A leader uses it only once every member has that version.
+    pub fn since(&self) -> u16 {
         match self {
-            Self::Carve(_)
-            | Self::Aim(_)
-            | Self::Certify(_)
-            | Self::Record(_)
-            | Self::Pin
-            | Self::Trim { .. }
-            | Self::OldThrough { .. }
-            | Self::Ticket(_)
-            | Self::Unsure { .. }
-            | Self::Sure
-            | Self::Narrower { .. }
-            | Self::Raise(_) => FIRST_VERSION,
-            #[cfg(feature = "test-version")]
-            Self::OwnIndex(_) => super::test_version::TEST_VERSION,
+            Self::Pin => 2,
+            _ => 1,
         }
     }
 }

@@ -1,12 +1,12 @@
 //! A committee's own replicated state, apart from its namespaces and its Raft configuration.
 
+use super::batch::Op;
 use super::early::EarlyStamps;
 use super::record::Origin;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use keelway_format::{Member, Prefix, Retention, Time};
 use keelway_marks::rule;
 use keelway_raft::{Base, Config, Term};
-use keelway_roster::{FIRST_VERSION, Version};
 use std::collections::BTreeMap;
 
 /// No committee gets this far by elections. Terms from here on follow a restore under 0.4.0.
@@ -15,24 +15,9 @@ pub(crate) const LEAP: Term = 1 << 20;
 const BIRTH_OF_0_5: u64 = u64::MAX;
 /// Begins a [`Ledger`] that has joints. Any other begins as in 0.4.0: with a time, or with `u64::MAX`.
 const LEDGER_OF_0_5: u64 = u64::MAX - 1;
-/// With a version, it goes before a [`Birth`] or a [`Ledger`] that is past [`FIRST_VERSION`].
-const RAISED: u64 = u64::MAX - 2;
 
-fn write_version(version: Version, writer: &mut impl io::Write) -> io::Result<()> {
-    if version == FIRST_VERSION { Ok(()) } else { (RAISED, version).serialize(writer) }
-}
-
-/// Also returns the eight bytes that come next.
-fn read_version(reader: &mut impl io::Read) -> io::Result<(Version, u64)> {
-    match u64::deserialize_reader(reader)? {
-        RAISED => BorshDeserialize::deserialize_reader(reader),
-        first => Ok((FIRST_VERSION, first)),
-    }
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ledger {
-    pub version: Version,
     pub time: Time,
     pub early: EarlyStamps,
     /// The members that it works toward. Empty if it has never been asked to move.
@@ -49,17 +34,9 @@ pub(crate) struct Ledger {
     pub joints: [Time; 2],
 }
 
-impl Default for Ledger {
-    fn default() -> Self {
-        let (time, early, aim, pinned, next_number, births, joints) = Default::default();
-        Self { version: FIRST_VERSION, time, early, aim, pinned, next_number, births, joints }
-    }
-}
-
 impl BorshSerialize for Ledger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, time, early, aim, pinned, next_number, births, joints } = self;
-        write_version(*version, writer)?;
+        let Self { time, early, aim, pinned, next_number, births, joints } = self;
         if *joints != [Time(0); 2] {
             (LEDGER_OF_0_5, joints).serialize(writer)?;
         }
@@ -70,8 +47,7 @@ impl BorshSerialize for Ledger {
 
 impl BorshDeserialize for Ledger {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, first) = read_version(reader)?;
-        let (joints, (early, time)) = match first {
+        let (joints, (early, time)) = match u64::deserialize_reader(reader)? {
             LEDGER_OF_0_5 => {
                 (BorshDeserialize::deserialize_reader(reader)?, EarlyStamps::read_with_time(reader)?)
             }
@@ -82,7 +58,7 @@ impl BorshDeserialize for Ledger {
             }
         };
         let (aim, pinned, next_number, births) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { version, time, early, aim, pinned, next_number, births, joints })
+        Ok(Self { time, early, aim, pinned, next_number, births, joints })
     }
 }
 
@@ -96,12 +72,16 @@ impl Ledger {
         let oldest = self.early.surely_before(Time(now.0.saturating_sub(age_ms))).min(self.time.plus_ms(1));
         now.min(oldest.plus_ms(age_ms))
     }
+
+    /// The version that a newcomer needs in order to understand this state.
+    pub fn version(&self) -> u16 {
+        if self.pinned { Op::Pin.since() } else { 1 }
+    }
 }
 
 /// What a child starts from.
 #[derive(Clone, Debug)]
 pub(crate) struct Birth {
-    pub version: Version,
     /// The parent's at the carve-out. Its rejoins carry each member's gate over.
     pub config: Config<Member>,
     /// The term in which the child's log begins: that of the carve-out if it is past a [`LEAP`], and otherwise 0.
@@ -116,8 +96,7 @@ pub(crate) struct Birth {
 
 impl BorshSerialize for Birth {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, config, term, seated, time, early, next_number, carved } = self;
-        write_version(*version, writer)?;
+        let Self { config, term, seated, time, early, next_number, carved } = self;
         (BIRTH_OF_0_5, term, seated, config).serialize(writer)?;
         early.write_with(*time, writer)?;
         (next_number, carved).serialize(writer)
@@ -126,8 +105,7 @@ impl BorshSerialize for Birth {
 
 impl BorshDeserialize for Birth {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (version, first) = read_version(reader)?;
-        let (term, seated, config) = match first {
+        let (term, seated, config) = match u64::deserialize_reader(reader)? {
             BIRTH_OF_0_5 => BorshDeserialize::deserialize_reader(reader)?,
             first => {
                 let (voters, outgoing, learners, rejoins) = BorshDeserialize::deserialize_reader(reader)?;
@@ -137,7 +115,7 @@ impl BorshDeserialize for Birth {
         };
         let (early, time) = EarlyStamps::read_with_time(reader)?;
         let (next_number, carved) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { version, config, term, seated, time, early, next_number, carved })
+        Ok(Self { config, term, seated, time, early, next_number, carved })
     }
 }
 
@@ -147,7 +125,6 @@ impl Birth {
         let generation = keelway_format::first_generation(keelway_format::era_of(self.config.generation));
         let config = Config { generation, learners: Vec::new(), ..self.config };
         let ledger = Ledger {
-            version: self.version,
             time: self.time,
             early: self.early,
             next_number: self.next_number,
@@ -164,20 +141,17 @@ mod tests {
     use keelway_format::{decode, encode};
 
     #[test]
-    fn a_ledger_keeps_its_joints_and_its_version() {
+    fn a_ledger_keeps_its_joints() {
         for joints in [[Time(0); 2], [Time(0), Time(4)]] {
-            for version in [FIRST_VERSION, FIRST_VERSION + 1] {
-                let read: Ledger =
-                    decode(&encode(&Ledger { version, time: Time(5), joints, ..Ledger::default() })).unwrap();
-                assert_eq!((read.version, read.time, read.joints), (version, Time(5), joints));
-            }
+            let read: Ledger =
+                decode(&encode(&Ledger { time: Time(5), joints, ..Ledger::default() })).unwrap();
+            assert_eq!((read.time, read.joints), (Time(5), joints));
         }
     }
 
     #[test]
     fn a_birth_keeps_its_term_apart_from_its_generation_and_those_of_0_4_0_are_read() {
         let birth = |generation, term| Birth {
-            version: FIRST_VERSION,
             config: Config { generation, ..Config::default() },
             term,
             seated: Time(0),

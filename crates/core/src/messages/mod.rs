@@ -4,7 +4,6 @@ pub(crate) mod batch;
 pub(crate) mod cold;
 pub(crate) mod copies;
 pub(crate) mod early;
-mod frames;
 pub(crate) mod introduction;
 pub(crate) mod ledger;
 pub(crate) mod loans;
@@ -14,5 +13,3 @@ pub(crate) mod peer;
 #[cfg(test)]
 mod pinned;
 pub(crate) mod record;
-#[cfg(feature = "test-version")]
-pub(crate) mod test_version;

@@ -4,7 +4,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{DiskId, PublicKey, Time};
 use keelway_peer::Forwarded;
 use keelway_raft::Term;
-use keelway_roster::Version;
 use std::time::Duration;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -25,13 +24,11 @@ impl Forward {
     }
 }
 
-/// A node's own word. It steers placement and the raising of versions, and nothing else.
+/// A node's own word. It steers placement, and nothing else.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Report {
-    /// The highest version that it speaks.
-    pub version: Version,
-    /// No release that is older than this can open its data folder any more.
-    pub data_version: Version,
+    /// The newest kind of entry that it knows.
+    pub version: u16,
     pub disk: DiskId,
     pub seats: u32,
     /// Its seats on shared committees, and how many of those it leads.

@@ -184,10 +184,6 @@ pub(crate) enum Message {
     /// Asks for the first ticket that the receiver holds for this app. Answered by `ThisTicket`.
     WhichTicket(PublicKey),
     ThisTicket(PublicKey, keelway_format::DiskId, Option<Box<Ticket>>),
-    /// Asks for all the tickets that the receiver knows for this app. Answered by `Tickets`.
-    TicketsOf(PublicKey),
-    /// They prove themselves, as those do that a client shows.
-    Tickets(Vec<Ticket>),
     /// The eras of the decrees that the sender holds.
     Eras(Vec<Era>),
     /// Answered by `Decree`.

@@ -26,8 +26,6 @@ pub(crate) enum Record {
     },
     /// A second copy of an entry's record. It counts only where a [`Checkpoint`] lists it.
     Copy(Prefix, Step),
-    /// What follows may need a release that speaks this version.
-    DataVersion(keelway_roster::Version),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -136,16 +134,6 @@ pub(crate) enum Row {
     Approvals(Prefix),
     /// A batch that a replica of this era had not applied when a decree stopped it. Its place among them is big-endian.
     Unsettled(Era, Prefix, [u8; 8]),
-    /// The keys of nodes and operators that the roster has replaced.
-    Successions,
-    /// A withdrawal of tickets, by the key that it names and the key that signed it.
-    Withdrawal(PublicKey, PublicKey),
-    /// The bytes that an app has written and read through this node.
-    Traffic(PublicKey),
-    /// The version that a release must speak in order to read the other rows. Its key and its form never change.
-    DataVersion,
-    /// How far the roster has raised the network's version.
-    NetworkVersion,
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.

@@ -45,7 +45,7 @@ impl Node {
                 self.lead(committee, ask);
             }
             _ => {
-                let request = Forwarded::new(ask.asker.session, ask.request());
+                let request = Forwarded { session: ask.asker.session, request: ask.request() };
                 let requests = with_tickets(vec![request], &self.host.apps);
                 self.on_ask(me, committee, requests);
             }
@@ -91,6 +91,12 @@ impl Node {
                     replica.frontend.feed.unrelay(gateway, ns, relay, host.tuning.fan_out);
                 }
             }
+            ToMember::Fill(committee, fill) => match committees.get(&committee) {
+                Some(replica) => {
+                    crate::frontend::fill(&replica.frontend.feed, (committee, gateway), fill, host)
+                }
+                None => self.on_ask(gateway, committee, Vec::new()),
+            },
             ToMember::Probe { committee, requests } => {
                 if host.link.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
                     self.on_ask(gateway, committee, requests);
@@ -171,12 +177,12 @@ impl Node {
         (via, gateway): (Option<PublicKey>, PublicKey),
         requests: Vec<Forwarded>,
     ) {
-        for Forwarded { session, request, tail } in requests {
+        for Forwarded { session, request } in requests {
             let asker = Asker { via, gateway, session };
             match request {
                 Request::Write { .. } | Request::Query { .. } => {
                     let unchecked = Unchecked::new(asker, Some(committee), request, self.host.now.elapsed);
-                    self.intake.take_in_run(unchecked, tail, &mut self.host.for_edge().1);
+                    self.intake.take_in(unchecked, &mut self.host.for_edge().1);
                 }
                 Request::Ticket(ticket) => show_ticket(&mut self.intake, asker, *ticket, &mut self.host),
                 _ => {}

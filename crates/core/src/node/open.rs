@@ -16,7 +16,6 @@ use crate::restore::former::FormerMembers;
 use crate::roster::{Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
-use crate::versions::DataVersion;
 use crate::{Config, Counters, Now};
 use keelway_format::{Directory, Time};
 use keelway_gateway::Gateway;
@@ -48,22 +47,14 @@ impl Node {
             StartId(last).next(config.provenance, now.wall.0 / 1000, entropy).0
         })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
-        let recovered = recover(
-            disk,
-            opened.epoch,
-            &opened.meta,
-            opened.records,
-            &mut directory,
-            &mut folded,
-            config.tuning.version,
-        )?;
+        let recovered =
+            recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
         let apps =
             Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);
-        let mut storage = Storage::new(opened.journal, opened.epoch, recovered.bodies);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,
@@ -79,14 +70,13 @@ impl Node {
                 meter: Default::default(),
                 wishes: recovered.wishes,
                 consents: Default::default(),
-                data_version: DataVersion::open(recovered.data_version, &mut storage),
             },
             learned: recovered.replicas.keys().copied().collect(),
             directory,
             viable: Default::default(),
             draining: false,
             restore: Restore::default(),
-            storage,
+            storage: Storage::new(opened.journal, opened.epoch, recovered.bodies),
             spaces: Default::default(),
             reads: Default::default(),
             catch_up: recovered.catch_up,
@@ -140,16 +130,7 @@ impl Node {
             let next_number = charter.members.len() as u32;
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
             let (time, early) = (Time(0), Default::default());
-            let birth = Birth {
-                version: keelway_roster::FIRST_VERSION,
-                config,
-                term: 0,
-                seated: time,
-                time,
-                early,
-                next_number,
-                carved: Vec::new(),
-            };
+            let birth = Birth { config, term: 0, seated: time, time, early, next_number, carved: Vec::new() };
             committees.found(charter.committee, Seat { member, generation: 0 }, birth, host);
         }
     }

@@ -3,7 +3,7 @@
 use super::Node;
 use crate::replica::Replica;
 use crate::{AppStatus, Charted, Children, Command, CommandError, Counters, Now, Status};
-use keelway_format::{Prefix, PublicKey, UsageReport};
+use keelway_format::{Prefix, PublicKey};
 
 fn votes(replica: &Replica) -> bool {
     replica.raft.config().is_voter(replica.seat.member)
@@ -25,7 +25,6 @@ impl Node {
             roster_size: host.control.folded.roster.size,
             roster_root: host.control.folded.root_in_use(),
             version: host.tuning.version,
-            data_version: host.control.data_version.flushed(&host.storage),
             node: host.out.me,
             ready: is_peer
                 && !self.stopped
@@ -43,7 +42,6 @@ impl Node {
             answered_ms_ago: host.link.liveness.answered_ms_ago(now.elapsed),
             counters: self.counters(),
             leader_changes: host.leader_changes.clone(),
-            commit_waits: host.hottest.waits,
             traffic: host.hottest.report(now),
             retired: host.nodes.keys().copied().filter(is_retired).collect(),
             operators: host.control.folded.roster.operators.clone(),
@@ -109,14 +107,6 @@ impl Node {
     /// What each app has put on this node.
     pub fn apps(&self) -> Vec<AppStatus> {
         self.host.apps.status(&self.host.control.folded.roster)
-    }
-
-    /// This node's counts for an app, if `asker` is that app or an operator.
-    pub fn usage(&self, app: PublicKey, asker: PublicKey, now: Now) -> Option<UsageReport> {
-        let Self { host, .. } = self;
-        (asker == app || host.control.folded.roster.operators.contains_key(&asker)).then(|| {
-            UsageReport::sign(&host.key, host.directory.network(), app, now.wall, host.apps.usage(app))
-        })
     }
 
     /// Starts on an operator's command. Poll afterward.

@@ -71,22 +71,10 @@ impl Node {
         self.edge.take_checked(&view, &mut cx);
         while let Some(requests) = self.intake.pop(&mut self.host.for_edge().1) {
             for checked in requests {
-                match checked {
-                    Checked::Ask { ask, committee: Some(committee), .. } => self.lead(committee, ask),
-                    Checked::Run(committee, asks) => self.lead_run(committee, asks),
-                    _ => {}
+                if let Checked::Ask { ask, committee: Some(committee), .. } = checked {
+                    self.lead(committee, ask);
                 }
             }
-        }
-    }
-
-    fn lead_run(&mut self, committee: Prefix, asks: Vec<Ask>) {
-        match self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut()) {
-            Some(lead) if committee.covers(asks[0].ns()) => {
-                self.host.link.beat.asked(asks[0].asker.gateway);
-                lead.ask_run(asks, &mut self.host);
-            }
-            _ => asks.into_iter().for_each(|ask| self.lead(committee, ask)),
         }
     }
 

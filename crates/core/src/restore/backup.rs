@@ -10,12 +10,6 @@ use keelway_recover::{Backup, Range, Source};
 use keelway_store::{Disk, StoreError};
 use std::sync::Arc;
 
-fn check_version(disk: &Disk) -> Result<(), StoreError> {
-    // The test version adds no kind of row, so any build that has it can read its data.
-    let spoken = crate::VERSIONS.end() + u16::from(cfg!(feature = "test-version"));
-    keelway_store::scan_meta(disk, |key, value| crate::versions::DataVersion::check_row(key, value, spoken))
-}
-
 /// A backup of what the index of `node` holds under `prefix`. It blocks while it reads, and changes nothing.
 pub fn begin_backup(
     disk: &Disk,
@@ -25,7 +19,6 @@ pub fn begin_backup(
     prefix: Prefix,
 ) -> Result<Backup, StoreError> {
     let mut directory = Directory::new(founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
-    check_version(disk)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
     keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
@@ -45,7 +38,6 @@ pub fn begin_backup(
 
 /// How many entries under `prefix` a stopped node's journal holds that its index does not. No backup holds them.
 pub fn entries_past_checkpoint(disk: &Disk, prefix: Prefix) -> Result<u64, StoreError> {
-    check_version(disk)?;
     let count = |record: Bytes| {
         let mut body = &record[..];
         match Record::deserialize(&mut body) {

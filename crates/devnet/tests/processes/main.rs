@@ -13,4 +13,3 @@ mod parameters;
 mod ports;
 mod support;
 mod unread;
-mod versions;

@@ -11,7 +11,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use tungstenite::{Message, WebSocket};
 
-pub fn dial(net: &Net, at: usize) -> TcpStream {
+fn dial(net: &Net, at: usize) -> TcpStream {
     let stream = TcpStream::connect(net.url(at, "").trim_start_matches("http://")).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
@@ -22,12 +22,8 @@ fn socket(net: &Net) -> Option<WebSocket<TcpStream>> {
 }
 
 fn socket_at(net: &Net, at: usize) -> Option<WebSocket<TcpStream>> {
-    open_socket(net, at, "?version=2")
-}
-
-pub fn open_socket(net: &Net, at: usize, parameters: &str) -> Option<WebSocket<TcpStream>> {
-    let url = net.url(at, wire::PATH).replace("http", "ws") + parameters;
-    let (mut socket, _) = tungstenite::client(url, dial(net, at)).ok()?;
+    let (mut socket, _) =
+        tungstenite::client(net.url(at, wire::PATH).replace("http", "ws"), dial(net, at)).ok()?;
     let first = decode_all(&socket.read().unwrap().into_data()).unwrap();
     assert!(matches!(first[..], [Reply::Hello { network, .. }] if network == net.devnet.network()));
     Some(socket)
@@ -86,23 +82,6 @@ fn a_connection_over_the_limit_is_told_so_until_another_closes() {
     assert!(answer.starts_with("HTTP/1.1 429") && answer.contains("too_many_connections"), "{answer}");
     drop(first);
     eventually("there is room", || socket(&net).is_some());
-}
-
-#[tokio::test]
-async fn a_full_node_answers_health_checks_and_tells_other_callers_why_not_over_tls_too() {
-    let net = tokio::task::spawn_blocking(|| Net::start(1)).await.unwrap();
-    net.reconfigure(0, |config| config.clients.max_connections = 1);
-    let mut held = None;
-    eventually("the only place is taken", || socket(&net).map(|socket| held = Some(socket)).is_some());
-    assert_eq!(agent().get(net.url(0, "/livez")).call().unwrap().status(), 200);
-    let key = net.get(0, "/v1/seats").1["node"].as_str().unwrap().to_owned();
-    let (http, url) =
-        (keelway_node::Http::new(PATIENCE), net.url(0, &format!("#{key}")).replace("http", "https"));
-    assert_eq!(http.get::<serde_json::Value>(&url, "/v1/seats").await.unwrap()["node"], key);
-    let refusal = http.get::<serde_json::Value>(&url, "/v1/network").await.unwrap_err();
-    assert!(format!("{refusal:#}").contains("too_many_connections"), "{refusal:#}");
-    let refusal = keelway_client::network_of(&url).await.unwrap_err();
-    assert!(refusal.to_string().contains("no more connections"), "{refusal}");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Start};
 use keelway_format::{Grants, NotYet, NsId, PublicKey, Refusal, Seq};
@@ -92,7 +92,7 @@ fn kept(catalog: NsId) -> Read {
 }
 
 /// Reads the app's policies until each key has turned up in one.
-pub async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
+async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
     let listed = listings(context, kept(catalog)).await?.map_ok(|listing| listing.ns);
     let policies = stream::iter([Ok(catalog)])
         .chain(listed)
@@ -165,9 +165,5 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
             ))
         );
     }
-    ensure!(
-        !change.is_revocation() || context.trimmed(catalog).await? == 0,
-        Exit::NotYet.because("the keys are not barred from namespaces whose listings were trimmed")
-    );
     Ok(exit)
 }

@@ -78,23 +78,14 @@ pub fn read(
                 .because(format_args!("{} is not an export: `keelway verify` shows it", path.display()))
         );
     };
-    let (last, since) = (to.unwrap_or(Seq::MAX), if let Start::Time(time) = from { time.0 } else { 0 });
     let first = match from {
-        Start::Earliest | Start::Time(_) => summary.first,
+        Start::Earliest => summary.first,
         Start::Last => summary.last,
         Start::At(seq) if seq >= summary.first => seq,
         Start::At(_) => {
             bail!(Exit::NotYet.because(format_args!("the export starts at entry {}", summary.first)))
         }
-        Start::LastData => {
-            file.rewind()?;
-            audit::pages(network, &mut file)?.try_fold(Seq::MAX, |found, page| {
-                let data =
-                    page?.into_iter().rfind(|entry| entry.seq <= last && entry.write.payload().is_some());
-                anyhow::Ok(data.map_or(found, |entry| entry.seq))
-            })?
-        }
-        Start::Next | Start::After(_) => bail!(Exit::Usage.because("an export has no `next` entry")),
+        _ => bail!(Exit::Usage.because("in an export, --from is a number, `earliest` or `last`")),
     };
     if summary.first > 1 || summary.last < summary.head.size {
         print::note(format_args!(
@@ -105,7 +96,7 @@ pub fn read(
     file.rewind()?;
     for page in audit::pages(network, file)? {
         let mut entries = page?;
-        entries.retain(|entry| (first..=last).contains(&entry.seq) && entry.time.0 >= since);
+        entries.retain(|entry| (first..=to.unwrap_or(Seq::MAX)).contains(&entry.seq));
         show(&entries)?;
     }
     Ok(Exit::Done)

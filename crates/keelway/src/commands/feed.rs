@@ -2,41 +2,41 @@
 
 use crate::{exit::Exit, files, print};
 use anyhow::{Context as _, Result, ensure};
-use keelway_archive::{Joined, Store};
-use keelway_client::{AppBatch, AppReader, Batch, Claim, Client, Cursor, Read, Reader, Start, Turn, Worker};
-use keelway_format::{Entry, json::Line};
+use keelway_client::{AppBatch, AppReader, Claim, Client, Cursor, Read, Reader, Start, Turn, Worker};
+use keelway_format::{Entry, NsId, json::EntryJson};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 /// A file of places is written afresh once it has this many lines more than twice its namespaces.
 const SPARE_LINES: usize = 1024;
 
-/// Entries as `read --json` prints them. `skipped` is as in an [`AppBatch`].
-pub fn lines(entries: &[Entry], with_ns: bool, skipped: &[u64]) -> Vec<u8> {
-    let mut lines = Vec::new();
-    for (at, entry) in entries.iter().enumerate() {
-        let line = Line::new(entry, with_ns, skipped.get(at).copied());
-        print::json_line(&mut lines, &line).expect("an entry is JSON");
+/// An entry as `read --json` prints it.
+#[derive(serde::Serialize)]
+pub struct Line<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ns: Option<NsId>,
+    #[serde(flatten)]
+    entry: EntryJson<'a>,
+}
+
+impl<'a> Line<'a> {
+    pub fn new(entry: &'a Entry, with_ns: bool) -> Self {
+        Self { ns: with_ns.then_some(entry.write.body.ns), entry: EntryJson::new(entry) }
     }
-    lines
+
+    pub fn all(entries: &[Entry], with_ns: bool) -> Vec<u8> {
+        let mut lines = Vec::new();
+        for entry in entries {
+            print::json_line(&mut lines, &Line::new(entry, with_ns)).expect("an entry is JSON");
+        }
+        lines
+    }
 }
 
 enum Origin {
     One(Box<Reader>),
-    Archived(Box<Joined>),
     App(Box<AppReader>),
     Group(Worker),
-}
-
-impl Origin {
-    /// The place in a read of one namespace.
-    fn cursor(&mut self) -> Option<Cursor> {
-        match self {
-            Self::One(reader) => Some(reader.cursor()),
-            Self::Archived(reader) => Some(reader.cursor()),
-            Self::App(_) | Self::Group(_) => None,
-        }
-    }
 }
 
 pub struct Feed {
@@ -48,27 +48,19 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub async fn open(
-        client: &Client,
-        mut read: Read,
-        is_app: bool,
-        archive: Option<Store>,
-        path: Option<PathBuf>,
-    ) -> Result<Self> {
+    pub async fn open(client: &Client, mut read: Read, is_app: bool, path: Option<PathBuf>) -> Result<Self> {
         let text = path.as_deref().map(files::read_text_if_there).transpose()?.flatten().unwrap_or_default();
         let shown = path.as_deref().unwrap_or(Path::new("")).display();
         let parse = |text: &str| text.parse::<Cursor>().with_context(|| format!("in {shown}"));
-        let from = text.trim().is_empty().then_some(read.from);
-        let follow = read.follow;
-        let mut origin = if is_app {
-            let (lines, unended) = text.rsplit_once('\n').unwrap_or(("", &text));
-            let mut places: Vec<_> =
-                lines.lines().filter(|line| !line.trim().is_empty()).map(parse).collect::<Result<_>>()?;
-            // A crash can cut the last line short within its number, and an earlier line is then better.
-            let counts =
-                |last: &Cursor| last.root.is_some() || places.iter().all(|place| place.ns != last.ns);
-            places.extend(unended.parse().ok().filter(counts));
-            Origin::App(client.read_app(read, places).await?.into())
+        let origin = if is_app {
+            // An earlier run has begun, though it may have saved no place.
+            if !text.is_empty() && matches!(read.from, Start::Last | Start::Next) {
+                read.from = Start::Earliest;
+            }
+            // A last line with no end was cut short by a crash.
+            let lines =
+                text.split_inclusive('\n').filter(|line| line.ends_with('\n') && !line.trim().is_empty());
+            Origin::App(client.read_app(read, lines.map(parse).collect::<Result<Vec<_>>>()?).await?.into())
         } else {
             if !text.trim().is_empty() {
                 let cursor = parse(&text)?;
@@ -79,19 +71,14 @@ impl Feed {
                 );
                 read.from = Start::After(cursor);
             }
-            match archive {
-                Some(store) => Origin::Archived(Joined::open(client, store, read).await?.into()),
-                None => Origin::One(client.read(read).await?.into()),
+            let from_earliest = read.from == Start::Earliest;
+            let mut reader = client.read(read).await?;
+            if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
+                print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
             }
+            Origin::One(reader.into())
         };
-        if from == Some(Start::Earliest)
-            && let Some(Cursor { seq: trimmed @ 1.., .. }) = origin.cursor()
-        {
-            print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
-        }
-        // The log's end is no place for a read that is to start later.
-        let is_early = matches!((from, &origin), (Some(Start::Time(time)), Origin::One(reader)) if reader.head().item.time < time);
-        let file = path.filter(|_| follow || !is_early).map(|path| PlaceFile { path, lines: None });
+        let file = path.map(|path| PlaceFile { path, lines: None });
         Ok(Self { origin, file, moved: Vec::new(), failures: Vec::new() })
     }
 
@@ -110,18 +97,13 @@ impl Feed {
         &mut self,
         places: impl AsyncFn(Claim) -> Result<Vec<Cursor>>,
     ) -> Result<Option<AppBatch>> {
-        let alone = |batch: Batch| AppBatch { entries: batch.entries, ..AppBatch::default() };
         self.save()?;
         loop {
             let turn = match &mut self.origin {
                 Origin::One(reader) => {
                     let batch = reader.next_batch().await.transpose()?;
-                    return Ok(batch.map(|batch| AppBatch {
-                        skipped: Vec::from_iter(reader.skipped()),
-                        ..alone(batch)
-                    }));
+                    return Ok(batch.map(|batch| AppBatch { entries: batch.entries, ..AppBatch::default() }));
                 }
-                Origin::Archived(reader) => return Ok(reader.next_batch().await?.map(alone)),
                 Origin::App(reader) => reader.next().await.transpose()?,
                 Origin::Group(worker) => worker.next().await.transpose()?,
             };
@@ -146,14 +128,14 @@ impl Feed {
 
     fn save(&mut self) -> Result<()> {
         match (&mut self.file, &mut self.origin) {
+            (Some(file), Origin::One(reader)) => file.replace(std::iter::once(reader.cursor())),
             (Some(file), Origin::App(reader)) => match file.lines {
-                Some(lines) if lines < 2 * reader.cursors().size_hint().0 + SPARE_LINES => {
+                Some(lines) if lines < 2 * reader.cursors().len() + SPARE_LINES => {
                     file.append(self.moved.drain(..))
                 }
                 _ => file.replace(reader.cursors()),
             },
-            (Some(file), origin) => file.replace(origin.cursor().into_iter()),
-            (None, _) => Ok(()),
+            _ => Ok(()),
         }
     }
 
@@ -196,10 +178,10 @@ struct PlaceFile {
 }
 
 impl PlaceFile {
-    fn replace(&mut self, cursors: impl Iterator<Item = Cursor>) -> Result<()> {
-        let text = Self::text(cursors);
-        self.lines = Some(text.lines().count());
-        files::replace(&self.path, text)
+    fn replace(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {
+        self.lines = Some(cursors.len());
+        // An empty file would mean that no run has begun.
+        files::replace(&self.path, if cursors.len() == 0 { "\n".into() } else { Self::text(cursors) })
     }
 
     fn append(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {

@@ -1,7 +1,6 @@
 //! The commands of those who use a network, as against those who run one.
 
 mod app;
-mod archive;
 mod catalog;
 mod change;
 mod closing;
@@ -24,11 +23,9 @@ mod repeats;
 mod resume;
 mod revocable;
 mod rights;
-mod show;
 mod steps;
 mod sweep;
 pub mod ticket;
-mod usage;
 mod write;
 
 pub use profile::dev;
@@ -59,11 +56,9 @@ pub enum UserCommand {
     Invite(rights::Invite),
     /// Sign, offline, a short-lived token that lets its bearer read
     Token(rights::Token),
-    /// Issue, use or withdraw a ticket, which a key needs to create namespaces
+    /// Issue or use a ticket, which a key needs to create namespaces
     #[command(subcommand)]
     Ticket(ticket::Command),
-    /// Add up what a ticket's key has stored, written and read over the whole network
-    Usage(usage::Args),
     /// Work on all of an app's namespaces, which its catalog lists
     #[command(subcommand)]
     App(app::Command),
@@ -73,8 +68,6 @@ pub enum UserCommand {
     Submit(proposal::Submit),
     /// Save a namespace, or a range of it, with its proofs
     Export(export::Args),
-    /// Keep a namespace's history in a folder or in S3, and trim it behind that
-    Archive(archive::Args),
     /// Check an export, a receipt, a backup or evidence of a fork, offline
     Verify(proof::Verify),
     /// Say whether a key may write at a number, from the policy entries alone
@@ -111,12 +104,10 @@ impl UserCommand {
             Self::Invite(args) => args.run(context, out).await,
             Self::Token(args) => args.run(context, out),
             Self::Ticket(command) => command.run(context, out).await,
-            Self::Usage(args) => args.run(context, out).await,
             Self::App(command) => command.run(context, out).await,
             Self::Sign(args) => args.run(context, out),
             Self::Submit(args) => args.run(context, out).await,
             Self::Export(args) => args.run(context, out).await,
-            Self::Archive(args) => args.run(context, out).await,
             Self::Verify(args) => args.run(context, out),
             Self::MayWrite(args) => args.run(context, out).await,
             Self::Fate(args) => args.run(context, out).await,

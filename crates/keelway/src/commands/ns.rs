@@ -113,7 +113,8 @@ pub struct Settings {
     /// Refuse data from this time: a wait such as 90s, a time such as 2030-01-05T18:00:00Z, or none
     #[arg(long, value_name = "WHEN")]
     close_at: Option<OrNone<When>>,
-    /// Stay open past --close-at until this long has passed with no data, such as 2m, or none
+    /// Stay open past --close-at until this long after the last data, such as 2m, or none. Data from before
+    /// the first --extend does not count
     #[arg(long, value_name = "WAIT")]
     extend: Option<OrNone<values::Age>>,
     /// Refuse data from this time, however the closing time is extended, or none
@@ -156,10 +157,35 @@ impl Settings {
         Waits { close_at: wait(self.close_at), close_by: wait(self.close_by) }
     }
 
+    /// The nodes follow a placement only as far as they can, and say nothing of the rest.
     pub async fn check_placement(&self, context: &Context) -> Result<()> {
         let members = self.members.and_then(|members| members.0);
         let sites = self.sites.as_deref().filter(|sites| !is_none(sites)).unwrap_or_default();
-        check_placement(context, members, sites).await
+        if members.is_none() && sites.is_empty() {
+            return Ok(());
+        }
+        let Some(roster) = keelway_ops::roster::glance(context.client()?, context.global.timeout).await
+        else {
+            crate::print::note(
+                "The roster cannot be read now, so the members and sites are not checked against it.",
+            );
+            return Ok(());
+        };
+        let nodes =
+            roster.nodes.values().filter(|node| matches!(node.standing, Standing::Serving | Standing::Spare));
+        let wrong = |why: String| Exit::Usage.because(format!("{why}: see `keelway status --nodes`"));
+        let (count, members) = (nodes.clone().count(), usize::from(members.unwrap_or_default()));
+        ensure!(
+            members <= count,
+            wrong(format!("the network has {count} nodes, too few for {members} members"))
+        );
+        for site in sites {
+            ensure!(
+                nodes.clone().any(|node| node.info.site == *site),
+                wrong(format!("no node is at the site {site:?}"))
+            );
+        }
+        Ok(())
     }
 
     /// The fields that the flags set. A closing time that is a wait counts from `now`.
@@ -203,7 +229,9 @@ impl Command {
             Self::Closing { ns, follow } => {
                 return closing::show(context, out, context.ns(&ns)?, follow).await;
             }
-            Self::Show { ns } => return super::show::run(context, out, context.ns(&ns)?).await,
+            Self::Show { ns } => {
+                return out.fields(&location(context, context.ns(&ns)?).await?).map(|()| Exit::Done);
+            }
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {
                 return set(context, out, context.ns(&ns)?, settings, delivery).await;
@@ -294,29 +322,4 @@ pub async fn summary(context: &Context, trail: &keelway_log::PolicyTrail) -> Res
         summary["first_seq"] = (context.trimmed(head.ns).await? + 1).into();
     }
     Ok(summary)
-}
-
-/// The nodes follow a placement only as far as they can, and say nothing of the rest.
-pub async fn check_placement(context: &Context, members: Option<u8>, sites: &[String]) -> Result<()> {
-    if members.is_none() && sites.is_empty() {
-        return Ok(());
-    }
-    let Some(roster) = keelway_ops::roster::glance(context.client()?, context.global.timeout).await else {
-        crate::print::note(
-            "The roster cannot be read now, so the members and sites are not checked against it.",
-        );
-        return Ok(());
-    };
-    let nodes =
-        roster.nodes.values().filter(|node| matches!(node.standing, Standing::Serving | Standing::Spare));
-    let wrong = |why: String| Exit::Usage.because(format!("{why}: see `keelway status --nodes`"));
-    let (count, members) = (nodes.clone().count(), usize::from(members.unwrap_or_default()));
-    ensure!(members <= count, wrong(format!("the network has {count} nodes, too few for {members} members")));
-    for site in sites {
-        ensure!(
-            nodes.clone().any(|node| node.info.site == *site),
-            wrong(format!("no node is at the site {site:?}"))
-        );
-    }
-    Ok(())
 }

@@ -9,10 +9,8 @@ use crate::{context::Context, exit::Exit, files, print, print::Out, report::Repo
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{
-    Action, Author, Body, Change, Hashed, NsId, Owners, Payload, PublicKey, Seq, Time, Write, WriteId,
-    decode, encode,
+    Action, Author, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Time, Write, WriteId, decode, encode,
 };
-use keelway_roster::Record;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 
@@ -34,8 +32,7 @@ impl Proposal {
             let first = writes.first()?;
             let sound = |write: &Write| {
                 write.body.ns == first.body.ns
-                    && (!matches!(write.body.action, Action::Data { .. })
-                        || stewards_word(&write.body.action).is_some())
+                    && !matches!(write.body.action, Action::Data { .. })
                     && write.author() == Author::Owners
                     && signers(write).eq(signers(first))
                     && Hashed::new(write.clone()).claims().all(|claim| claim.holds())
@@ -66,10 +63,9 @@ impl Proposal {
         let (ns, expires, signed_by) =
             (first.body.ns, first.body.id.deadline(), signers(first).collect::<Vec<_>>());
         if out.json {
-            let changes = self.actions().map(|action| match stewards_word(action) {
-                Some((kind, meaning, keys)) => json!({"kind": kind, "data": meaning, "keys": keys}),
-                None => json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
-            });
+            let changes = self.actions().map(
+                |action| json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
+            );
             let changes: Vec<_> = changes.collect();
             out.json(&json!({"ns": ns, "changes": changes, "expect_seq": first.body.expect_seq,
                              "expires": expires.0, "signed_by": signed_by}))?;
@@ -77,11 +73,6 @@ impl Proposal {
         }
         out.text(format_args!("In namespace {ns}, until {expires}:"))?;
         for action in self.actions() {
-            if let Some((_, meaning, keys)) = stewards_word(action) {
-                out.text(format_args!("  {meaning}"))?;
-                keys.iter().try_for_each(|key| out.text(format_args!("    {}", key.printed())))?;
-                continue;
-            }
             out.text(format_args!("  {action:#}"))?;
             let granted = match action {
                 Action::Create(first) => first.changes.iter().cloned().map(Action::change).collect(),
@@ -93,22 +84,6 @@ impl Proposal {
         }
         signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
         Ok(Exit::Done)
-    }
-}
-
-const NEW_OPERATOR_KEY: &str = "give the first operator's name, nodes and tickets to the second";
-
-fn roster_record(action: &Action) -> Option<Record> {
-    let Action::Data { payload: Payload::Bytes(bytes), invitation: None } = action else { return None };
-    decode(bytes).ok()
-}
-
-/// Its kind, what it does and the keys that it names, if this is data that a proposal may hold.
-fn stewards_word(action: &Action) -> Option<(&'static str, String, Vec<PublicKey>)> {
-    match roster_record(action)? {
-        Record::OperatorKey { old, new } => Some(("operator_key", NEW_OPERATOR_KEY.into(), vec![old, new])),
-        Record::Version(version) => Some(("version", super::operate::upgrade::describe(version), Vec::new())),
-        _ => None,
     }
 }
 
@@ -218,16 +193,6 @@ impl Submit {
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
             refuse_old_copy(context, &write.body).await?;
-            match roster_record(&write.body.action) {
-                Some(Record::OperatorKey { old, new }) => {
-                    let roster = keelway_ops::roster::read(context.client()?).await?;
-                    super::operate::rotate::check_succession(&roster, old, new)?;
-                }
-                Some(Record::Version(version)) => {
-                    super::operate::upgrade::check_proposed(context, version).await?
-                }
-                _ => {}
-            }
         }
         signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);

@@ -1,14 +1,13 @@
 //! `keelway read`.
 
-use super::feed::Feed;
+use super::feed::{Feed, Line};
 use crate::print::{self, Escaped, Out};
 use crate::{context::Context, exit::Exit, values};
 use anyhow::{Context as _, Result, ensure};
-use keelway_archive::Store;
 use keelway_client::{Access, Read, Start};
-use keelway_format::{Entry, Seq, json::Line};
+use keelway_format::{Entry, Seq};
 use std::io::IsTerminal;
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 /// What to read, and where to keep the place.
 #[derive(clap::Args)]
@@ -20,25 +19,18 @@ pub struct Source {
     /// In place of NS: every namespace that this app's catalog lists, and with --follow later ones too
     #[arg(long, group = "origin")]
     pub app: Option<String>,
-    /// The first entry: a number, `earliest` that is kept, `last`, `last-data`, `next` for new entries only, or a
-    /// time such as 2030-01-05T18:00:00Z [default: earliest]
-    #[arg(long, value_name = "N", value_parser = keelway_node::start::parse)]
-    from: Option<Start>,
+    /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
+    #[arg(long, value_name = "N", default_value = "earliest", value_parser = start)]
+    from: Start,
     /// Wait for new entries
     #[arg(long, short)]
     pub follow: bool,
-    /// With --follow, give only the newest data entry, at most this often, such as 500ms
-    #[arg(long, value_name = "WAIT", value_parser = keelway_node::duration::parse, requires = "follow", conflicts_with = "archive")]
-    latest: Option<Duration>,
     /// Go on from the place saved in this file, and save it after each batch
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// Read with what `keelway token` printed, or a file that holds it, in place of a key
     #[arg(long, env = "KEELWAY_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
-    /// Begin with what `keelway archive` keeps in this folder, or at s3://BUCKET/PATH
-    #[arg(long, value_name = "URL", requires = "ns", conflicts_with = "app")]
-    archive: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -50,25 +42,29 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     to: Option<Seq>,
     /// In place of NS: a file that `keelway export` saved. It is checked first, and no node is asked
-    #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor", "archive"])]
+    #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor"])]
     export: Option<PathBuf>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,
 }
 
-pub fn default_start(latest: Option<Duration>) -> Start {
-    if latest.is_some() { Start::LastData } else { Start::Earliest }
+pub fn start(text: &str) -> Result<Start, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "earliest" => Ok(Start::Earliest),
+        "last" => Ok(Start::Last),
+        "next" => Ok(Start::Next),
+        number => number
+            .parse()
+            .map(|seq: Seq| Start::At(seq.max(1)))
+            .or(Err("give a number, `earliest`, `last` or `next`")),
+    }
 }
 
 impl Source {
     /// The namespace, or the app's catalog.
     pub fn ns(&self, context: &Context) -> Result<keelway_format::NsId> {
         context.ns(self.app.as_ref().or(self.ns.as_ref()).expect("one is required"))
-    }
-
-    fn start(&self) -> Start {
-        self.from.unwrap_or(default_start(self.latest))
     }
 
     pub async fn open(&self, context: &Context, to: Option<Seq>) -> Result<Feed> {
@@ -82,27 +78,16 @@ impl Source {
             ),
             None => context.access()?,
         };
-        let latest = self.latest;
-        ensure!(latest.is_none() || to.is_none(), Exit::Usage.because("--latest has no end: leave out --to"));
-        let read = Read {
-            access,
-            from: self.start(),
-            to,
-            latest,
-            follow: self.follow,
-            ..Read::new(self.ns(context)?)
-        };
-        let store = |url| anyhow::Ok(Store::open(url, context.network()?, read.ns, context.global.timeout)?);
-        let archive = self.archive.as_deref().map(store).transpose()?;
-        Feed::open(context.client()?, read, self.app.is_some(), archive, self.cursor.clone()).await
+        let read = Read { access, from: self.from, to, follow: self.follow, ..Read::new(self.ns(context)?) };
+        Feed::open(context.client()?, read, self.app.is_some(), self.cursor.clone()).await
     }
 }
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         if let Some(path) = &self.export {
-            return super::export::read(context, path, self.source.start(), self.to, |entries| {
-                self.print(out, entries, &[])
+            return super::export::read(context, path, self.source.from, self.to, |entries| {
+                self.print(out, entries)
             });
         }
         let mut feed = self.source.open(context, self.to).await?;
@@ -120,15 +105,15 @@ impl Args {
                      `keelway pipe NS --cursor FILE --exec CMD`, or append the output to a file"
                 )
             );
-            self.print(out, &batch.entries, &batch.skipped)?;
+            self.print(out, &batch.entries)?;
         }
     }
 
-    fn print(&self, out: &mut Out, entries: &[Entry], skipped: &[u64]) -> Result<()> {
+    fn print(&self, out: &mut Out, entries: &[Entry]) -> Result<()> {
         let to_terminal = std::io::stdout().is_terminal();
-        for (at, entry) in entries.iter().enumerate() {
+        for entry in entries {
             match (self.raw, entry.write.payload()) {
-                (false, _) => print_entry(out, entry, self.source.app.is_some(), skipped.get(at).copied())?,
+                (false, _) => print_entry(out, entry, self.source.app.is_some())?,
                 (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
                 (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
                 (true, None) => {}
@@ -138,9 +123,9 @@ impl Args {
     }
 }
 
-fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool, skipped: Option<u64>) -> Result<()> {
+fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool) -> Result<()> {
     if out.json {
-        return out.json(&Line::new(entry, with_ns, skipped));
+        return out.json(&Line::new(entry, with_ns));
     }
     let Entry { seq, time, write } = entry;
     if with_ns {
@@ -148,11 +133,8 @@ fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool, skipped: Option<u64>
     }
     let signer = write.signatures().next().map(|(key, _)| key).unwrap_or_default();
     let signer = format!("{:.1$}", signer.printed(), keelway_format::Printed::SHORT_CHARS);
-    let skipped = skipped.map(|count| format!("(skipped {count})  ")).unwrap_or_default();
     match write.payload() {
-        Some(payload) => {
-            out.text(format_args!("{seq}  {time}  {signer}  data    {skipped}{}", Escaped(payload)))
-        }
+        Some(payload) => out.text(format_args!("{seq}  {time}  {signer}  data    {}", Escaped(payload))),
         None => out.text(format_args!("{seq}  {time}  {signer}  policy  {:#}", write.body.action)),
     }
 }

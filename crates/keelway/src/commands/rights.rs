@@ -6,8 +6,8 @@ use crate::context::{Context, Signer};
 use crate::values::{self, RoleName, When};
 use crate::{exit::Exit, keys::KeyList, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{Outcome, ReadError, Written};
-use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, Role, limits};
+use keelway_client::{AppError, Outcome, ReadError, Written};
+use keelway_format::{Change, Grants, Invitation, NotYet, NsId, PublicKey, Role, limits};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -144,7 +144,14 @@ impl Invite {
         if self.app
             && let Err(error) = context.client()?.app(ns, &issuer.key).take_invitations().await
         {
-            print::note(format_args!("Some of the app's namespaces may not take this yet, since {error}"));
+            match &error {
+                // The grant that made this key an inviter of the app has done it.
+                AppError::Write(at, written)
+                    if *at == ns && written.outcome == Outcome::NotYet(NotYet::NotEntitled) => {}
+                _ => print::note(format_args!(
+                    "Some of the app's namespaces may not take this yet, since {error}"
+                )),
+            }
         }
         let sign = if self.app { Invitation::sign_for_app } else { Invitation::sign };
         let expires = self.expires.time(values::local_time());

@@ -1,7 +1,6 @@
 //! The binary, driven as a script would drive it, against real node processes on loopback.
 
 mod apps;
-mod archives;
 mod auction_house;
 mod basics;
 mod exports;
@@ -12,7 +11,6 @@ mod input;
 mod moves;
 mod output;
 mod pipes;
-mod prices;
 mod printed;
 mod proposals;
 mod relay;

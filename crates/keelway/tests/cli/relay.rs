@@ -1,7 +1,6 @@
 //! A gateway in front of a node, which the test controls.
 
 use crate::shell::{Shell, text};
-use keelway_format::version::LATEST;
 use keelway_format::wire::{self, Reply, Request};
 use keelway_format::{decode_all, encode};
 use std::io::ErrorKind;
@@ -51,8 +50,7 @@ pub fn relay<T: Send>(
 fn serve(near: TcpStream, node: &str, meddle: &mut impl FnMut(&Request) -> Option<Reply>) -> Option<()> {
     let address = node.trim_start_matches("http://");
     let far = TcpStream::connect(address).unwrap();
-    let (mut far, _) =
-        tungstenite::client(format!("ws://{address}{}?version={LATEST}", wire::PATH), far).unwrap();
+    let (mut far, _) = tungstenite::client(format!("ws://{address}{}", wire::PATH), far).unwrap();
     let mut near = tungstenite::accept(near).ok()?;
     loop {
         for request in decode_all::<Request>(&receive(&mut near)?).unwrap() {

@@ -3,6 +3,7 @@
 //! An archive that is unpacked with `-m` stands for data that is upgraded in place, and any other for a backup.
 
 use crate::shell::{Running, Shell};
+use std::net::TcpListener;
 
 #[test]
 fn the_data_of_0_1_0_opens_whole() {
@@ -22,11 +23,6 @@ fn the_data_of_0_3_0_opens_whole() {
 #[test]
 fn the_data_of_0_4_0_opens_whole() {
     opens_whole("0.4.0");
-}
-
-#[test]
-fn the_data_of_0_5_0_opens_whole() {
-    opens_whole("0.5.0");
 }
 
 #[test]
@@ -84,7 +80,9 @@ fn open(shell: &Shell, release: &str) -> Running {
 
 /// Runs the unpacked node, and gives its URL.
 fn start(shell: &Shell, flags: &str) -> (Running, String) {
-    let [clients, admin] = shell.free_addresses();
+    // Addresses that nothing else here uses, so the ports stay free.
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.1.1:0").unwrap());
+    let [clients, admin] = listeners.map(|listener| listener.local_addr().unwrap());
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{clients}\"]|' home/profiles/dev.toml"));
     shell.ok(&format!(
         r#"sed -i '/^\[admin]/,/^listen/s/^listen = .*/listen = "{admin}"/' home/dev/node1/node.toml"#

@@ -74,7 +74,7 @@ fn a_trimmed_catalog_serves_for_what_it_still_lists_and_can_be_refilled() {
     let shell = Shell::with_network(3);
     shell.ok("keelway key new bob; keelway ns create old --app shop; keelway ns create new --app shop");
     shell.ok("keelway app grant shop bob; keelway ns trim shop --below 3");
-    assert!(shell.exits(5, "keelway app revoke shop bob").stderr.contains("1 to 2 have been trimmed"));
+    assert!(shell.exits(0, "keelway app revoke shop bob").stderr.contains("1 to 2 have been trimmed"));
     shell.exits(3, "keelway write new bid --key bob");
 
     shell.ok("keelway ns create old --app shop; keelway ns create old --app shop");

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
@@ -61,13 +61,6 @@ impl Shell {
             nodes.filter_map(|node| keelway_node::Config::read(&node.path().join("node.toml")).ok());
         let ports = settings.map(|settings| settings.clients.listen.port());
         self.1.lock().unwrap().extend(keelway_devnet::reclaim(ports));
-    }
-
-    /// Addresses for a node to listen at, which no other test takes while this shell lasts.
-    pub fn free_addresses<const N: usize>(&self) -> [SocketAddr; N] {
-        let (ports, claims) = keelway_devnet::reserve(N).unwrap();
-        self.1.lock().unwrap().extend(claims);
-        std::array::from_fn(|index| (Ipv4Addr::LOCALHOST, ports[index]).into())
     }
 
     pub fn run(&self, script: &str) -> Ran {
@@ -136,10 +129,7 @@ impl Shell {
 impl Drop for Shell {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!(
-                "{}",
-                self.run("find . -name '*.log' -o -name log -type f | xargs -r tail -n 15").stdout
-            );
+            eprintln!("{}", self.run("find home/dev -name '*.log' | xargs -r tail -n 15").stdout);
         }
         self.run("keelway dev stop");
     }
@@ -177,12 +167,8 @@ impl Running {
         }
     }
 
-    pub fn pid(&self) -> u32 {
-        self.child.id()
-    }
-
     pub fn signal(&self, name: &str) {
-        let kill = format!("kill -{name} {}", self.pid());
+        let kill = format!("kill -{name} {}", self.child.id());
         assert!(Command::new("bash").args(["-c", &kill]).status().unwrap().success());
     }
 

@@ -80,7 +80,8 @@ fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
 fn a_block_is_on_disk_when_it_is_confirmed() {
     let shell = Shell::offline();
     shell.ok("keelway dev --detach --nodes 1; keelway dev stop");
-    let [admin] = shell.free_addresses();
+    // An address that nothing else here uses, so the port stays free.
+    let admin = std::net::TcpListener::bind("127.0.1.2:0").unwrap().local_addr().unwrap();
     let call = r#"curl -sf -H @- <<<"Authorization: Bearer $(<home/dev/node1/data/admin.token)""#;
     for blocks in 0..5 {
         let _node = shell.start(&format!(
@@ -106,38 +107,4 @@ fn a_ticket_is_kept_while_the_roster_cannot_be_read() {
         shell.ok(&format!("kill -KILL {}", node["pid"]));
     }
     assert!(shell.exits(0, "keelway ticket use ticket --timeout 1s").stderr.contains("cannot be read"));
-}
-
-#[test]
-fn an_app_and_its_host_see_its_use_and_a_silent_node_is_named() {
-    let shell = Shell::offline();
-    shell.ok(&format!(
-        "keelway dev --detach --nodes 3 --tickets; keelway key new other; keelway ticket use $({ISSUE})
-         keelway ns create a; keelway ns create b; keelway write a $(printf %050000d 0); keelway read a; keelway read a"
-    ));
-    for key in ["dev", "dev-operator"] {
-        let usage = shell.json(0, &format!("keelway usage dev --key {key}"));
-        let bytes = ["stored_bytes", "written_bytes", "read_bytes"]
-            .map(|name| usage[name].as_u64().unwrap() / 10_000);
-        assert_eq!((&usage["namespaces"], bytes), (&2.into(), [5, 5, 10]), "{usage}");
-    }
-    shell.fails(5, "keelway usage dev --key other", "only an app and the operators");
-
-    let (node, app) = (&shell.nodes()[2], text(&shell.json(0, "keelway key show dev")["key"]));
-    let network = text(&shell.json(0, "keelway dev status")["network"]);
-    for token in [format!("{network} --key other"), "a".into()] {
-        let url = format!("{}/v1/usage?app={app}&token=$(keelway token {token})", text(&node["url"]));
-        assert!(shell.ok(&format!("curl -s \"{url}\"")).contains("not_reader"), "{token}");
-    }
-    let metrics = shell.ok(&format!("curl -s {}/metrics", text(&node["admin"])));
-    assert!(metrics.contains(&format!("\nkeelway_app_namespaces{{app=\"{app}\"}} 2\n")), "{metrics}");
-    shell.ok(&format!("kill -KILL {}", node["pid"]));
-    assert!(shell.json(4, "keelway usage dev")["missing"]["node3"].is_string());
-}
-
-#[test]
-fn an_operator_is_told_that_its_present_key_withdraws_nothing() {
-    let shell = Shell::offline();
-    shell.ok("keelway dev --detach --nodes 1 --tickets");
-    shell.fails(2, "keelway ticket withdraw dev-operator --key dev-operator", "operator rotate");
 }

@@ -8,12 +8,6 @@ pub fn eventually(shell: &Shell, script: &str) {
     shell.ok(&format!("for _ in $(seq 600); do if {script}; then exit; fi; sleep 0.2; done; exit 1"));
 }
 
-/// The command on a page of the manual that has these words.
-pub fn on_page(page: &'static str, words: &str) -> &'static str {
-    let mut commands = page.lines().map(str::trim).filter(|line| line.starts_with("keelway "));
-    commands.find(|line| line.contains(words)).unwrap_or_else(|| panic!("the page has no `{words}`"))
-}
-
 /// Each operator has a home of its own, and only public keys, cards and the network file pass between them.
 #[test]
 fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_fourth() {

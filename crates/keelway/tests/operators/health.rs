@@ -12,7 +12,7 @@ pub fn kill(shell: &Shell, node: &str) {
 pub fn cut_off(shell: &Shell, node: &str) {
     kill(shell, node);
     shell.ok(&format!(
-        r#"sed -i '/^\[peers]/,/^listen/s/^listen = .*/listen = "127.0.0.1:0"\ndial_from = "192.0.2.1"/' home/dev/{node}/node.toml
+        r#"sed -i '/^\[peers]/,/^listen/s/^listen = .*/listen = "127.0.0.1:0"\ndial_from = "::1"/' home/dev/{node}/node.toml
            keelway dev start {node}"#
     ));
 }

@@ -19,7 +19,8 @@ const CREATE: &str =
 
 /// The page's command that has these words.
 fn command(words: &str) -> &'static str {
-    crate::commands::on_page(PAGE, words)
+    let mut commands = PAGE.lines().map(str::trim).filter(|line| line.starts_with("keelway "));
+    commands.find(|line| line.contains(words)).unwrap_or_else(|| panic!("the page has no `{words}`"))
 }
 
 /// The same for another node than the page's.

@@ -309,11 +309,9 @@ impl Story {
         self.assert_same_policy(&restored);
 
         let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item);
-        let end = room.policy().closed_at().or(self.naive.deleted_at());
-        let ended_at = end.map(|seq| room.entries[seq as usize - 1].time);
         let truth = ClosingState {
-            closes_at: room.policy().closing_time().into_iter().chain(ended_at).min(),
-            closed: Some(self.naive.is_closed(room.time) || end.is_some()),
+            closes_at: room.policy().closing_time(),
+            closed: Some(self.naive.is_closed(room.time)),
         };
         let ClosingState { closes_at, closed } = bounds.state();
         assert_eq!((closes_at.or(truth.closes_at), closed.or(truth.closed)), (truth.closes_at, truth.closed));

@@ -1,5 +1,4 @@
 mod audit;
-mod closing;
 mod cost;
 mod eras;
 mod forks;

@@ -1,4 +1,4 @@
-//! `crates/log/README.md`, one story at a time.
+//! `docs/rights.md`, one story at a time.
 
 use crate::room::*;
 use keelway_format::Role::{Admin, Inviter, Reader, Writer};

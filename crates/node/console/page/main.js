@@ -36,7 +36,7 @@ function draw() {
   if (!overview) return;
   show("where", `Network ${overview.network.slice(0, 8)}, as ${overview.node} sees it`);
   show("warnings", ...overview.warnings.map((text) => html("p", { class: "alert" }, `${text}.`)));
-  if (namespace) return namespace.showStall(overview);
+  if (namespace) return;
   showNetwork(overview);
   showHottest(overview);
 }

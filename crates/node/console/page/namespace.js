@@ -1,11 +1,10 @@
 // One namespace's policy and entries, read through the HTTP API with whatever rights the token gives.
 
 import { Problem, get } from "./api.js";
-import { isStalled, label, members, owner } from "./committees.js";
 import { byId, count, counted, html, note, short, show, table } from "./dom.js";
-import { remember, seen } from "./known.js";
+import { remember } from "./known.js";
 
-/** @import {Entry, NodeRow, Overview, Policy} from "./api.js" */
+/** @import {Entry, NodeRow, Policy} from "./api.js" */
 /** @import {Child} from "./dom.js" */
 
 /** @typedef {{last_seq: number, members: string[], leader: string | null}} Place */
@@ -15,9 +14,6 @@ const PAYLOAD_CHARACTERS = 1000;
 /** The node replays every policy entry to answer, so the page asks only when the policy changes, and for a retention's floor. */
 const POLICY_EVERY_MS = 30_000;
 
-/** An answer this recent outweighs the nodes' word that the committee is stalled. */
-const ANSWER_COUNTS_MS = 3000;
-
 export class NamespaceView {
   token = "";
   /** The last entry to show, or null to follow the end. @type {number | null} */
@@ -26,8 +22,6 @@ export class NamespaceView {
   #known = null;
   #refused = false;
   #left = false;
-  /** When its committee last answered, by `performance.now()`. */
-  #answeredAt = -Infinity;
 
   /** @param {string} id */
   constructor(id) {
@@ -39,23 +33,12 @@ export class NamespaceView {
   /** Answers that are still on their way will not be shown. */
   leave() {
     this.#left = true;
-    show("stall");
     this.#clear();
   }
 
   /** @param {string} token */
   unlock(token) {
     [this.token, this.#refused] = [token, false];
-  }
-
-  /** It rests on the overview, since a stalled committee answers nothing. @param {Overview} overview */
-  showStall({ committees }) {
-    const committee = owner(this.id, committees);
-    const isSilent = performance.now() - this.#answeredAt > ANSWER_COUNTS_MS;
-    if (!committee || !isStalled(committee) || !isSilent) return show("stall");
-    const title = html("h2", { class: "bad" }, "This namespace is stalled");
-    const cause = html("p", {}, "Its committee ", label(committee.prefix), " takes no writes and serves no reads.");
-    show("stall", html("section", { class: "stall" }, title, cause, members(committee)));
   }
 
   /** @param {NodeRow[]} nodes */
@@ -94,8 +77,6 @@ export class NamespaceView {
       from = page.next;
     }
     if (this.#left) return;
-    this.#answeredAt = performance.now();
-    show("stall");
     if (byId("unlock").contains(document.activeElement)) byId("namespace").focus({ preventScroll: true });
     byId("unlock").hidden = true;
     if (policy.public) remember(this.id, policy.name);
@@ -114,8 +95,6 @@ export class NamespaceView {
       token_expired: "That token has expired.",
       bad_request: "That is not a token. Paste it whole.",
     };
-    // What was read before an outage still holds, and the overview explains the outage.
-    if (["timeout", "unavailable", "busy"].includes(code) && byId("stall").hasChildNodes()) return;
     this.#clear();
     this.#refused = code in refusals;
     byId("unlock").hidden = !this.#refused;
@@ -134,7 +113,7 @@ export class NamespaceView {
   }
 
   #clear() {
-    this.#title(seen.get(this.id) ?? "Namespace");
+    this.#title("Namespace");
     show("policy");
     show("entries");
   }
@@ -194,25 +173,6 @@ export class NamespaceView {
   }
 }
 
-const TIME_UNITS = { day: 86_400_000, hour: 3_600_000, minute: 60_000, second: 1000, millisecond: 1 };
-const SIZE_UNITS = {
-  TiB: 2 ** 40,
-  TB: 1e12,
-  GiB: 2 ** 30,
-  GB: 1e9,
-  MiB: 2 ** 20,
-  MB: 1e6,
-  KiB: 1024,
-  kB: 1000,
-  byte: 1,
-};
-
-/** A whole number in the largest unit that gives it exactly. @type {(value: number, units: Record<string, number>) => string} */
-function inUnits(value, units) {
-  const [unit = "", size = 1] = Object.entries(units).find(([, size]) => value % size === 0) ?? [];
-  return unit.endsWith("B") ? `${count(value / size)} ${unit}` : counted(value / size, unit);
-}
-
 /** @param {Entry} entry */
 function payload({ kind, data, data_b64 }) {
   const text = data ?? data_b64 ?? "";
@@ -232,8 +192,8 @@ function payload({ kind, data, data_b64 }) {
 function settings(policy, { members, leader }, committee, nodes) {
   const closing = policy.closes_at ? `, until ${policy.closes_at}` : "";
   const kept = [
-    policy.max_age_ms !== null && `for ${inUnits(policy.max_age_ms, TIME_UNITS)}`,
-    policy.max_bytes !== null && `up to ${inUnits(policy.max_bytes, SIZE_UNITS)}`,
+    policy.max_age_ms !== null && `for ${counted(policy.max_age_ms / 1000, "second")}`,
+    policy.max_bytes !== null && `up to ${counted(policy.max_bytes, "byte")}`,
     policy.first_seq > 1 && `from entry ${count(policy.first_seq)}`,
   ];
   const chips = members.map((name) =>
@@ -255,7 +215,15 @@ function settings(policy, { members, leader }, committee, nodes) {
     ["Owners", policy.owners.length > 1 ? `Any ${policy.threshold} of ${policy.owners.length} keys` : "One key"],
     ["Recovery", policy.recovery ? short(policy.recovery) : "None"],
     ["Data is kept", kept.filter(Boolean).join(", ") || "For ever"],
-    [policy.own_committee ? "Own committee" : "Committee", html("div", { class: "chips" }, label(committee), ...chips)],
+    [
+      policy.own_committee ? "Own committee" : "Committee",
+      html(
+        "div",
+        { class: "chips" },
+        html("code", { title: committee }, committee.replace(/^(.{8}).+\//, "$1…/")),
+        ...chips,
+      ),
+    ],
   ];
   const list = html("dl", {}, ...rows.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]));
   return html(

@@ -1,8 +1,6 @@
 // The whole network: its figures, nodes and committees.
 
-import { ids, label, members, natural, owner, stalls, total } from "./committees.js";
 import { count, counted, field, html, note, show, table } from "./dom.js";
-import { find } from "./known.js";
 
 /** @import {Committee, Health, NodeRow, Overview} from "./api.js" */
 
@@ -21,14 +19,17 @@ const HEALTH = {
   wrong_clock: ["Wrong clock", "warn"],
   healthy: ["Healthy", "good"],
 };
+const natural = new Intl.Collator("en", { numeric: true }).compare;
 
 /** @param {Overview} overview */
 export function showNetwork(overview) {
   showFigures(overview);
-  show("stalls", stalls(overview));
   showNodes(overview.nodes);
   showCommittees(overview);
 }
+
+/** @param {Overview["health"]} health */
+const total = (health) => Object.values(health).reduce((sum, part) => sum + part, 0);
 
 /** @param {Overview} overview */
 function showFigures({ nodes, health, writes_per_s }) {
@@ -107,10 +108,7 @@ function showNodes(nodes) {
     down.length > 0 &&
       html("p", { class: "bad" }, `No answer from ${down.slice(0, NAMED_ABSENTEES).join(", ")}${more}.`),
     table(
-      [
-        ["Operator", "name"],
-        ...columns.map((site) => /** @type {[string]} */ ([site ?? counted(sites.length, "site")])),
-      ],
+      [["Operator"], ...columns.map((site) => /** @type {[string]} */ ([site ?? counted(sites.length, "site")]))],
       rows,
     ),
   );
@@ -123,10 +121,13 @@ function showCommittees({ committees, health, nodes }) {
       "committees",
       note(`Waiting for ${counted(nodes.filter((node) => node.up === null).length, "node")} to answer.`),
     );
-  const matches = matching(field("filter").value.trim(), committees, nodes);
+  const wanted = field("filter").value.trim().toLowerCase();
+  const matches = committees.filter(
+    ({ prefix, members }) => prefix.startsWith(wanted) || members.some((name) => name.toLowerCase().includes(wanted)),
+  );
   const rows = matches.slice(0, COMMITTEE_ROWS).map((committee) => {
     const [text, style] = HEALTH[committee.health];
-    const prefix = html("div", {}, label(committee.prefix), html("div", { class: "quiet" }, ids(committee.prefix)));
+    const prefix = html("code", { title: committee.prefix }, committee.prefix.replace(/^(.{8}).+\//, "$1…/"));
     return [prefix, html("span", { class: style }, text), members(committee)];
   });
   show(
@@ -137,20 +138,23 @@ function showCommittees({ committees, health, nodes }) {
   );
 }
 
-/**
- * The committees of the node or namespace that `text` names. If it names none, it may be a part of a node's name or the
- * start of a prefix or an ID.
- * @type {(text: string, committees: Committee[], nodes: NodeRow[]) => Committee[]}
- */
-function matching(text, committees, nodes) {
-  const wanted = text.toLowerCase();
-  const node = nodes.find(({ name }) => name.toLowerCase() === wanted);
-  if (node) return committees.filter(({ members }) => members.includes(node.name));
-  const owners = [...find(text), ...(/^[0-9a-f]+$/.test(wanted) ? [wanted] : [])].map((id) => owner(id, committees));
-  return committees.filter(
-    (one) =>
-      owners.includes(one) ||
-      one.prefix.startsWith(wanted) ||
-      one.members.some((name) => name.toLowerCase().includes(wanted)),
+/** @param {Committee} committee */
+function members({ members, leader, absent, gated, advice, moving }) {
+  const chips = members.toSorted(natural).map((name) => {
+    const [style, title] = absent.includes(name)
+      ? ["bad", "absent"]
+      : gated.includes(name)
+        ? ["warn", "restarted, and not counted yet"]
+        : name === leader
+          ? ["leader", "leader"]
+          : ["", "follower"];
+    return html("span", { class: `chip ${style}`, title }, name);
+  });
+  const remarks = [...advice, ...(moving ? ["Its members are changing"] : [])];
+  return html(
+    "div",
+    {},
+    html("div", { class: "chips" }, ...chips),
+    ...remarks.map((remark) => html("div", { class: "quiet" }, `${remark}.`)),
   );
 }

@@ -27,12 +27,11 @@ macro_rules! page {
     };
 }
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 11] = [
     page!("index.html", "text/html; charset=utf-8"),
     page!("style.css", "text/css; charset=utf-8"),
     page!("icon.svg", "image/svg+xml"),
     page!("api.js", SCRIPT),
-    page!("committees.js", SCRIPT),
     page!("dom.js", SCRIPT),
     page!("hottest.js", SCRIPT),
     page!("known.js", SCRIPT),

@@ -175,7 +175,7 @@ mod tests {
             let seat = json!({"committee": Prefix::default(), "generation": 0, "members": members, "outgoing": [],
                 "leads": key == members[0] && !gated, "votes": true, "gated": gated, "copied": false, "waits_for": [],
                 "last_index": 0, "stored": {}});
-            let seats = json!({"node": key, "time": 0, "version": 5, "process": 1, "stopping": false,
+            let seats = json!({"node": key, "time": 0, "version": 3, "peer_protocol": 0, "process": 1, "stopping": false,
                 "roster_size": 1, "disk_full": false, "clock_faults": clock_faults, "answered_ms_ago": {}, "total": 1,
                 "leads": 0, "traffic": keelway_core::Traffic::default(), "seats": [seat]});
             let seats = (key.0[0] < answering).then(|| serde_json::from_value(seats).unwrap());

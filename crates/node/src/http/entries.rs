@@ -1,6 +1,6 @@
 //! `GET /v1/ns/{id}/entries`: a range, a long poll, or server-sent events.
 
-use super::extract::{Namespace, Params, Span, access, wants_events};
+use super::extract::{Namespace, Params, Span, access};
 use super::feed::{EventId, Feed, Form};
 use super::{Api, Problem};
 use crate::budget::Account;
@@ -9,9 +9,9 @@ use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{StreamExt, stream};
 use keelway_format::{Era, NsId, Seq, limits::PAGE_BYTES};
-use keelway_protocol::{Doubt, Read, ReadError, Start};
+use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
 use serde::Deserialize;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -24,9 +24,9 @@ const MAX_LIMIT: u64 = 10_000;
 const ANSWER_BYTES: usize = 4 << 20;
 /// Proxies close a stream that is silent for long.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
-const START_AHEAD_MS: u64 = KEEP_ALIVE.as_millis() as u64;
-pub const RETRY_OUTAGE: Duration = Duration::from_secs(3);
-pub const RETRY_REFUSAL: Duration = Duration::from_secs(60);
+const RETRY_OUTAGE: Duration = Duration::from_secs(3);
+const RETRY_REFUSAL: Duration = Duration::from_secs(60);
+const EVENTS: &str = "text/event-stream";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,7 +36,6 @@ pub struct Reading {
     to: Option<Seq>,
     limit: Option<NonZeroU64>,
     wait: Option<Span>,
-    latest: Option<Span>,
     token: Option<String>,
     #[serde(default)]
     timeout: Span,
@@ -49,13 +48,13 @@ pub async fn get(
     Params(reading): Params<Reading>,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    let (from, access) = (start(&api, ns, &reading, &headers)?, access(reading.token.as_deref(), &headers)?);
+    let (from, access) = (start(ns, &reading, &headers)?, access(reading.token.as_deref(), &headers)?);
     let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
-    if wants_events(&headers) {
-        read.latest = reading.latest.map(|every| every.0);
-        if read.latest.is_some() && read.to.is_some() {
-            return Err(Problem::bad_request("latest has no end: leave out to"));
-        }
+    if headers
+        .get(header::ACCEPT)
+        .and_then(|accept| accept.to_str().ok())
+        .is_some_and(|accept| accept.contains(EVENTS))
+    {
         // A browser gives up for good on any other status, and shows the page no body.
         return events(&api, account, read.follow()).await.or_else(|error| match from {
             Start::After(place) => {
@@ -63,14 +62,12 @@ pub async fn get(
             }
             _ => Err(error.into()),
         });
-    } else if reading.latest.is_some() {
-        return Err(Problem::bad_request("latest is for an event stream: send Accept: text/event-stream"));
     }
     let limit = reading.limit.map_or(DEFAULT_LIMIT, |limit| limit.get().min(MAX_LIMIT));
     let first = match from {
         Start::At(first) => Some(first.max(1)),
         Start::After(place) => Some(place.seq + 1),
-        Start::Earliest | Start::Last | Start::Next | Start::LastData | Start::Time(_) => None,
+        Start::Earliest | Start::Last | Start::Next => None,
     };
     if let Some(first) = first {
         read.to = Some(first.saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
@@ -80,31 +77,34 @@ pub async fn get(
     range(feed, reading.timeout.0, reading.wait.map_or(Duration::ZERO, |wait| wait.0)).await
 }
 
-pub fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
+fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
     headers.get("last-event-id").filter(|id| !id.is_empty())
 }
 
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
-fn start(api: &Api, ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Problem> {
+fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Problem> {
+    let after = |seq, era| Start::After(Cursor { ns, seq, root: None, era });
     if let Some(id) = last_event_id(headers) {
-        let resumed = id.to_str().ok().and_then(EventId::parse).map(|place| place.start(ns));
+        let place = id.to_str().ok().and_then(EventId::parse).filter(|place| place.0 < Seq::MAX);
+        let resumed = place.map(|EventId(seq, era)| after(seq, era));
         return resumed.ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
-    match (first_entry(api, reading.from.as_deref(), reading.latest)?, reading.era) {
+    match (first_entry(reading.from.as_deref())?, reading.era) {
         (start, None) => Ok(start),
-        (Start::At(first), Some(era)) => Ok(EventId(first.saturating_sub(1), era).start(ns)),
+        (Start::At(first), Some(era)) => Ok(after(first.saturating_sub(1), era)),
         (_, Some(_)) => Err(Problem::bad_request("era goes with a number in from")),
     }
 }
 
-/// A stream sends nothing until it has started, so it may not wait long for its time.
-pub fn first_entry(api: &Api, from: Option<&str>, latest: Option<Span>) -> Result<Start, Problem> {
-    let from = from.unwrap_or(if latest.is_some() { "last-data" } else { "1" });
-    match crate::start::parse(from).map_err(|why| Problem::bad_request(format!("from: {why}")))? {
-        Start::Time(time) if time > api.driver.clock.now().wall.plus_ms(START_AHEAD_MS) => {
-            Err(Problem::bad_request("from is over 15 s in the future: ask again when that time has come"))
-        }
-        start => Ok(start),
+fn first_entry(from: Option<&str>) -> Result<Start, Problem> {
+    match from.unwrap_or("1") {
+        "earliest" => Ok(Start::Earliest),
+        "last" => Ok(Start::Last),
+        "next" => Ok(Start::Next),
+        number => number
+            .parse()
+            .map(Start::At)
+            .map_err(|_| Problem::bad_request("from is an entry's number, earliest, last or next")),
     }
 }
 
@@ -163,15 +163,12 @@ async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response
             Err(error) => Some((as_problem_event(error, feed.place()).into(), None)),
         }
     });
-    Ok(kept_alive(stream::iter([opening.into()]).chain(chunks)))
-}
-
-pub fn kept_alive(chunks: impl Stream<Item = Bytes> + Send + 'static) -> Response {
-    let chunks = stream::unfold(Box::pin(chunks), async |mut chunks| {
+    let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
         let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
         chunk.map(|chunk| (chunk, chunks))
     });
-    event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>)))
+    let chunks = stream::iter([opening.into()]).chain(kept_alive);
+    Ok(event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>))))
 }
 
 fn event_stream(body: Body) -> Response {

@@ -4,9 +4,9 @@ use super::Api;
 use super::local::{Local, compute_page};
 use crate::budget::Account;
 use bytes::Bytes;
-use keelway_format::{Entry, Era, NsId, Seq, json::Line};
+use keelway_format::{Entry, Era, Seq, json::EntryJson};
 use keelway_protocol::{
-    Answer, Command, Cursor, Doubt, Event, Question, Read, ReadError, Start, resumption, written_in,
+    Answer, Command, Doubt, Event, Question, Read, ReadError, Start, resumption, written_in,
 };
 use std::io::Write;
 use std::sync::Arc;
@@ -20,23 +20,15 @@ pub enum Form {
     List,
     /// Server-sent events.
     Events,
-    /// For a stream of several namespaces: on each line an [`EventId`], a space, and the entry with its `ns`.
-    Merged,
 }
 
 /// An entry's number, and the era in which it was written: `7`, or `7@1` after a recovery.
-#[derive(Clone, Copy)]
 pub struct EventId(pub Seq, pub Era);
 
 impl EventId {
     pub fn parse(text: &str) -> Option<Self> {
         let (seq, era) = text.split_once('@').unwrap_or((text, "0"));
-        Some(Self(seq.parse().ok().filter(|seq| *seq < Seq::MAX)?, era.parse().ok()?))
-    }
-
-    /// The start of a read that goes on from here.
-    pub fn start(self, ns: NsId) -> Start {
-        Start::After(Cursor { ns, seq: self.0, root: None, era: self.1 })
+        Some(Self(seq.parse().ok()?, era.parse().ok()?))
     }
 }
 
@@ -63,7 +55,6 @@ pub struct Feed {
     pub is_recovered: bool,
     /// Whether the read starts past the log's end, and has had no entry yet.
     is_ahead: bool,
-    is_latest: bool,
     /// The entry after those that are encoded, and how many more may be.
     pub next: Seq,
     left: u64,
@@ -71,8 +62,6 @@ pub struct Feed {
     /// The size of the pages that those came in.
     pub page_bytes: usize,
     ready: Option<Bytes>,
-    /// The weight of a latest entry. It counts as consumed, and the next is fetched, only when the caller wants more.
-    owed: Option<usize>,
     end: Option<Result<(), ReadError>>,
 }
 
@@ -96,8 +85,6 @@ impl Feed {
             era,
             is_recovered: false,
             is_ahead: false,
-            is_latest: read.latest.is_some(),
-            owed: None,
             next,
             left: limit,
             last_seq,
@@ -157,7 +144,6 @@ impl Feed {
             if let Some(end) = self.end.clone() {
                 return end.map(|()| None);
             }
-            self.owed.take().into_iter().for_each(|bytes| self.local.command(Command::Consumed { bytes }));
             let event = self.local.next_event().await;
             self.take_in(Some(event)).await;
         }
@@ -170,13 +156,9 @@ impl Feed {
         while let Some(one) = event {
             match one {
                 Event::Entries(_, batch) => {
-                    if self.is_latest {
-                        self.owed = Some(batch.weight());
-                    } else {
-                        self.local.command(Command::Consumed { bytes: batch.weight() });
-                    }
+                    self.local.command(Command::Consumed { bytes: batch.weight() });
                     let head = &batch.page.head;
-                    if std::mem::take(&mut self.is_ahead) || self.is_latest {
+                    if std::mem::take(&mut self.is_ahead) {
                         self.era = head.certificate.statement.era();
                     }
                     self.last_seq = self.last_seq.max(head.item.size);
@@ -189,14 +171,11 @@ impl Feed {
             event = self.local.ready_event().await;
         }
         entries.truncate(self.left.try_into().unwrap_or(usize::MAX));
-        let (form, is_first, era, count) =
-            (self.form, self.next == self.first, self.era, entries.len() as u64);
-        let skipped = entries.first().filter(|_| self.is_latest).map(|entry| entry.seq - self.next);
-        self.next = entries.last().map_or(self.next, |entry| entry.seq + 1);
+        let (form, first, era, count) = (self.form, self.first, self.era, entries.len() as u64);
         self.era = entries.iter().fold(era, era_after);
-        let text =
-            compute_page(bytes <= SMALL_BYTES, move || form.encode(&entries, is_first, era, skipped)).await;
-        (self.left, self.page_bytes) = (self.left - count, self.page_bytes + bytes);
+        let text = compute_page(bytes <= SMALL_BYTES, move || form.encode(&entries, first, era)).await;
+        (self.next, self.left, self.page_bytes) =
+            (self.next + count, self.left - count, self.page_bytes + bytes);
         self.local.settle();
         self.ready = (count > 0).then(|| self.account.track(text.into()));
     }
@@ -222,24 +201,20 @@ async fn look_up_era(api: &Api, read: Read, seq: Seq, present: Era) -> Result<Er
 
 impl Form {
     /// JSON holds no raw line break, so no payload can end its event or forge another.
-    fn encode(self, entries: &[Entry], mut is_first: bool, mut era: Era, skipped: Option<u64>) -> Box<[u8]> {
+    fn encode(self, entries: &[Entry], first: Seq, mut era: Era) -> Box<[u8]> {
         let mut text = Vec::new();
         for entry in entries {
             era = era_after(era, entry);
             match self {
-                Self::List => text.extend((!std::mem::take(&mut is_first)).then_some(b',')),
+                Self::List => text.extend((entry.seq > first).then_some(b',')),
                 Self::Events => {
                     write!(text, "id: {}\ndata: ", EventId(entry.seq, era)).expect("memory takes any text")
                 }
-                Self::Merged => write!(text, "{} ", EventId(entry.seq, era)).expect("memory takes any text"),
             }
-            let line = Line::new(entry, matches!(self, Self::Merged), skipped);
-            serde_json::to_writer(&mut text, &line).expect("an entry is JSON");
-            text.extend_from_slice(match self {
-                Self::List => b"",
-                Self::Events => b"\n\n",
-                Self::Merged => b"\n",
-            });
+            serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
+            if let Self::Events = self {
+                text.extend_from_slice(b"\n\n");
+            }
         }
         // A copy, since a buffer that has shrunk may keep all its memory.
         text.as_slice().into()

@@ -129,7 +129,6 @@ impl Local {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
                     self.session = Some((conn, open(self.driver.clone(), self.account.clone())));
                 }
-                Output::Visit(..) => unreachable!("it discovers no nodes"),
                 Output::Close(_) => self.session = None,
                 Output::Send(_, request) => {
                     if let Some((_, session)) = &self.session {

@@ -7,7 +7,7 @@ use crate::seats::Seats;
 use crate::stopping::Notice;
 use axum::{Json, extract::State, http::HeaderMap};
 use keelway_core::Children;
-use keelway_format::{Head, NodeInfo, Prefix};
+use keelway_format::{Head, NodeInfo, Prefix, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
 use rand::seq::SliceRandom;
 use serde::Deserialize;
@@ -52,7 +52,7 @@ pub struct Parent {
 pub async fn network(State(api): State<Arc<Api>>) -> Json<Value> {
     let (network, time) = (api.trust.network(), api.driver.clock.now().wall);
     Json(
-        json!({ "network": network, "node": api.node, "peer_address": api.driver.peers.advertised, "time": time.0, "version": keelway_format::version::LATEST }),
+        json!({ "network": network, "node": api.node, "peer_address": api.driver.peers.advertised, "time": time.0, "version": wire::VERSION }),
     )
 }
 

@@ -10,25 +10,20 @@ mod extract;
 mod feed;
 mod local;
 mod lookups;
-mod merged;
 mod origins;
-mod overflow;
 mod policy;
 mod problem;
 mod rights;
 mod server;
 mod socket;
-mod usage;
 mod writes;
 
 pub use certificate::Certificate;
 pub use extract::bearer;
 pub use local::compute;
-pub use origins::Origins;
 pub use problem::Problem;
 pub use rights::may_write;
 pub use server::Server;
-pub use usage::SignedUsage;
 
 use crate::driver::Driver;
 use crate::seats::Seats;
@@ -40,6 +35,7 @@ use axum::routing::{get, post};
 use axum::{Router, middleware};
 use keelway_format::{FirstPolicy, PublicKey, SecretKey, wire};
 use keelway_protocol::Trust;
+use origins::Origins;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -113,16 +109,14 @@ pub fn server(
         .route("/v1/seats", get(lookups::seats))
         .route("/v1/children", get(lookups::children))
         .route("/v1/stopping", post(lookups::stopping))
-        .route("/v1/usage", get(usage::get))
         .route("/v1/ns/{id}", get(lookups::namespace))
         .route("/v1/ns/{id}/head", get(lookups::head))
         .route("/v1/ns/{id}/policy", get(policy::get))
         .route("/v1/ns/{id}/entries", get(entries::get))
-        .route("/v1/events", get(merged::get))
         .route("/v1/ns/{id}/writes", post(writes::post))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
-        .route(wire::PATH, get(socket::upgrade))
         .with_state(api.clone())
+        .route(wire::PATH, get(socket::upgrade))
         .route_layer(middleware::from_fn_with_state(origins.clone(), origins::refuse_others))
         .merge(console.with_state(api))
         .merge(health())

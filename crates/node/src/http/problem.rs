@@ -71,7 +71,6 @@ impl From<ReadError> for Problem {
             ReadError::Timeout(doubt) => doubt.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
             ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
-            ReadError::Outdated => NotYet::Outdated.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
                 let Recovery { decree, cursor, written_in } = &**recovery;
                 let hint = "undo the entries from `next` on, and read again from `next`, in `era`";
@@ -142,7 +141,7 @@ impl From<NotYet> for Problem {
             NotYet::DeadlineTooFar { now } => {
                 early("set deadlines from `now`, at most five minutes ahead").with("now", now.0)
             }
-            NotYet::NoTicket | NotYet::TicketLapsed => forbidden("ask an operator for a ticket"),
+            NotYet::NoTicket => forbidden("ask an operator for a ticket"),
             NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "ask an operator for a larger ticket"),
             NotYet::OverRate { retry_ms } => {
                 new(StatusCode::TOO_MANY_REQUESTS, "send it again after `retry_ms`")
@@ -156,7 +155,6 @@ impl From<NotYet> for Problem {
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),
             NotYet::StaleCopy => early("upgrade the nodes"),
-            NotYet::Outdated => early("upgrade this program"),
         }
     }
 }

@@ -14,6 +14,8 @@ mod strangers;
 mod tls;
 mod twin;
 
+pub(crate) use tls::VERSION as PROTOCOL;
+
 pub use connection::serve;
 pub use twin::give_way_to_twin;
 
@@ -27,7 +29,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
-use keelway_roster::Version;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -126,13 +127,7 @@ impl Link {
 }
 
 impl Peers {
-    pub fn new(
-        key: &SecretKey,
-        network: NsId,
-        version: Version,
-        config: &Config,
-        sockets: Arc<Sockets>,
-    ) -> Result<Self> {
+    pub fn new(key: &SecretKey, network: NsId, config: &Config, sockets: Arc<Sockets>) -> Result<Self> {
         Ok(Self {
             sockets,
             me: key.public(),
@@ -140,7 +135,7 @@ impl Peers {
             seems_alone: Default::default(),
             suspects_twin: Notify::new(),
             rumoured_address: Mutex::default(),
-            tls: tls::Tls::new(key, network, *keelway_core::VERSIONS.start()..=version)?,
+            tls: tls::Tls::new(key, network)?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
             hints: RwLock::default(),

@@ -1,15 +1,13 @@
 //! Mutual TLS 1.3 by node key, with raw public keys (RFC 7250) and so no certificates.
 //!
 //! The handshake proves that each end holds the key that it shows. Its caller decides whether that
-//! key is the one it dialled, or is in the address book, before a byte of data passes. Each end has an
-//! ALPN name for each version that it speaks, which also holds the network ID. They agree on the highest that they
-//! share, and the handshake fails if there is none.
+//! key is the one it dialled, or is in the address book, before a byte of data passes. The
+//! protocol's version and the network ID are the ALPN name, so a mismatch fails the handshake.
 
 use crate::keyfile;
 use anyhow::{Context, Result, ensure};
 use keelway_client::PUBLIC_KEY_DER;
 use keelway_format::{NsId, PublicKey, SecretKey};
-use keelway_roster::Version;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{
@@ -23,12 +21,12 @@ use rustls::{
     AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
 };
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const ALPN_START: &str = "keelway/v";
+/// Changes whenever two builds could not understand each other's messages.
+pub const VERSION: u16 = 7;
 /// Without a buffer, rustls reads 4 KiB a system call.
 const READ_BYTES: usize = 32 << 10;
 
@@ -40,7 +38,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub fn new(key: &SecretKey, network: NsId, versions: RangeInclusive<Version>) -> Result<Self> {
+    pub fn new(key: &SecretKey, network: NsId) -> Result<Self> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
@@ -51,24 +49,21 @@ impl Tls {
         let own =
             Arc::new(CertifiedKey::new(vec![public], aws_lc_rs::sign::any_eddsa_type(&secret[..].into())?));
         let verifier = Arc::new(Possession(provider.signature_verification_algorithms));
-        // The acceptor takes the first of its own that the dialler has too.
-        let protocols = Vec::from_iter(
-            versions.rev().map(|version| format!("{ALPN_START}{version}/{network}").into_bytes()),
-        );
+        let protocol = vec![format!("keelway/{VERSION}/{network}").into_bytes()];
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(verifier.clone())
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own.clone())));
-        client.alpn_protocols = protocols.clone();
+        client.alpn_protocols = protocol.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
-        server.alpn_protocols = protocols;
+        server.alpn_protocols = protocol;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
         Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
@@ -91,14 +86,7 @@ impl Tls {
     }
 }
 
-/// The version that the handshake has agreed on.
-pub fn version(stream: &Stream) -> Result<Version> {
-    let name = stream.get_ref().1.alpn_protocol().and_then(|name| str::from_utf8(name).ok());
-    let version = name.and_then(|name| name.strip_prefix(ALPN_START)?.split_once('/')?.0.parse().ok());
-    version.context("it named no version")
-}
-
-/// Whether a handshake failed because the node at the other end shares no version with this one, or is of another network.
+/// Whether a handshake failed because the node at the other end speaks another version, or is of another network.
 pub fn is_mismatch(error: &anyhow::Error) -> bool {
     let cause = error.downcast_ref::<std::io::Error>().and_then(|io| io.get_ref()?.downcast_ref());
     matches!(
@@ -185,23 +173,17 @@ impl ClientCertVerifier for Possession {
 mod tests {
     use super::*;
 
-    type Ends = (Result<Stream>, Result<(Stream, PublicKey)>);
-
     fn key(seed: u8) -> SecretKey {
         SecretKey::from_seed([seed; 32])
     }
 
     /// Node 1, of `network`, dials what it takes for node `expected` and reaches node 2 of network 0.
-    async fn dial(network: u8, expected: u8) -> Ends {
-        dial_speaking(network, expected, [5..=5, 5..=5]).await
-    }
-
-    async fn dial_speaking(network: u8, expected: u8, [own, others]: [RangeInclusive<Version>; 2]) -> Ends {
+    async fn dial(network: u8, expected: u8) -> (Result<Stream>, Result<(Stream, PublicKey)>) {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let far = listener.accept().await.unwrap().0;
-        let dialler = Tls::new(&key(1), NsId([network; 32]), own).unwrap();
-        let acceptor = Tls::new(&key(2), NsId([0; 32]), others).unwrap();
+        let dialler = Tls::new(&key(1), NsId([network; 32])).unwrap();
+        let acceptor = Tls::new(&key(2), NsId([0; 32])).unwrap();
         tokio::join!(dialler.connect(near, key(expected).public()), acceptor.accept(far))
     }
 
@@ -210,41 +192,6 @@ mod tests {
         let (near, far) = dial(0, 2).await;
         assert!(near.is_ok());
         assert_eq!(far.unwrap().1, key(1).public());
-    }
-
-    #[tokio::test]
-    async fn the_ends_agree_on_the_highest_version_that_they_share() {
-        for (spoken, agreed) in
-            [([5..=6, 5..=5], 5), ([5..=5, 5..=6], 5), ([5..=6, 5..=6], 6), ([6..=7, 5..=6], 6)]
-        {
-            let (near, far) = dial_speaking(0, 2, spoken).await;
-            assert_eq!([near.unwrap(), far.unwrap().0].map(|end| version(&end).unwrap()), [agreed; 2]);
-        }
-        let (near, far) = dial_speaking(0, 2, [5..=5, 6..=7]).await;
-        assert!(is_mismatch(&near.unwrap_err()) && is_mismatch(&far.unwrap_err()));
-    }
-
-    #[tokio::test]
-    async fn a_peer_that_stops_in_mid_handshake_is_no_mismatch() {
-        let [dialler, acceptor] = [1, 2].map(|seed| Tls::new(&key(seed), NsId([0; 32]), 5..=5).unwrap());
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        for dialler_stops in [true, false] {
-            let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let far = listener.accept().await.unwrap().0;
-            let mut dialling = Box::pin(dialler.connect(near, key(2).public()));
-            tokio::select! {
-                _ = &mut dialling => panic!("nobody has answered"),
-                hello = far.readable() => hello.unwrap(),
-            }
-            let error = if dialler_stops {
-                drop(dialling);
-                acceptor.accept(far).await.unwrap_err()
-            } else {
-                drop(far);
-                dialling.await.unwrap_err()
-            };
-            assert!(!is_mismatch(&error), "{error:#}");
-        }
     }
 
     #[tokio::test]

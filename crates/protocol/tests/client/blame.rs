@@ -55,18 +55,6 @@ fn a_policy_is_fetched_on_from_where_its_connection_was_lost() {
     assert_eq!(world.requests.iter().filter(is_first).count(), 1);
 }
 
-/// These nodes grant a follow of the latest, and never answer it again.
-#[test]
-fn an_audit_finds_the_latest_entry_that_a_node_keeps_back() {
-    let mut world = World::new(&["bad", "other"]);
-    let id = world.read(world.all().latest(Duration::from_millis(500)));
-    world.run_for(Duration::from_secs(200));
-    assert_eq!(world.faults(), vec![]);
-    world.others_write(3);
-    world.run_for(Duration::from_secs(200));
-    assert_eq!((world.faults().len(), world.entries(id).last()), (1, world.log().last()));
-}
-
 /// A gateway renews a follow's grant by itself, as after a change of leader.
 #[test]
 fn an_old_grant_that_crosses_an_audit_is_no_lie() {

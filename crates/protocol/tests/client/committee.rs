@@ -143,9 +143,7 @@ impl Committee {
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
-            Query::ReadOn { .. } | Query::Fill { .. } | Query::FollowLatest => {
-                self.answer(tag, ns, token, query.plain())
-            }
+            Query::ReadOn { .. } | Query::Fill { .. } => self.answer(tag, ns, token, query.plain()),
             Query::Decree { era } => match self.decrees.get(&if era == 0 { self.charter.era() } else { era })
             {
                 Some(proof) => Reply::Decree { tag, proof: proof.clone() },

@@ -275,7 +275,6 @@ impl World {
                     }
                 }
                 Output::Send(..) => {}
-                Output::Visit(..) => unreachable!("no node here gives a hint"),
                 Output::Close(_) => self.conn = None,
                 Output::Job(job) => self.jobs.push(job),
                 Output::Event(event) => {
@@ -305,7 +304,6 @@ impl World {
                 }
                 self.reply(reply);
             }
-            Request::Latest { .. } => {}
             Request::Cancel { tag } => drop(self.follows.remove(&tag)),
             Request::Founding => self.reply(Reply::Founding(self.committee.founding.clone())),
             Request::Ticket(_) | Request::Recover { .. } => {}

@@ -4,11 +4,10 @@ use crate::error::Error;
 use crate::frames::{FileError, FrameReader, FrameWriter, Kind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, Decree, DecreeProof, Era, FirstPolicy, Hashed, NodeInfo, NsId, Owners, PublicKey,
-    Role, SecretKey, Write, decode,
+    Action, Author, Change, Decree, DecreeProof, FirstPolicy, Hashed, NodeInfo, NsId, Owners, PublicKey,
+    SecretKey, Write, decode,
 };
 use keelway_roster::Record;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const PLAN: Kind = Kind { magic: *b"keelwayp", name: "plan" };
@@ -34,15 +33,6 @@ pub(crate) struct Head {
     pub lost: Vec<(PublicKey, String)>,
     /// The replaced committees' former members among those, each with whether it answered the planner.
     pub lost_members: Vec<(NodeInfo, bool)>,
-    /// The eras of the signed plans that it leaves out, since its planner was told that they never began.
-    pub never_applied: Vec<Era>,
-}
-
-fn cards(writes: &[Write]) -> impl Iterator<Item = NodeInfo> {
-    writes.iter().filter_map(|write| match decode(write.payload()?) {
-        Ok(Record::Card(info)) => Some(*info),
-        _ => None,
-    })
 }
 
 /// Whether a file that starts with these bytes is meant as a plan.
@@ -55,17 +45,14 @@ impl Plan {
     pub(crate) fn new(head: Head, writes: Vec<Write>) -> Option<Self> {
         let (last, before) = writes.split_last()?;
         let decree = Decree::of(last).filter(Decree::is_well_formed)?;
-        let listed = BTreeSet::from_iter(cards(before).map(|card| card.key));
         let prepares = |write: &Write| match &write.body.action {
             Action::Create(first) => **first == *head.founding,
-            Action::Change(change) => match &**change {
-                Change::Resume { era, open: true } => *era <= decree.era,
-                Change::Grant { role: Role::Writer, keys } => keys.iter().all(|key| listed.contains(key)),
-                _ => false,
-            },
+            Action::Change(change) => {
+                matches!(**change, Change::Resume { era, open: true } if era <= decree.era)
+            }
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
-                matches!(record, Some(Record::Handovers(_) | Record::Decrees(_) | Record::Card(_)))
+                matches!(record, Some(Record::Handovers(_) | Record::Decrees(_)))
             }
         };
         let is_sound = |write: &Write| {
@@ -116,16 +103,6 @@ impl Plan {
     /// The nodes that must store the decree.
     pub fn nodes(&self) -> &[NodeInfo] {
         &self.head.nodes
-    }
-
-    /// The nodes that it adds to the roster, or lists anew.
-    pub fn cards(&self) -> impl Iterator<Item = NodeInfo> {
-        cards(&self.writes)
-    }
-
-    /// The earlier eras that it takes never to have begun. No signature covers them.
-    pub fn never_applied(&self) -> &[Era] {
-        &self.head.never_applied
     }
 
     /// The name that the planner knew a node by. No signature covers it.

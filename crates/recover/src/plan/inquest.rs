@@ -24,7 +24,7 @@ impl Inquest {
     /// the nodes that they list, and so on.
     ///
     /// Seeds are sent to where a node has answered. So a URL that another node lists counts only if its own node
-    /// lists it too, or if `roster` lacks that node, which then gets no seat and no seed.
+    /// lists it too.
     pub fn hold(
         caller: &mut Caller<impl Network>,
         (roster, is_current): (&Roster, bool),
@@ -54,11 +54,7 @@ impl Inquest {
                     news.extend(tried.insert(place(&node)).then_some(node));
                 }
             })?;
-            let counts = |node: &NodeInfo| {
-                believed.contains(&place(node))
-                    || (!roster.nodes.contains_key(&node.key) && rule("recover.unlisted_nodes_are_heard"))
-            };
-            for (node, survey) in answered.into_iter().filter(|(node, _)| counts(node)) {
+            for (node, survey) in answered.into_iter().filter(|(node, _)| believed.contains(&place(node))) {
                 inquest.nodes.entry(node.key).or_insert_with(|| node.clone()).url.clone_from(&node.url);
                 inquest.surveys.insert(node.key, survey);
             }

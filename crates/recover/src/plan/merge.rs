@@ -11,7 +11,7 @@ use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use keelway_format::{
-    Decree, Directory, Entry, Era, Hash, NodeInfo, NsId, Prefix, PrefixMap, Run, Seq, Ticket, encode,
+    Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Run, Seq, Ticket, encode,
 };
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
@@ -142,12 +142,11 @@ impl<R: Read + Seek> Backups<R> {
         Ok(Some((*at, &best.claim)))
     }
 
-    /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`,
-    /// and has those of `cards` that are its members'.
+    /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
     pub fn merge(
         mut self,
         decree: &mut Decree,
-        (rotations, cards): (&[Entry], &[NodeInfo]),
+        rotations: &[Entry],
         (directory, spread): (&Directory, Spread),
         out: impl io::Write,
     ) -> Result<(Taken, Sources), Error> {
@@ -188,11 +187,6 @@ impl<R: Read + Seek> Backups<R> {
             tickets
                 .iter()
                 .try_for_each(|ticket| seeds.add(new.committee, Piece::Ticket(Box::new(*ticket))))?;
-        }
-        if let Some(new) = decree.committees.iter().find(|new| new.replaces(&Prefix::whole(self.network))) {
-            for card in cards.iter().filter(|card| new.members.iter().any(|(one, _)| one.node == card.key)) {
-                seeds.add(new.committee, Piece::Card(Box::new(card.clone())))?;
-            }
         }
         let sources =
             held.into_iter().map(|((committee, _), (digest, coverage))| ((committee, digest), coverage));

@@ -21,7 +21,7 @@ use crate::network::{Caller, Held, Network, Patience, named};
 use crate::seed_file::Sources;
 use inquest::Inquest;
 use keelway_format::{
-    Decree, DecreeProof, Directory, Era, FirstPolicy, NodeInfo, Prefix, PublicKey, SecretKey, limits,
+    Decree, DecreeProof, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
 };
 use keelway_marks::{mark, rule};
 use merge::Backups;
@@ -45,21 +45,9 @@ pub struct Options<'a> {
     pub urls: Vec<(String, String)>,
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,
-    /// Nodes for a lost roster to list, since they have joined, moved or replaced their keys after its backups.
-    pub cards: Vec<NodeInfo>,
-    /// Every decree that a steward has signed for this network, with what became of it.
-    pub earlier: Vec<(Arc<DecreeProof>, Fate)>,
+    /// Every decree that a steward has signed for this network, whether or not it was applied.
+    pub earlier: Vec<Arc<DecreeProof>>,
     pub spread: Spread<'a>,
-}
-
-/// Whether a signed decree's era began, by the stewards' word. It matters only if no node or backup holds the decree.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    /// It began, or may have.
-    Applied,
-    NeverApplied,
-    /// The stewards are asked, if the answer changes the plan.
-    Untold,
 }
 
 /// What the stewards should know before they sign.
@@ -95,12 +83,8 @@ pub fn plan(
     let saved = RosterCopy::new(&saved_entries, &directory);
     let mut caller =
         Caller { net, network: directory.network(), courier: None, patience: Patience::Tries(TRIES) };
-    if live.is_some() && !options.cards.is_empty() {
-        return Err(Error::NeedlessCards);
-    }
-    let mut listed = live.as_ref().unwrap_or(&saved).fold.clone();
-    roster::list(&options.cards, &mut listed)?;
-    let mut inquest = Inquest::hold(&mut caller, (&listed, live.is_some()), &options.urls)?;
+    let mut inquest =
+        Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
     let mut lost = options.lost.iter().map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
     let all_surveys = inquest.surveys.clone();
     let answering_lost = inquest.surveys.extract_if(.., |key, _| lost.contains(key)).map(|(key, _)| key);
@@ -112,18 +96,17 @@ pub fn plan(
         let charter = directory.owner(directory.network());
         led.insert((charter.committee, charter.era()));
     }
-    let (era, never_applied) = remember(&options, &inquest, &led, &mut directory)?;
+    let era = remember(&options.earlier, &led, &mut directory);
     let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
-    let (mut roster, rotations) = if is_roster_lost {
+    let (roster, rotations) = if is_roster_lost {
         let rotations = succession::lacking(&saved_entries, &inquest, &directory)?;
         (RosterCopy::new(&[&saved_entries[..], &rotations].concat(), &directory), rotations)
     } else {
         (live.ok_or(Error::RosterSilent)?, Vec::new())
     };
     succession::check(&roster, &inquest, &directory)?;
-    let cards = roster::list(&options.cards, &mut roster.fold)?;
 
     let mut concerned = decree::ever_seated(&decree, &directory);
     concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));
@@ -147,8 +130,7 @@ pub fn plan(
     }
 
     let origins = backups.origins();
-    let (taken, sources) =
-        backups.merge(&mut decree, (&rotations, &cards), (&directory, options.spread), seed)?;
+    let (taken, sources) = backups.merge(&mut decree, &rotations, (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
@@ -161,7 +143,7 @@ pub fn plan(
     let seated = decree::ever_seated(&decree, &directory);
     let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
     let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();
-    let writes = roster.writes_for(&decree, &cards, &directory);
+    let writes = roster.writes_for(&decree, &directory);
     let head = file::Head {
         founding: options.founding,
         rotations: roster.rotations,
@@ -170,7 +152,6 @@ pub fn plan(
         nodes: nodes.into_iter().cloned().collect(),
         lost: inquest.name(lost).0,
         lost_members,
-        never_applied,
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),
@@ -194,42 +175,20 @@ fn learn(
     if silent.is_empty() { Ok(()) } else { Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))) }
 }
 
-/// Returns the next era, and the earlier ones that are left out on the stewards' word.
-///
-/// A decree that only a steward remembers counts as in force, unless a committee that it would replace still has a
-/// leader, or the stewards say that it was never applied. No node can tell that, since those that held it may have been
-/// put back from images. So it stops if a committee with a majority depends on a word that they have not given.
-fn remember(
-    options: &Options,
-    inquest: &Inquest,
-    led: &BTreeSet<(Prefix, Era)>,
-    directory: &mut Directory,
-) -> Result<(Era, Vec<Era>), Error> {
+/// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
+/// replace still has a leader.
+fn remember(earlier: &[Arc<DecreeProof>], led: &BTreeSet<(Prefix, Era)>, directory: &mut Directory) -> Era {
     let mut last = directory.decrees().map(|known| known.decree.era).max().unwrap_or(0);
-    let (mut untold, mut never_applied) = (Vec::new(), BTreeSet::new());
-    for (proof, fate) in options.earlier.iter().filter(|_| rule("recover.stewards_remember")) {
+    for proof in earlier.iter().filter(|_| rule("recover.stewards_remember")) {
         let Some(decree) = Decree::of(&proof.write) else { continue };
         last = last.max(decree.era);
-        match fate {
-            _ if led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) => {
-                mark("recover.decree_was_abandoned")
-            }
-            Fate::Applied => _ = directory.learn_decree(proof),
-            Fate::NeverApplied => _ = never_applied.insert(decree.era),
-            Fate::Untold => untold.push((proof, decree)),
+        if led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
+            mark("recover.decree_was_abandoned");
+        } else {
+            _ = directory.learn_decree(proof);
         }
     }
-    let harmed = inquest.harmed(directory);
-    let is_sound = |committee: &Prefix| !harmed.contains(committee) && !options.replace.contains(committee);
-    for (_, decree) in untold.iter().filter(|(_, decree)| directory.decree(decree.era).is_none()) {
-        let earlier = directory.charters().filter(|one| one.era() < decree.era).map(|one| one.committee);
-        if let Some(committee) = earlier.filter(is_sound).find(|one| decree.replaces(one)) {
-            return Err(Error::MaybeApplied { committee, era: decree.era });
-        }
-    }
-    untold.iter().for_each(|(proof, _)| _ = directory.learn_decree(proof));
-    never_applied.retain(|era| directory.decree(*era).is_none());
-    Ok((last.saturating_add(1), Vec::from_iter(never_applied)))
+    last.saturating_add(1)
 }
 
 /// The committees to replace: those that are harmed or named, and have no leader.

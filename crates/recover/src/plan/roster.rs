@@ -1,9 +1,8 @@
 //! What a copy of the roster tells a plan, and what the stewards must add to it.
 
-use crate::error::Error;
 use keelway_format::{
-    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, NodeInfo, Owners, Prefix,
-    PublicKey, Role, Time, Write, WriteId, limits,
+    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Owners, Prefix, PublicKey,
+    Time, Write, WriteId, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::{Record, Recoveries, Roster};
@@ -50,19 +49,15 @@ impl RosterCopy {
         self.resumed >= directory.era_at(&Prefix::whole(directory.network()))
     }
 
-    /// The stewards' writes, unsigned. A recovered roster takes their `Resume`, all that it has lost, and
-    /// `cards` before the decree. Each write waits for the one before it.
-    pub fn writes_for(&self, decree: &Decree, cards: &[NodeInfo], directory: &Directory) -> Vec<Write> {
+    /// The stewards' writes, unsigned. A recovered roster takes their `Resume` and all that it has lost before the
+    /// decree, and each write waits for the one before it.
+    pub fn writes_for(&self, decree: &Decree, directory: &Directory) -> Vec<Write> {
         let whole = Prefix::whole(directory.network());
         let era = if decree.replaces(&whole) { decree.era } else { directory.era_at(&whole) };
         let held = BTreeSet::from_iter(self.decrees().map(|decree| decree.era));
         let is_recovered = self.resumed < era || (era > 0 && !held.contains(&era));
         let mut actions = Vec::new();
         actions.extend((self.resumed < era).then(|| Action::change(Change::Resume { era, open: true })));
-        for card in cards {
-            actions.push(Action::change(Change::Grant { role: Role::Writer, keys: vec![card.key] }));
-            actions.push(Record::Card(Box::new(card.clone())).action());
-        }
         let lacking = directory.decrees().filter(|known| !held.contains(&known.decree.era));
         let (own, others): (Vec<_>, Vec<_>) = lacking.partition(|known| known.decree.era == era);
         let record =
@@ -89,27 +84,6 @@ impl RosterCopy {
         });
         create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()
     }
-}
-
-/// Lists `cards` in `roster`, and returns those that it lacked.
-///
-/// A card may name a key of its operator's that is later than the backups too. Its node then stays with the operator
-/// that has its name, until the stewards repeat that change.
-pub(super) fn list(cards: &[NodeInfo], roster: &mut Roster) -> Result<Vec<NodeInfo>, Error> {
-    let mut lacking = Vec::new();
-    for mut card in cards.iter().cloned() {
-        if let Some(namesake) = roster.named(&card.name).map(|listing| &listing.info) {
-            if !roster.operators.contains_key(&card.operator) {
-                card.operator = namesake.operator;
-            }
-            if *namesake == (NodeInfo { disk: namesake.disk, ..card.clone() }) {
-                continue;
-            }
-        }
-        roster.take_card(&card).map_err(|why| Error::Card { node: card.name.clone(), why })?;
-        lacking.push(card);
-    }
-    Ok(lacking)
 }
 
 fn id(courier: PublicKey, at: usize) -> WriteId {

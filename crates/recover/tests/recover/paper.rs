@@ -129,8 +129,6 @@ pub struct Nodes {
     pub leader: Option<usize>,
     /// Whether the others have other disks than the founding gave them.
     pub has_new_disks: bool,
-    /// Whether all have their seats nonetheless, as while they wait to start cold.
-    pub are_seated: bool,
 }
 
 pub struct Planned {
@@ -142,27 +140,12 @@ pub struct Planned {
 pub fn options() -> Options<'static> {
     let (lost, urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
-    Options {
-        founding,
-        courier: key(77),
-        lost,
-        lost_silent: false,
-        urls,
-        replace,
-        cards: Vec::new(),
-        earlier,
-        spread: &in_turn,
-    }
+    Options { founding, courier: key(77), lost, lost_silent: false, urls, replace, earlier, spread: &in_turn }
 }
 
 impl Nodes {
     pub fn emptied() -> Self {
-        Self {
-            holders: [(); 3].map(|()| Some(Holder::empty())),
-            leader: None,
-            has_new_disks: false,
-            are_seated: false,
-        }
+        Self { holders: [(); 3].map(|()| Some(Holder::empty())), leader: None, has_new_disks: false }
     }
 
     /// The backups are named by their positions.
@@ -176,8 +159,7 @@ impl Nodes {
     fn answer(&self, at: usize, step: &Step) -> Option<Answer> {
         let disk = &self.holders[at].as_ref()?.disk;
         let (committee, member) = (Prefix::default(), crate::support::members(&[at as u32])[0]);
-        let (is_gated, is_copy, has_leader, leads) =
-            (false, false, self.leader.is_some(), self.leader == Some(at));
+        let (is_gated, is_copy, has_leader, leads) = (false, false, true, true);
         let seat = Seat {
             committee,
             member,
@@ -193,7 +175,7 @@ impl Nodes {
         Some(match step {
             Step::Survey { .. } => {
                 let (eras, rotations, next) = Default::default();
-                let seats = Vec::from_iter((leads || self.are_seated).then_some(seat));
+                let seats = Vec::from_iter((self.leader == Some(at)).then_some(seat));
                 let is_new = self.has_new_disks && self.leader != Some(at);
                 let (disk, start) = (if is_new { DiskId([9; 16]) } else { member.disk }, [at as u8; 16]);
                 Answer::Survey(Box::new(Survey {

@@ -1,10 +1,9 @@
 use crate::paper::{History, Holder, Nodes, Planned, STEWARD, damaged, options};
 use crate::support::{decree, decreed, directory, key, node_key};
-use keelway_format::{Change, DecreeProof, Grants, Prefix, Retention};
+use keelway_format::{Change, Grants, Prefix, Retention};
 use keelway_marks::without_rule;
-use keelway_recover::{Error, Fate, Options, PassedOver, Plan, Tail, Unsettled, apply};
+use keelway_recover::{Error, Options, PassedOver, Plan, Tail, Unsettled, apply};
 use std::io::Cursor;
-use std::sync::Arc;
 
 fn lot() -> History {
     History::created("lot").written(3, b"first")
@@ -121,29 +120,9 @@ fn an_idle_leader_whose_members_have_new_disks_is_replaced() {
     assert!(matches!(without_rule("recover.leaders_need_their_disks", plan), Err(Error::NothingLost)));
 }
 
-fn remembered(fate: Fate) -> Vec<(Arc<DecreeProof>, Fate)> {
-    vec![(decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])]), fate)]
-}
-
-#[test]
-fn a_decree_that_no_node_holds_replaces_a_whole_committee_only_on_the_stewards_word() {
-    let plan = |are_seated, fate| {
-        let options = Options { earlier: remembered(fate), lost_silent: true, ..options() };
-        Nodes { are_seated, ..Nodes::emptied() }.plan(options, &[]).map(|planned| planned.plan)
-    };
-    assert!(matches!(plan(true, Fate::Untold), Err(Error::MaybeApplied { era: 4, .. })));
-    assert!(matches!(plan(true, Fate::NeverApplied), Err(Error::NothingLost)));
-    assert!(plan(true, Fate::Applied).unwrap().decree().replaces(&Prefix::default()));
-    // A committee that is lost anyway raises no question, and no era is signed twice.
-    for (fate, never_applied) in [(Fate::Untold, &[][..]), (Fate::NeverApplied, &[4])] {
-        let plan = plan(false, fate).unwrap();
-        assert_eq!((plan.decree().era, plan.never_applied()), (5, never_applied));
-    }
-}
-
 #[test]
 fn an_era_is_above_every_decree_that_a_steward_remembers() {
-    let earlier = remembered(Fate::Applied);
+    let earlier = vec![decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])])];
     let error = Nodes::emptied().plan(Options { earlier: earlier.clone(), ..options() }, &[]).err().unwrap();
     assert!(matches!(&error, Error::Silent(nodes) if nodes.0[0].0 == node_key(3).public()), "{error}");
     let planned = Nodes::emptied().plan(Options { earlier, lost_silent: true, ..options() }, &[]).unwrap();

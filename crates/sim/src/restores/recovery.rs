@@ -234,7 +234,6 @@ impl Run {
                 files.extend(self.world.is_running(node).then(|| self.take_file(node)).transpose()?);
             }
             let inputs = PlanInputs {
-                cards: Vec::new(),
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
                 lost: lost.clone(),
                 replace: replace.clone(),

@@ -1,6 +1,5 @@
 //! A backlog drains as fast as its committee can go, and nobody starves behind it.
 
-use crate::audience::{busy, send_bid};
 use crate::overload::{counters, flood, neighbour, outcomes, unanswered};
 use crate::stage::*;
 use keelway_format::{Action, Change};
@@ -150,31 +149,4 @@ fn a_client_keeps_the_backlog_that_its_node_has_no_room_for() {
         expect(counters(&stage, D).requests < 1400, "a write is sent about once")?;
         stage.end()
     });
-}
-
-#[test]
-fn on_full_links_a_namespace_with_a_closing_time_saves_as_much_as_its_neighbour() {
-    for neighbours_gateway in [D, E] {
-        holds(|| {
-            let mut stage = Stage::with(busy(plan()))?;
-            let other = neighbour(&mut stage)?;
-            stage.change(Change::CloseAt(Some(stage.time().plus_ms(3_600_000))))?;
-            stage.hosts.iter_mut().for_each(|host| host.link_rate = Some(200_000));
-            let (users, mut sent) =
-                ([D, neighbours_gateway].map(|node| stage.via(node)), [Vec::new(), Vec::new()]);
-            for _ in 0..1500 {
-                sent[0].push(send_bid(&mut stage, users[0], vec![7; 200]));
-                sent[1].push(stage.send(
-                    users[1],
-                    Draft::data(other.ns, &other.owner, vec![7; 200]),
-                    ms(60_000),
-                ));
-                stage.run_for(ms(3))?;
-            }
-            let is_saved = |write: &&Id| matches!(stage.outcome(**write), Some(Outcome::Saved(_)));
-            let [closing, open] = sent.map(|writes| writes.iter().filter(is_saved).count());
-            expect((200..1000).contains(&open), "the links are full")?;
-            expect(10 * closing >= 9 * open, "it saves as much")
-        });
-    }
 }

@@ -37,6 +37,8 @@ fn grow(mut stage: Stage) -> Result<(Stage, Vec<Id>), Failure> {
         readers.push(follow(&mut stage, node));
         stage.run_for(ms(50))?;
     }
+    stage.tell("the first page names each gateway's relay");
+    expect(is_live(&mut stage, &readers)?, "it reaches every reader")?;
     Ok((stage, readers))
 }
 

@@ -8,7 +8,7 @@ use keelway_sim::ms;
 #[test]
 fn trap_17_a_vote_is_for_one_start() {
     // A pre-vote would tell A that the term is taken. Only a new committee's first election has none.
-    needs("raft.vote_names_start", LED_TWICE, || {
+    needs_after_forgetting("raft.vote_names_start", LED_TWICE, || {
         let mut stage = Stage::new()?;
         let child = stage.child();
         stage.tell("the auction is carved out, and A is copied before it makes the child");
@@ -25,11 +25,7 @@ fn trap_17_a_vote_is_for_one_start() {
         stage.restore_image(A, &backup);
         stage.isolate_instead(&[]);
         stage.cut(&[B], &[C]);
-        stage.tell("A leads the parent again by the time that it makes the child anew");
-        stage.hold(A, Lane::Index);
         stage.start(A);
-        stage.make_leader(root(), A)?;
-        stage.release(A);
         stage.bid(A, "under A's second start")?;
         stage.end()
     });

@@ -117,26 +117,6 @@ fn nor_are_those_that_come_with_the_hashes_of_the_true_ones() {
     needs("core.copies_reach_their_ends", NOTHING, || gets_no_false_entry(Cover::TrueHeadAndTree, C));
 }
 
-/// C returns, and hears only the forger.
-fn gets_no_false_entry_alone(cover: Cover) -> Verdict {
-    let mut stage = led_by_a_forger(cover, true)?;
-    stage.cut(&[B], &[C]);
-    stage.start(C);
-    stage.run_for(ms(12_000))?;
-    expect(size(&stage, C) < 3, NOTHING)
-}
-
-#[test]
-fn a_certified_head_guards_a_voter_that_hears_only_its_leader() {
-    needs("core.copies_are_certified", NOTHING, || gets_no_false_entry_alone(Cover::TrueHead));
-}
-
-#[test]
-#[ignore = "fails: two of three must go on alone, so the voter believes its leader, as it would in the log"]
-fn a_voter_that_hears_only_a_lying_leader_stores_no_uncertified_entry() {
-    holds(|| gets_no_false_entry_alone(Cover::NoHead));
-}
-
 #[test]
 fn a_member_takes_no_position_from_a_leader_whose_entries_differ_from_its_own() {
     const STAYS: &str = "C does not go on from A's history";

@@ -27,10 +27,8 @@ fn a_page_keeps_nothing_alive_but_its_own_entries() {
             stage.request(A, Request::Query { tag: 1, ns, token: None, query: Query::Follow });
             let before = stage.bid(A, "a price")?;
             (0..20).for_each(|_| _ = send_bid(&mut stage, user, "one of many in a batch"));
-            stage.run_for(ms(100))?;
-            stage.tell("the gateway lets go of its recent pages with its last follow");
-            stage.request(A, Request::Cancel { tag: 1 });
-            stage.run_for(ms(10))?;
+            stage.tell("the gateway lets go of its recent pages");
+            stage.run_for(ms(21_000))?;
             for from in before + 1..before + if is_live { 2 } else { 20 } {
                 if !is_live {
                     stage.request(

@@ -30,12 +30,12 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
-    (Anybody, &["TicketsOf", "Tickets"], &["Tickets"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
+    (Anybody, &["Fill"], &["Answer", "Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
     (Member, &["Approved"], &[]),
@@ -193,9 +193,7 @@ fn a_node_that_asks_in_its_own_name_gets_no_entry_of_a_private_namespace() {
         stage.take_letters();
         let (ns, own_session) = (stage.app.ns, u64::MAX);
         let queries = [Query::Read { from: 1, limit: 9 }, Query::Follow, Query::Policy { from: 1 }];
-        let no_tail = [0u32; 2];
-        let requests =
-            queries.map(|query| (own_session, Request::Query { tag: 1, ns, token: None, query }, no_tail));
+        let requests = queries.map(|query| (own_session, Request::Query { tag: 1, ns, token: None, query }));
         stage.say(G, member, "Ask", (root(), requests.to_vec()));
         stage.run_for(ms(300))?;
         stage.bid(A, "a secret")?;

@@ -5,13 +5,11 @@ use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::{Action, Prefix};
-use keelway_marks::without_rule;
 use keelway_protocol::{Command, Draft, Outcome, Read};
 use keelway_sim::{Failure, Plan, ms};
 
 const SAME: &str = "the term stays";
 const FROM_THE_COMMIT: &str = "core.signatures_are_owed_from_the_commit";
-const IDLE_GRACE: &str = "core.idle_committees_wait_for_their_leader";
 const ONE_ROUND: &str = "one round elects";
 
 fn term(stage: &Stage, committee: Prefix) -> u64 {
@@ -75,7 +73,7 @@ fn a_leader_that_gets_slower_and_slower_is_kept() {
 
 #[test]
 fn a_leader_that_overload_stalls_once_is_kept() {
-    needs(IDLE_GRACE, SAME, || {
+    needs("core.idle_committees_wait_for_their_leader", SAME, || {
         let mut stage = Stage::new()?;
         stage.bid(A, "before")?;
         let term = stage.term(A);
@@ -105,22 +103,18 @@ fn a_silent_leader_that_was_spared_is_replaced_at_the_first_request_or_soon_with
 
 #[test]
 fn patience_is_bounded_and_fades() {
-    let is_replaced = |rest_ms, is_asked: bool, wait_ms| {
-        let mut stage = Stage::new()?;
-        starve_the_host(&mut stage)?;
-        stage.run_for(ms(rest_ms))?;
-        let user = is_asked.then(|| stage.via(D));
-        stage.bid(A, "before")?;
-        stage.freeze(A);
-        user.map(|user| send_bid(&mut stage, user, "waiting"));
-        expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
-        stage.end()
-    };
     for (rest_ms, wait_ms) in [(0, 5000), (15_000, 400)] {
-        holds(|| is_replaced(rest_ms, true, wait_ms));
-        // With nobody waiting, the idle committee's grace is all that may be added.
-        holds(|| without_rule(IDLE_GRACE, || is_replaced(rest_ms, false, wait_ms)));
-        holds(|| is_replaced(rest_ms, false, wait_ms + 500));
+        holds(|| {
+            let mut stage = Stage::new()?;
+            starve_the_host(&mut stage)?;
+            stage.run_for(ms(rest_ms))?;
+            let user = stage.via(D);
+            stage.bid(A, "before")?;
+            stage.freeze(A);
+            send_bid(&mut stage, user, "waiting");
+            expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
+            stage.end()
+        });
     }
 }
 

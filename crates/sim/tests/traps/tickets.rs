@@ -201,25 +201,19 @@ fn what_a_trim_frees_counts_for_the_app_again_and_only_once() {
 
 #[test]
 fn a_ticket_that_a_rival_shows_to_a_later_member_does_not_become_the_apps_first() {
-    needs_beside(
-        "core.tickets_are_passed_on",
-        "core.apps_adopt_their_tickets",
-        "its own ticket counts",
-        || {
-            let (mut world, app) = small_app()?;
-            show(&mut world, D, G, &app, 1)?;
-            world.move_to(root(), &[B, C, D])?;
-            world.make_leader(root(), D)?;
-            let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[A].public());
-            let (user, removal) =
-                (world.user(&[D], false), Action::change(keelway_roster::dismissal(operator)));
-            world.save(user, world.network(), &steward, removal)?;
-            world.run_for(ms(3_000))?;
-            world.make_leader(root(), D)?;
-            let bid = world.send(user, Draft::data(app.ns, &app.owner, "a bid"), ms(3_000));
-            expect(world.await_outcome(bid)? == Outcome::Saved(3), "its own ticket counts")
-        },
-    );
+    needs("core.apps_adopt_their_tickets", "its own ticket counts", || {
+        let (mut world, app) = small_app()?;
+        show(&mut world, D, G, &app, 1)?;
+        world.move_to(root(), &[B, C, D])?;
+        world.make_leader(root(), D)?;
+        let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[A].public());
+        let (user, removal) = (world.user(&[D], false), Action::change(keelway_roster::dismissal(operator)));
+        world.save(user, world.network(), &steward, removal)?;
+        world.run_for(ms(3_000))?;
+        world.make_leader(root(), D)?;
+        let bid = world.send(user, Draft::data(app.ns, &app.owner, "a bid"), ms(3_000));
+        expect(world.await_outcome(bid)? == Outcome::Saved(3), "its own ticket counts")
+    });
 }
 
 #[test]
@@ -238,7 +232,7 @@ fn move_as_0_3_0_did(world: &mut World, to: &[usize]) -> Verdict {
 
 #[test]
 fn one_members_ticket_does_not_stand_in_for_a_lost_one() {
-    needs_beside("core.tickets_are_passed_on", "core.tickets_need_a_majority", "the app goes on", || {
+    needs("core.tickets_need_a_majority", "the app goes on", || {
         let (mut world, app) = small_app()?;
         move_as_0_3_0_did(&mut world, &[D, E, F])?;
         world.tell("a rival's node says that the app may hold one byte");
@@ -279,7 +273,7 @@ fn a_lost_ticket_comes_from_the_latest_members_that_had_one() {
 
 #[test]
 fn new_disks_do_not_bring_back_an_older_ticket() {
-    needs_beside("core.tickets_are_passed_on", "core.new_disks_deny_no_ticket", "the app goes on", || {
+    needs("core.new_disks_deny_no_ticket", "the app goes on", || {
         let (mut world, app) = renewed_between_moves()?;
         for node in [C, D] {
             world.kill(node);

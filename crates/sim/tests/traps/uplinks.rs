@@ -201,6 +201,7 @@ fn members_that_are_very_far_apart_slow_their_readers_only_at_first() {
 fn soundings_that_pass_the_ranges_let_no_more_of_them_out() {
     needs("core.ranges_must_arrive", FEW, || {
         let mut stage = archive(&[A, B, C], 40)?;
+        stage.remove_jitter();
         stage.tell("A's ranges wait where its soundings do not");
         [B, C].into_iter().for_each(|node| stage.join_locally(A, node));
         GATEWAYS.for_each(|node| _ = start_read(&mut stage, node));

@@ -64,9 +64,7 @@ class Batches:
             if isinstance(turn, ReadError):
                 self._on_error(turn)
             elif len(turn) == 3:
-                batch = _batch(*turn)
-                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
-                    return batch
+                return _batch(*turn)
             elif isinstance(places := self._own_places(turn), Iterable):
                 self._turns.resume(list(places))
             else:
@@ -81,9 +79,7 @@ class Batches:
             if isinstance(turn, ReadError):
                 self._on_error(turn)
             elif len(turn) == 3:
-                batch = _batch(*turn)
-                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
-                    return batch
+                return _batch(*turn)
             else:
                 places = self._own_places(turn)
                 self._turns.resume(list(await places if isinstance(places, Awaitable) else places))

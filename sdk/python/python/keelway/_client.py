@@ -6,7 +6,6 @@ import os
 import re
 from collections.abc import Iterable
 from collections.abc import Set as AbstractSet
-from datetime import datetime
 from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Literal, TypeAlias
@@ -22,7 +21,7 @@ if TYPE_CHECKING:
     from typing_extensions import Self
 
 Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
-Start: TypeAlias = int | datetime | Literal["earliest", "last", "last-data", "next"]
+Start: TypeAlias = int | Literal["earliest", "last", "next"]
 Resume: TypeAlias = str | os.PathLike[str] | None
 
 _ID = re.compile("[0-9a-fA-F]{64}")
@@ -33,12 +32,6 @@ def _many(values: str | Iterable[str]) -> list[str]:
     if isinstance(values, str):
         return [values]
     return sorted(values) if isinstance(values, AbstractSet) else list(values)
-
-
-def _start(start: Start) -> int | str | float:
-    if isinstance(start, float):
-        raise TypeError("a start is an entry's number, or a `datetime` for a time")
-    return start.timestamp() if isinstance(start, datetime) else start
 
 
 class _Operations:
@@ -158,27 +151,6 @@ class _Operations:
         """Revokes public keys for ever. The grants that they made stand, except those at numbers above
         `grants_fall_after`."""
         return self._connection.revoke(self._id(ns), self._signer(key), _many(keys), grants_fall_after, id)
-
-    def _app_create(self, app: str, name: str, *, key: Key | None = None, accept_era: int = 0) -> Task[str]:
-        """As `create`, and lists it in the app's catalog, and gives it the app's roles and bans."""
-        return self._connection.app_create(self._id(app), name, self._signer(key), accept_era)
-
-    def _app_grant(
-        self,
-        app: str,
-        keys: str | Iterable[str],
-        role: Role | Iterable[Role] = "writer",
-        *,
-        key: Key | None = None,
-    ) -> Task[None]:
-        """Gives roles in all an app's namespaces, later ones too. Repeat it if it fails."""
-        return self._connection.app_grant(self._id(app), self._signer(key), _many(keys), _many(role))
-
-    def _app_revoke(
-        self, app: str, keys: str | Iterable[str], *, grants_fall: bool = False, key: Key | None = None
-    ) -> Task[None]:
-        """Bans keys from an app's catalog and all its namespaces, later ones too. Repeat it if it fails."""
-        return self._connection.app_revoke(self._id(app), self._signer(key), _many(keys), grants_fall)
 
     def _change(
         self, ns: str, key: Key | None, id: str | None, kind: str, value: float | None = None
@@ -334,7 +306,7 @@ class _Operations:
         key: Key | None,
         token: str | None,
         resume: Resume,
-        span: tuple[int | str | float, int | None, bool, bool, float | None],
+        span: tuple[Start, int | None, bool, bool],
     ) -> Task[Feed]:
         subjects = self._subject(ns) if isinstance(ns, str) else self._distinct_subjects(ns)
         return self._connection.read(subjects, key or self.key, token, self._places(resume), span)
@@ -351,9 +323,6 @@ class Client(_Operations):
     write = blocking(_Operations._write)
     grant = blocking(_Operations._grant)
     revoke = blocking(_Operations._revoke)
-    app_create = blocking(_Operations._app_create)
-    app_grant = blocking(_Operations._app_grant)
-    app_revoke = blocking(_Operations._app_revoke)
     set = blocking(_Operations._set)
     set_public = blocking(_Operations._set_public)
     set_open = blocking(_Operations._set_open)
@@ -381,7 +350,6 @@ class Client(_Operations):
         *,
         follow: bool = False,
         wait: bool = False,
-        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
@@ -389,13 +357,10 @@ class Client(_Operations):
     ) -> Reader:
         """Reads from `start` to `to`, both included, or to the present end. `follow` goes on past that
         end, and `wait` waits for the namespace to be created. `resume` is a cursor, or the `Path` of a
-        saved one; if it has a place in this namespace, that replaces `start`. `latest` makes it a follow
-        that gives only the newest data entry, at most once in so many seconds.
+        saved one; if it has a place in this namespace, that replaces `start`.
 
         Several namespaces are opened together and read as `merge` does, with its `on_error`."""
-        return Reader(
-            self._read(ns, key, token, resume, (_start(start), to, follow, wait, latest)).wait(), on_error
-        )
+        return Reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait(), on_error)
 
     def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
         """When the namespace closes, with the extensions so far."""
@@ -407,7 +372,6 @@ class Client(_Operations):
         start: Start = "earliest",
         *,
         follow: bool = False,
-        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         on_error: OnError = None,
@@ -415,10 +379,7 @@ class Client(_Operations):
         """Reads every namespace that an app's catalog lists, and with `follow` later ones too. One that
         cannot be read goes to `on_error`, or else to the log, and stops no other."""
         task = self._connection.read_app(
-            self._subject(app),
-            key or self.key,
-            self._places(resume),
-            (_start(start), None, follow, False, latest),
+            self._subject(app), key or self.key, self._places(resume), start, follow
         )
         return Batches(task.wait(), on_error)
 
@@ -466,9 +427,6 @@ class AsyncClient(_Operations):
     write = taking(_Operations._write)
     grant = taking(_Operations._grant)
     revoke = taking(_Operations._revoke)
-    app_create = awaiting(_Operations._app_create)
-    app_grant = awaiting(_Operations._app_grant)
-    app_revoke = awaiting(_Operations._app_revoke)
     set = taking(_Operations._set)
     set_public = taking(_Operations._set_public)
     set_open = taking(_Operations._set_open)
@@ -496,17 +454,13 @@ class AsyncClient(_Operations):
         *,
         follow: bool = False,
         wait: bool = False,
-        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
         on_error: OnError = None,
     ) -> Reader:
         """See `Client.read`."""
-        return Reader(
-            await finish(self._read(ns, key, token, resume, (_start(start), to, follow, wait, latest))),
-            on_error,
-        )
+        return Reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))), on_error)
 
     async def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
         """See `Client.closing`."""
@@ -518,17 +472,13 @@ class AsyncClient(_Operations):
         start: Start = "earliest",
         *,
         follow: bool = False,
-        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         on_error: OnError = None,
     ) -> Batches:
         """See `Client.read_app`."""
         task = self._connection.read_app(
-            self._subject(app),
-            key or self.key,
-            self._places(resume),
-            (_start(start), None, follow, False, latest),
+            self._subject(app), key or self.key, self._places(resume), start, follow
         )
         return Batches(await finish(task), on_error)
 

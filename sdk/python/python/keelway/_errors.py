@@ -88,10 +88,6 @@ class ProofFailed(ReadError):
         self.evidence = evidence
 
 
-class Outdated(ReadError):
-    """The namespace uses something that only a later release of this package can read."""
-
-
 class Frozen(ReadError):
     """The namespace was recovered in `era`, and only its owners may read it until they resume it."""
 

@@ -6,35 +6,32 @@ import type { Settings } from "./settings.js";
 /** Give it a namespace's entries in order. Data that later data follows may be left out. */
 export class Closing {
   #settings: Settings = {};
-  #endedAt = Infinity;
-  /** Data from before the first extension was set counts as of the entry that set it. */
+  #isEnded = false;
+  /** Data from before the first extension was set does not count. */
   #heedsData = false;
   #lastData = -Infinity;
 
   see(entry: Pick<Entry, "kind" | "time" | "settings">): void {
     const { kind } = entry;
     if (kind === "data") {
-      this.#lastData = entry.time;
+      if (this.#heedsData) this.#lastData = entry.time;
       return;
     }
     Object.assign(this.#settings, entry.settings);
-    if (this.#settings.extendMs && !this.#heedsData) {
-      this.#heedsData = true;
-      if (this.#lastData > -Infinity) this.#lastData = entry.time;
-    }
-    if (kind === "close" || kind === "delete") this.#endedAt = Math.min(this.#endedAt, entry.time);
+    this.#heedsData ||= Boolean(this.#settings.extendMs);
+    this.#isEnded ||= kind === "close";
   }
 
   /** The closing time, unless more data extends it. */
   get closesAt(): number | null {
     const { closeAt, extendMs, closeBy } = this.#settings;
     const extended = Math.max(closeAt ?? Infinity, extendMs ? this.#lastData + extendMs : 0);
-    const time = Math.min(extended, closeBy ?? Infinity, this.#endedAt);
+    const time = Math.min(extended, closeBy ?? Infinity);
     return time < Infinity ? time : null;
   }
 
   /** Whether data stamped `time` comes too late. */
   isClosed(time: number): boolean {
-    return this.#endedAt < Infinity || time >= (this.closesAt ?? Infinity);
+    return this.#isEnded || time >= (this.closesAt ?? Infinity);
   }
 }

@@ -13,8 +13,6 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
 /** A write that has a number. Its fields are decoded when asked for, and it keeps its page in memory. */
 export class Entry {
-  /** In a read with `latestMs`, how many entries were passed over just before this one. */
-  declare skipped?: number;
   readonly #bytes: Uint8Array;
   readonly #start: number;
   readonly #layout: Layout;

@@ -157,26 +157,18 @@ export const Invitation: Codec<Invitation> = {
 export const Token = struct({ key: PublicKey, expires: u64, signature: Signature });
 export type Token = Value<typeof Token>;
 
-const Terms = struct({
-  operator: PublicKey,
-  app: PublicKey,
-  issued: u64,
-  expires: u64,
-  maxNamespaces: u64,
-  maxBytes: u64,
-  signature: Signature,
-});
-/** Begins a ticket that lapses, and is followed by that time. */
-const LAPSING = 255;
 /** Held as its encoding: a client only passes it on, and its limits may be past what a number holds. */
-export const Ticket = encoded({
-  ...Terms,
-  read(input) {
-    if (u8.read(input) === LAPSING) u64.read(input);
-    else input.at--;
-    return Terms.read(input);
-  },
-});
+export const Ticket = encoded(
+  struct({
+    operator: PublicKey,
+    app: PublicKey,
+    issued: u64,
+    expires: u64,
+    maxNamespaces: u64,
+    maxBytes: u64,
+    signature: Signature,
+  }),
+);
 
 export const WriteId = variants({
   auto: { deadline: u64, nonce: exactU64 },
@@ -242,8 +234,6 @@ export const NotYet = variants({
   frozen: { era: u32 },
   over_rate: { retryMs: u64 },
   over_size: { maxPayload: u32 },
-  outdated: {},
-  ticket_lapsed: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });
@@ -262,8 +252,10 @@ export type Decline = Value<typeof Decline>;
 export const Proof = struct({ items: u32, siblings: list(hash) });
 export type Proof = Value<typeof Proof>;
 export const Statement = struct({ committee: Prefix, generation: u64, term: u64, index: u64, root: hash });
-const Signatures = list(struct({ member: u32, signature: Signature }));
-export const Certificate = struct({ statement: Statement, signatures: Signatures });
+export const Certificate = struct({
+  statement: Statement,
+  signatures: list(struct({ member: u32, signature: Signature })),
+});
 export type Certificate = Value<typeof Certificate>;
 export interface Certified<T> {
   item: T;
@@ -318,27 +310,7 @@ export const PolicyPage = struct({
 });
 export type PolicyPage = Value<typeof PolicyPage>;
 
-export const Latest = struct({
-  before: u64,
-  left: list(hash),
-  time: u64,
-  write: bytes,
-  right: list(hash),
-  size: u64,
-  policyHash: option(hash),
-  headTime: u64,
-  position: u32,
-  proof: Proof,
-  committee: Prefix,
-  generation: u64,
-  term: u64,
-  index: u64,
-  signatures: Signatures,
-});
-export type Latest = Value<typeof Latest>;
-
-/** The highest version of the protocol that this client knows. It names that when it opens a socket. */
-export const VERSION = 2;
+export const VERSION = 1;
 export const Query = variants({
   read: { from: u64, limit: u32 },
   follow: {},
@@ -348,7 +320,6 @@ export const Query = variants({
   decree: { era: u32 },
   read_on: { from: u64, limit: u32, read: u64 },
   fill: { from: u64, limit: u32 },
-  follow_latest: {},
 });
 export type Query = Value<typeof Query>;
 export const Request = variants({
@@ -358,9 +329,6 @@ export const Request = variants({
   founding: {},
   ping: {},
   ticket: { ticket: Ticket },
-  // Only the stewards' tool sends this, and gets `recovered`. Here they just keep their numbers.
-  recover: {},
-  latest: { tag: u64 },
 });
 export type Request = Value<typeof Request>;
 export const Reply = variants({
@@ -377,9 +345,6 @@ export const Reply = variants({
   policy: { tag: u64, page: PolicyPage },
   located: { tag: u64, chain: list(Handover), leader: PublicKey, members: list(NodeInfo), size: u64 },
   decree: { tag: u64, proof: DecreeProof },
-  recovered: {},
-  hint: { url: string },
-  latest: { tag: u64, latest: Latest },
 });
 export type Reply = Value<typeof Reply>;
 export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;

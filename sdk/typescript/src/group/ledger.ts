@@ -1,9 +1,9 @@
 /**
  * What a group's log adds up to: who holds which shares, and each namespace's place. It depends only on the entries
- * and their times, so every worker gets the same answer. The rules are those of
- * `crates/client/src/group/ledger.rs`.
+ * and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
  */
 
+import { jsonOf } from "../app-reader.js";
 import type { Entry } from "../format/page.js";
 import { CURSOR_LINE } from "../reader.js";
 
@@ -30,7 +30,7 @@ export type GroupRecord =
   | { op: "claim"; worker: string; lease_ms: number; shares: number[] }
   | { op: "save"; worker: string; fence: number; places: string[]; done: boolean }
   | { op: "leave"; worker: string }
-  | { op: "seek" | "begin"; places: string[] }
+  | { op: "seek"; places: string[] }
   | {
       op: "snapshot";
       at: number;
@@ -62,7 +62,6 @@ const FIELDS = new Map<unknown, Record<string, Check>>([
   ],
   ["leave", { worker: isText }],
   ["seek", { places: arePlaces }],
-  ["begin", { places: arePlaces }],
   [
     "snapshot",
     {
@@ -147,8 +146,6 @@ export class Ledger {
       if (record.done) for (const share of kept) this.doneAt[share] = seq;
     } else if (record?.op === "leave") {
       this.workers.delete(record.worker);
-    } else if (record?.op === "begin") {
-      this.setPlaces(record.places.filter((place) => !this.places.has(place.slice(0, 64))));
     } else if (record?.op === "seek") {
       this.workers.clear();
       this.setPlaces(record.places);
@@ -183,14 +180,5 @@ export class Ledger {
   private unheld(): number[] {
     const held = new Set([...this.workers.values()].flatMap(({ shares }) => shares));
     return [...Array(SHARES).keys()].filter((share) => !held.has(share));
-  }
-}
-
-/** A payload as JSON, or nothing. */
-function jsonOf(entry: Entry): unknown {
-  try {
-    return JSON.parse(entry.text);
-  } catch {
-    return undefined;
   }
 }

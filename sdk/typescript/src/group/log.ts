@@ -1,6 +1,6 @@
 /** A group's namespace: reading it into a ledger, writing records, and keeping it short. */
 
-import { type Catalog, readCatalog } from "../catalog.js";
+import { listedBy } from "../app-reader.js";
 import type { Client } from "../client.js";
 import type { Entry } from "../format/page.js";
 import type { Signer } from "../format/write.js";
@@ -119,23 +119,15 @@ export class GroupLog {
     for (const places of inRecords(all)) saved(await this.write({ op: "seek", places }));
   }
 
-  catalog(): Promise<Catalog> {
-    return readCatalog(this.client, this.source.ns, { key: this.key });
-  }
-
   async lag(): Promise<Lag> {
     const { client, key, source } = this;
     await this.read();
-    const lag: Lag = { group: this.ns, total: 0, behind: new Map(), workers: new Map() };
-    const listed = new Set([source.ns]);
-    if (source.isApp) {
-      const { listings, trimmed } = await this.catalog();
-      for await (const { ns } of listings) listed.add(ns);
-      if (trimmed > 0) for (const ns of this.ledger.places.keys()) listed.add(ns);
-      listed.delete(source.ns);
-      if (parseInt(this.ledger.places.get(source.ns)?.slice(65) ?? "") < trimmed)
-        lag.behind.set(source.ns, new ReadError("trimmed", source.ns, { floor: trimmed + 1 }));
+    const listed = new Set(source.isApp ? [] : [source.ns]);
+    for await (const entry of source.isApp ? await client.read(source.ns, { key, from: "earliest" }) : []) {
+      const ns = listedBy(entry);
+      if (ns) listed.add(ns);
     }
+    const lag: Lag = { group: this.ns, total: 0, behind: new Map(), workers: new Map() };
     for (const [worker, { fence, shares, until }] of this.ledger.workers)
       if (until > this.time) lag.workers.set(worker, { fence, shares });
     const measure = async (ns: string) => {

@@ -4,7 +4,7 @@
  */
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { type AppBatch, type AppReader, printBegan } from "../app-reader.js";
+import type { AppBatch, AppReader } from "../app-reader.js";
 import { printPlace } from "../feed.js";
 import { saved } from "../outcome.js";
 import { parseCursor } from "../reader.js";
@@ -95,7 +95,6 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
         const batch = this.reader.take();
-        if (batch) await this.begin(batch);
         if (batch) return { ...batch, claim: serving.claim };
         if (this.reader.isDone && !serving.isDone) [serving.isDone, this.renewAt] = [true, 0];
         else await this.reader.rota.sleep();
@@ -104,24 +103,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     return undefined;
   }
 
-  /** Stores where it starts in each namespace that has no place, so that a trim before the first commit shows. */
-  private async begin({ entries, cursors }: AppBatch): Promise<void> {
-    const starts = new Map<string, string>();
-    for (const { ns, seq } of entries)
-      if (!starts.has(ns) && !this.log.ledger.places.has(ns))
-        starts.set(ns, cursors.get(ns)!.replace(/:[^@]*/, `:${seq - 1}`));
-    if (starts.size > 0)
-      await Promise.all(inRecords([...starts.values()]).map((places) => this.post({ op: "begin", places })));
-  }
-
   private async claim(shares: number[]): Promise<void> {
     if (this.unsaved.size > 0) return this.save();
-    const { began } = this.reader;
-    if (began && !this.log.ledger.places.has(began.ns))
-      return void (await this.post({ op: "begin", places: [printBegan(began)] }));
     const seq = await this.post({ op: "claim", worker: this.worker, lease_ms: this.options.leaseMs, shares });
     this.joined = Math.min(this.joined, seq);
-    if (began && !this.options.follow) await this.reader.listAgain(await this.log.catalog());
   }
 
   private async takeUp(claim: Claim): Promise<void> {
@@ -130,12 +115,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     const [own, shares] = [claim.shares.length > 0 && this.options.places, new Set(claim.shares)];
     const covers = (ns: string) => shares.has(shareOf(ns));
     const cursors = own ? await own(claim) : this.log.ledger.places.values();
-    const starts = [...this.log.ledger.places.values()].filter((cursor) => cursor.split(":").length === 2);
-    const places = parseCursor([...starts, ...cursors].join("\n"), "the places");
-    const { began } = this.reader;
-    if (began)
-      Object.assign(began, parseCursor(this.log.ledger.places.get(began.ns)!, "the places").get(began.ns));
-    if (began) places.delete(began.ns);
+    const places = parseCursor([...cursors].join("\n"), "the places");
     this.reader.seek(covers, places);
     for (const [ns, place] of places) {
       const cursor = printPlace(ns, place);

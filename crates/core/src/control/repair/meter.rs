@@ -145,6 +145,8 @@ pub(crate) struct Care {
     pub(super) outgrown: std::collections::BTreeMap<PublicKey, (DiskId, Duration)>,
     /// When it began to ask the members that seem absent, and that a shrinking committee would let go.
     pub(super) absent_asked_at: Option<Duration>,
+    /// When it began to ask for the members' versions, for the pin that it owes.
+    pub pin_asked_at: Duration,
     /// Why it is handing over.
     pub(super) leaving: Option<&'static str>,
 }

@@ -9,7 +9,6 @@
 //! Mere evenness waits while a member is silent, and never disturbs a busy namespace.
 
 mod handover;
-mod heirs;
 mod leaders;
 mod learners;
 mod meter;

@@ -65,7 +65,6 @@ impl Report {
                 && rule("core.drained_nodes_decline");
         let mut report = Self {
             version: host.tuning.version,
-            data_version: host.control.data_version.flushed(&host.storage),
             disk: committees.disk,
             seats: 0,
             shares: 0,
@@ -136,7 +135,8 @@ enum Room {
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
-    has_answered: bool,
+    /// From its last report, however old.
+    version: Option<u16>,
     room: Room,
     copying_since: Option<Duration>,
     asked_at: Option<Duration>,
@@ -184,12 +184,16 @@ impl Reports {
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
         neighbour.room = if report.is_nearly_full { Room::NearlyFull } else { Room::Enough };
-        neighbour.has_answered = true;
+        neighbour.version = Some(report.version);
         neighbour.copying_since = (report.catching_up > 0).then(|| neighbour.copying_since.unwrap_or(now));
     }
 
     pub fn has_answered(&self, node: &PublicKey) -> bool {
-        self.nodes.get(node).is_some_and(|neighbour| neighbour.has_answered)
+        self.version(node).is_some()
+    }
+
+    pub fn version(&self, node: &PublicKey) -> Option<u16> {
+        self.nodes.get(node)?.version
     }
 
     pub fn nearly_full(&mut self, node: PublicKey) {

@@ -79,12 +79,6 @@ impl Review<'_> {
         };
         // Splitting first means that each move copies only what will stay.
         let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
-        if let Some(plan) = super::heirs::plan(replica, &self.witnesses, host)
-            && replica.judge_move(&plan.members, host).is_ok()
-        {
-            self.carry_out(&plan, "a member has a new key", scale, lead, replica, host);
-            return true;
-        }
         let Some((plan, why)) = self.approvable_plan(lead, replica, scale, tidy, host) else {
             lead.care.absent_asked_at = None;
             return false;
@@ -187,12 +181,6 @@ impl Review<'_> {
             lead.care.stuck.iter().any(|(stuck, _, since)| stuck == member && is_due(*since))
                 && !replica.ledger.pinned
         };
-        let is_too_old = |member: &Member| {
-            host.control
-                .reports
-                .latest(&member.node)
-                .is_some_and(|report| report.version < replica.ledger.version)
-        };
         let must_go = |member: &Member| {
             let listing = roster.nodes.get(&member.node)?;
             // This node's copy of the roster may be older than the one that the member was chosen from.
@@ -202,8 +190,6 @@ impl Review<'_> {
                 Some("a member is drained or retired")
             } else if listing.info.disk != member.disk && runs_on(listing.info.disk) {
                 Some("a member has a new disk")
-            } else if is_too_old(member) && rule("core.old_releases_give_way") {
-                Some("a member's release is too old")
             } else if is_full_newcomer(member) && rule("core.full_newcomers_give_way") {
                 Some("a newcomer has no room")
             } else if stays_full(member) && rule("core.full_members_give_way") {
@@ -304,7 +290,7 @@ impl Review<'_> {
         let (listing, load) = (host.control.folded.roster.nodes.get(node)?, self.load(node, scale, host));
         let report = host.control.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
         let is_fit = report.is_none_or(|report| {
-            !report.declines && report.disk == listing.info.disk && report.version >= replica.ledger.version
+            !report.declines && report.disk == listing.info.disk && report.version >= replica.ledger.version()
         });
         let is_seated =
             replica.aimed_at().iter().any(|one| (one.node, one.disk) == (*node, listing.info.disk));

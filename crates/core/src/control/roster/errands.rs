@@ -179,7 +179,6 @@ impl Errand {
                         inputs.push(Input::Request(self.session, Request::Ping));
                     }
                     client::Output::Send(_, request) => inputs.push(Input::Request(self.session, request)),
-                    client::Output::Visit(..) => unreachable!("it discovers no nodes"),
                     client::Output::Job(job) => self.client.handle(now, client::Input::Done(job.run())),
                     // A client believes that a log is shorter than its cursor only on a second connection.
                     client::Output::Close(_) if host.control.folded.history.is_doubted => {}

@@ -10,7 +10,6 @@ use super::Folded;
 use crate::host::Host;
 use crate::record::Row;
 use keelway_format::{Entry, Hash, NodeInfo, NsId, PublicKey, Seq};
-use keelway_marks::rule;
 use keelway_protocol::Cursor;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -86,16 +85,6 @@ impl Host {
         self.finish_roster();
     }
 
-    /// Takes the stewards' word for where a member of a recovered roster's committee is, until that roster lists it.
-    pub fn keep_lost_listing(&mut self, info: NodeInfo) {
-        if rule("core.seeds_give_cards") {
-            self.storage.put(Row::LostListing(info.key), &info);
-            self.control.folded.history.lost.insert(info.key, info);
-            self.nodes = self.control.folded.book(&self.directory);
-            self.announce_book();
-        }
-    }
-
     /// The whole roster has been read. If the copy is of a lost history, it is replaced in one update of the index.
     pub(super) fn finish_roster(&mut self) {
         self.control.folded.history.is_doubted = false;
@@ -103,8 +92,6 @@ impl Host {
         let fresh = Folded::new(self.directory.genesis(), self.control.folded.held_size);
         let lost = std::mem::replace(&mut self.control.folded, fresh);
         let rows = (lost.roster.nodes.keys().copied().map(Row::Listing))
-            .chain(lost.roster.withdrawals.keys().map(|(key, signer)| Row::Withdrawal(*key, *signer)))
-            .chain([Row::Successions, Row::NetworkVersion])
             .chain(lost.posted.into_keys().map(Row::Posted))
             .chain(lost.admission_rows.into_iter().map(Row::Admission))
             .chain(lost.turnover.entries.into_keys().map(Row::Turnover));

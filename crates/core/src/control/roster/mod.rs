@@ -86,9 +86,6 @@ impl Folded {
             Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
             Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
-            Row::Successions => self.roster.successions = decode(value)?,
-            Row::Withdrawal(key, signer) => _ = self.roster.withdrawals.insert((key, signer), decode(value)?),
-            Row::NetworkVersion => self.roster.version = decode(value)?,
             Row::RosterHead => self.readings.head = Some(decode(value)?),
             Row::Turnover(seq) => drop(self.turnover.entries.insert(seq, decode(value)?)),
             Row::Posted(committee) => drop(self.posted.insert(committee, decode(value)?)),
@@ -196,15 +193,6 @@ impl Host {
             let changed = new.nodes.iter().filter(|(key, new)| roster.nodes.get(key) != Some(new));
             folded.nodes = changed.map(|(key, _)| *key).collect();
             *roster = *new;
-        }
-        if folded.has_version {
-            self.storage.put(Row::NetworkVersion, &roster.version);
-        }
-        if folded.has_succession {
-            self.storage.put(Row::Successions, &roster.successions);
-        }
-        if let Some((key, signer)) = folded.withdrawal.filter(|_| rule("core.withdrawals_are_stored")) {
-            self.storage.put(Row::Withdrawal(key, signer), &roster.withdrawals[&(key, signer)]);
         }
         if has_news {
             self.storage.put(Row::Fallen, &roster.admissions.fallen);

@@ -71,9 +71,7 @@ impl Flight {
         let took = now - range.sent_at;
         self.trips.push_front(took);
         self.trips.truncate(TRIPS_KEPT);
-        // One that has waited behind the others shows that there is no room for more.
-        let has_queued = self.trips.iter().any(|trip| took > 2 * *trip + super::CLEAR);
-        if is_used && !has_queued && self.slow_until <= now && took < LAPSES_AFTER {
+        if is_used && self.slow_until <= now && took < LAPSES_AFTER {
             self.earned_bytes = MOST_BYTES.min(self.earned_bytes + range.bytes);
         }
     }

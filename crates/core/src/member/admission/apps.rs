@@ -10,16 +10,13 @@ use super::allowances::Allowances;
 use super::loans::{Borrower, Lender, Shortfall};
 use super::rates::Rates;
 use super::recall::Recalls;
-use super::renewals::Renewals;
-use super::tickets::{Standing, Traffic};
+use super::tickets::Standing;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
 use crate::messages::notes::TicketCursor;
 use crate::record::Row;
 use crate::storage::Storage;
 use foldhash::HashMap;
-use keelway_format::{
-    Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Usage, Write,
-};
+use keelway_format::{Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
 use keelway_log::{Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
@@ -30,10 +27,12 @@ use std::time::Duration;
 
 /// A loan takes one round trip to the members.
 const LOAN_RETRY_MS: u32 = 5;
-const RENEWAL_RETRY_MS: u32 = 40;
 
 /// An app, and what one of its tickets allows.
 type Limit = (PublicKey, Use);
+
+/// Each that is news costs its receiver a signature check.
+const TICKETS_PER_STEP: usize = 128;
 
 /// For each app, the version of its tickets that a leader has put in a batch.
 pub(crate) type Told = HashMap<PublicKey, u64>;
@@ -55,9 +54,6 @@ pub struct AppStatus {
     pub namespaces: u64,
     /// Less what trims, retention, deletions and moves have freed.
     pub bytes: u64,
-    /// See [`Usage`].
-    pub written_bytes: u64,
-    pub read_bytes: u64,
     /// From the ticket that allows the most bytes.
     pub max_namespaces: Option<u64>,
     pub max_bytes: Option<u64>,
@@ -90,7 +86,6 @@ pub(crate) struct Apps {
     pub copied: HashMap<PublicKey, TicketCursor>,
     arriving: HashMap<NsId, Arriving>,
     pub(super) recalls: Recalls,
-    pub(super) renewals: Renewals,
     lender: Lender,
     borrower: Borrower,
     rates: Rates,
@@ -125,7 +120,13 @@ impl crate::edge::Creators for Apps {
     }
 
     fn tickets_for(&self, write: &Write) -> Vec<Ticket> {
-        creator(write).filter(|_| self.has_tickets()).map_or(Vec::new(), |key| self.tickets_of(key))
+        let Some(key) = creator(write).filter(|_| self.has_tickets()) else { return Vec::new() };
+        let held = self.places.get(&key).map(|at| &self.apps[*at].standing.tickets);
+        held.into_iter()
+            .chain(self.offered.get(&key).map(|offered| &offered.tickets))
+            .flatten()
+            .copied()
+            .collect()
     }
 }
 
@@ -178,19 +179,9 @@ impl Apps {
         self.has_tickets
     }
 
-    /// All that this node holds for the app, or has been shown.
-    pub fn tickets_of(&self, key: PublicKey) -> Vec<Ticket> {
-        let held = self.places.get(&key).map(|at| &self.apps[*at].standing);
-        held.into_iter().chain(self.offered.get(&key)).flat_map(|one| &one.tickets).copied().collect()
-    }
-
     /// If this is a creation, takes up the tickets that were shown for its signer. The largest becomes its first.
     pub fn adopt_tickets(&mut self, write: &Write) {
-        creator(write).into_iter().for_each(|key| self.adopt(key));
-    }
-
-    fn adopt(&mut self, key: PublicKey) {
-        let Some(mut offered) = self.offered.remove(&key) else { return };
+        let Some(mut offered) = creator(write).and_then(|key| self.offered.remove(&key)) else { return };
         offered.tickets.sort_by_key(|ticket| std::cmp::Reverse(ticket.max_bytes));
         for ticket in offered.tickets {
             if self.is_news(&ticket) {
@@ -199,24 +190,20 @@ impl Apps {
         }
     }
 
-    /// As [`Apps::keep`], for a ticket that a client or a neighbour has shown. One that is news is passed on.
+    /// As [`Apps::keep`], for a ticket that a client has shown.
     pub fn offer(&mut self, ticket: Ticket, storage: &mut Storage) -> bool {
-        let was_shown = self.offered.get(&ticket.app).is_some_and(|offered| !offered.is_news(&ticket));
-        if was_shown || !self.is_news(&ticket) {
-            return true;
-        }
-        if !ticket.claim(self.network).holds() {
-            return false;
-        }
         if self.find(ticket.app).is_some_and(|app| app.version > 0) || !rule("core.apps_adopt_their_tickets")
         {
-            self.hold(ticket);
-            storage.touch();
-        } else {
+            return self.keep(ticket, storage);
+        }
+        if self.offered.get(&ticket.app).is_some_and(|offered| !offered.is_news(&ticket)) {
+            return true;
+        }
+        let holds = ticket.claim(self.network).holds();
+        if holds {
             self.offered.entry(ticket.app).or_default().keep(ticket);
         }
-        self.renewals.pass_on(ticket);
-        true
+        holds
     }
 
     fn hold(&mut self, ticket: Ticket) {
@@ -251,7 +238,7 @@ impl Apps {
         let version = if cursor.process == self.process { cursor.version } else { 0 };
         let (mut tickets, mut cursor) = (Vec::new(), TicketCursor { process: self.process, version });
         for (version, at) in self.versions.range(version.saturating_add(1)..) {
-            if tickets.len() >= super::TICKETS_PER_MESSAGE {
+            if tickets.len() >= TICKETS_PER_STEP {
                 return (tickets, cursor, true);
             }
             tickets.extend(&self.apps[*at].standing.tickets);
@@ -273,7 +260,6 @@ impl Apps {
         let holds = ticket.claim(self.network).holds();
         if holds {
             self.hold(ticket);
-            self.adopt(ticket.app);
             storage.touch();
         }
         holds
@@ -297,13 +283,7 @@ impl Apps {
             Some(limits) => self.rates.check(write, limits, now).map_err(Decline::NotYet)?,
             None => None,
         };
-        let metered = self.meter(log, write, roster, time, now);
-        if let (Err(NotYet::TicketLapsed), Some(policy)) = (metered, log.policy())
-            && self.renewals.seek(policy.creator(), now)
-        {
-            return Err(Decline::Busy { retry_ms: RENEWAL_RETRY_MS });
-        }
-        if let Some((limit, cost)) = metered.map_err(Decline::NotYet)? {
+        if let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? {
             let voters = voters.filter(|_| rule("core.members_lend_their_room"));
             self.borrower.take(limit, cost, voters, roster.nodes.len() as u64, now).map_err(|shortfall| {
                 match shortfall {
@@ -369,7 +349,7 @@ impl Apps {
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
             return unticketed;
         };
-        let Standing { used, tickets, blocked, .. } = &app.standing;
+        let Standing { used, tickets, blocked } = &app.standing;
         if *blocked {
             return Err(NotYet::Blocked);
         }
@@ -380,7 +360,7 @@ impl Apps {
         let cost = Use { namespaces: creates.into(), bytes: (write.encoded_len() + kept) as u64 };
         let limit = match creates {
             true => app.standing.may_create(used.plus(cost), roster, time),
-            false => app.standing.may_hold(used.plus(cost).bytes, roster, time),
+            false => app.standing.may_hold(used.plus(cost).bytes, roster),
         };
         limit.map(|limit| Some(((app.key, limit), cost))).inspect_err(|_| mark("core.over_quota"))
     }
@@ -419,21 +399,6 @@ impl Apps {
         }
     }
 
-    /// Counts what has passed through this node for the namespace with this policy.
-    pub fn count_traffic(&mut self, policy: Option<&Policy>, written_bytes: u64, read_bytes: u64) {
-        if let Some(policy) = policy.filter(|_| self.has_tickets && written_bytes + read_bytes > 0) {
-            let traffic = &mut self.change(policy.creator()).traffic;
-            traffic.written_bytes += written_bytes;
-            traffic.read_bytes += read_bytes;
-        }
-    }
-
-    pub fn usage(&self, app: PublicKey) -> Usage {
-        let Some(at) = self.places.get(&app) else { return Usage::default() };
-        let Standing { used, traffic: Traffic { written_bytes, read_bytes }, .. } = self.apps[*at].standing;
-        Usage { namespaces: used.namespaces, stored_bytes: used.bytes, written_bytes, read_bytes }
-    }
-
     pub fn expect_refunds(&mut self) {
         self.has_refunds = self.has_tickets;
     }
@@ -459,9 +424,6 @@ impl Apps {
             let app = &mut self.apps[at];
             app.is_unsaved = false;
             storage.put(Row::App(app.key), &app.standing);
-            if app.standing.traffic != Traffic::default() {
-                storage.put(Row::Traffic(app.key), &app.standing.traffic);
-            }
         }
     }
 
@@ -473,8 +435,6 @@ impl Apps {
                 app: *key,
                 namespaces: standing.used.namespaces,
                 bytes: standing.used.bytes,
-                written_bytes: standing.traffic.written_bytes,
-                read_bytes: standing.traffic.read_bytes,
                 max_namespaces: ticket.map(|ticket| ticket.max_namespaces),
                 max_bytes: ticket.map(|ticket| ticket.max_bytes),
                 operator: ticket.map(|ticket| ticket.operator),

@@ -11,13 +11,11 @@ use keelway_feed::{Feed, Publication};
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
-    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, SealKey, Statement,
-    Time,
+    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
 };
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use keelway_store::Growth;
-use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -41,8 +39,6 @@ pub(super) struct Stated {
     position: u32,
     tree: Frontier,
     terms: Terms,
-    /// For the gateways whose follows it grants.
-    parts: BTreeMap<PublicKey, Part>,
     pub publication: Option<Publication>,
 }
 
@@ -82,20 +78,22 @@ impl Awaited {
             let may_read =
                 |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
-            let (fan_out, mut new_key) = (host.tuning.fan_out, || SealKey(host.random.random()));
-            let publication =
-                feed.advance(ns, tree, changed.contains(&ns), (fan_out, &mut new_key), may_read);
-            let mut parts = BTreeMap::new();
+            let publication = feed.advance(ns, tree, changed.contains(&ns), host.tuning.fan_out, may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {
                 for reader in [*reader].into_iter().chain(is_public.then_some(None)) {
                     feed.subscribe(*gateway, *gateway == host.out.me, ns, reader, tree);
                 }
-                parts.entry(*gateway).or_insert_with(|| feed.part_of(*gateway, ns, (fan_out, &mut new_key)));
             }
             if follows.is_some() || publication.is_some() {
                 let (head, tree) = (tip.log.head(section.time), tree.clone());
-                let terms = Terms { era: self.statement.era(), is_public, latest: head.time };
-                self.heads.insert(at, Stated { head, position: items - 1, tree, terms, parts, publication });
+                // The leader alone knows the floor of a frozen namespace, or of one whose members have yet to agree on it.
+                let plain =
+                    policy.filter(|one| !one.awaits_owners(era) && !host.upkeep.retention.is_inherited(ns));
+                let floor = plain.map_or(u64::MAX, |policy| policy.floor());
+                let max_age_ms = plain.and_then(|policy| policy.retention().max_age_ms);
+                let terms =
+                    Terms { era: self.statement.era(), is_public, latest: head.time, floor, max_age_ms };
+                self.heads.insert(at, Stated { head, position: items - 1, tree, terms, publication });
             }
         }
         true
@@ -137,9 +135,8 @@ impl Awaited {
                         continue;
                     };
                     if query == Query::Follow && told.insert((gateway, section)) {
-                        let part = stated.parts.get(&gateway).cloned().unwrap_or(Part::Same);
-                        let terms = ToGateway::Terms(head.item.ns, stated.terms, part);
-                        host.out.send(gateway, Message::Gateway(terms));
+                        host.out
+                            .send(gateway, Message::Gateway(ToGateway::Terms(head.item.ns, stated.terms)));
                     }
                     let shows_entries =
                         matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });
@@ -183,22 +180,21 @@ impl Awaited {
         let (mut heads, pulse_at) = (BTreeMap::new(), host.now.elapsed + host.tuning.pulse_every);
         let sections: Vec<_> =
             if self.heads.is_empty() { Vec::new() } else { self.batch.sections().collect() };
-        for (at, Stated { head, position, tree, terms, publication, .. }) in &mut self.heads {
+        for (at, Stated { head, position, tree, terms, publication }) in &mut self.heads {
             let (proof, certificate) = (self.tree.prove([*position]), certificate.clone());
             let head = Certified { item: *head, position: *position, proof, certificate };
             terms.latest = terms.latest.max(self.latest.unwrap_or_default());
+            terms.floor = terms.floor.max(host.upkeep.retention.floor(head.item.ns).unwrap_or(1));
             let end = Arc::new(Page {
                 left: tree.clone(),
                 runs: Vec::new(),
                 right: Vec::new(),
                 head: head.clone(),
             });
+            feed.certify(&end, *terms);
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
                 let section = (self.batch.entries(sections[*at as usize]), &end, *terms);
-                host.count_read(head.item.ns, || {
-                    section.0.writes.len() * feed.gateways_of(head.item.ns).count()
-                });
                 feed.publish(publication, section, (outlook, pulse_at), |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });
@@ -259,7 +255,7 @@ fn answer_query(
             }
         }
         Query::Policy { from } => Reading::Policy { to, head, from },
-        Query::Read { .. } | Query::Follow | Query::FollowLatest => {
+        Query::Read { .. } | Query::Follow => {
             let page = Arc::new(Page { left: tree.clone(), runs: Vec::new(), right: Vec::new(), head });
             return host.out.answer(to, Reply::Page { tag: to.tag, page });
         }

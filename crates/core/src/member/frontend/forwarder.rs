@@ -8,7 +8,7 @@ use keelway_flow::Bundle;
 use keelway_format::wire::Request;
 use keelway_format::{Decline, PublicKey, Refusal, limits};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Forwarded, OVERHEAD_BYTES};
+use keelway_peer::{Forwarded, OVERHEAD_BYTES, request_bytes};
 use keelway_raft::Term;
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl Forwarder {
     /// Returns whether the bundle is full. No more than `credit` bytes are ever on their way to the leader, because
     /// this member's acknowledgements wait behind them, and a link that overflows breaks.
     pub fn push(&mut self, gateway: PublicKey, request: Forwarded, credit: usize) -> Result<bool, Decline> {
-        let bytes = request.bytes();
+        let bytes = request_bytes(&request.request);
         if bytes > limits::WRITE_BYTES + OVERHEAD_BYTES {
             return Err(Decline::Invalid(Refusal::TooLarge));
         }
@@ -86,7 +86,8 @@ mod tests {
     fn what_follows_a_ticket_goes_with_it_and_a_flood_of_tickets_does_not() {
         for (shown, expected) in [(2, 2), (1_000, 8)] {
             let (mut forwarder, key) = (Forwarder::default(), PublicKey([1; 32]));
-            let mut takes = |request| forwarder.push(key, Forwarded::new(Session(0), request), 1).is_ok();
+            let mut takes =
+                |request| forwarder.push(key, Forwarded { session: Session(0), request }, 1).is_ok();
             let ticket = || Request::Ticket(Box::new(Ticket::draft(key, Time(0), Time(1))));
             let other = || Request::Query { tag: 1, ns: NsId::default(), token: None, query: Query::Follow };
             assert_eq!((0..shown).filter(|_| takes(ticket())).count(), expected);

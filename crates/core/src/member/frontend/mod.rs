@@ -9,6 +9,7 @@
 //! and the gateways are told to ask again.
 
 mod awaited;
+mod fills;
 mod forwarder;
 mod lag;
 mod locate;
@@ -17,6 +18,7 @@ mod timed;
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
 pub(crate) use crate::messages::notes::Forward;
 pub(crate) use awaited::Awaited;
+pub(crate) use fills::fill;
 
 use crate::batch::{Batch, Op};
 use crate::host::{Host, Recipient};
@@ -188,11 +190,6 @@ impl Frontend {
         self.askers.extend(rule("core.askers_hear_of_the_next_leader").then_some(gateway));
     }
 
-    /// For a while, its offers to serve say that any other member would be better.
-    pub fn be_reluctant(&mut self, now: Duration) {
-        self.lag.be_reluctant(now);
-    }
-
     /// Whether a leader that has been a suspect for this long may be kept for now.
     pub fn can_wait(&self, suspected_for: Duration) -> bool {
         !self.is_wanted
@@ -220,15 +217,12 @@ impl Frontend {
             Request::Ticket(_) => (request.session, None),
             _ => return,
         };
-        let others = request.tail.calls().to_vec();
         match (self.forwarder.push(gateway, request, host.tuning.forward_bytes), tag) {
             (Ok(true), _) => self.send_bundle(host),
             (Err(why), Some(tag)) => {
-                for (session, tag) in [(session, tag)].into_iter().chain(others) {
-                    host.counters.busy_answers += 1;
-                    let to = Recipient { committee: self.committee, gateway, session, tag };
-                    host.out.answer(to, Reply::Declined { tag, why });
-                }
+                host.counters.busy_answers += 1;
+                let to = Recipient { committee: self.committee, gateway, session, tag };
+                host.out.answer(to, Reply::Declined { tag, why });
             }
             _ => {}
         }

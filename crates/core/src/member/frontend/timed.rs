@@ -11,8 +11,7 @@ use keelway_peer::Forwarded;
 use rand::Rng;
 
 /// Asks as many other members as make a majority with this one and the leader. Those in either's site add no distance.
-/// A follower in the leader's site does not know which other site is nearest, so it asks all. If a majority is in its own
-/// site it asks nobody, since the leader's own question is then answered at once.
+/// A follower in the leader's site leaves it to the leader, whose own question is as quick.
 pub(super) fn ask_for_readings(bundle: &mut Forward, to_leader: Envelope, host: &mut Host) {
     let Envelope { committee, from: me, to: leader, .. } = to_leader;
     let site = |member: &Member| host.nodes.get(&member.node).map(|info| &info.site);
@@ -22,23 +21,15 @@ pub(super) fn ask_for_readings(bundle: &mut Forward, to_leader: Envelope, host: 
         }
         _ => false,
     };
-    let Some(charter) = host.directory.latest(&committee) else { return };
-    let is_with_leader = |member: &Member| site(member) == site(&leader);
-    let has_near_majority =
-        2 * charter.members.iter().filter(|one| is_with_leader(one)).count() > charter.members.len();
-    let helps = !(is_with_leader(&me) && has_near_majority)
+    let helps = site(&me) != site(&leader)
         && bundle.requests.iter().flat_map(|(_, requests)| requests).any(is_timed)
         && rule("core.clocks_are_read_on_the_way");
-    if !helps {
-        return;
-    }
+    let Some(charter) = host.directory.latest(&committee).filter(|_| helps) else { return };
     mark("core.readings_asked_on_the_way");
     let mut others =
         Vec::from_iter(charter.members.iter().copied().filter(|one| ![me, leader].contains(one)));
-    if !is_with_leader(&me) {
-        others.sort_by_key(|one| (!is_with_leader(one), site(one) != site(&me)));
-        others.truncate((charter.members.len() / 2).saturating_sub(1));
-    }
+    others.sort_by_key(|one| (site(one) != site(&leader), site(one) != site(&me)));
+    others.truncate((charter.members.len() / 2).saturating_sub(1));
     let nonce = host.random.next_u64();
     bundle.reading = Some((nonce, host.clocks.own_at_the_latest(host.now)));
     for to in others {

@@ -11,7 +11,6 @@ use crate::admission::Apps;
 use crate::batch::{Batch, Header, Op, Section, Writes};
 use crate::frontend::{Answer, ShortKey};
 use crate::host::{BUSY_RETRY_MS, Host};
-use crate::job::Work;
 use crate::message::MemberMessage;
 use crate::reads::arrears;
 use crate::replica::Replica;
@@ -53,8 +52,6 @@ struct Draft {
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
-    /// The writes that it has taken. Freeing each at once would make the thread wait for all that it has just stored.
-    spent: Vec<What>,
     /// What data is told, if the present section takes only changes of policy for want of disk.
     bar_to_data: Option<Decline>,
 }
@@ -232,11 +229,6 @@ impl Lead {
     }
 
     fn propose(&mut self, mut draft: Draft, replica: &mut Replica, host: &mut Host) {
-        #[cfg(feature = "test-version")]
-        draft
-            .header
-            .ops
-            .extend(crate::messages::test_version::last_op(replica.version_at(draft.index), draft.index));
         let batch = Batch::new(draft.header, draft.writes);
         for growth in &mut draft.growths {
             growth.extent.at.0 += batch.writes_at as u64;
@@ -253,9 +245,6 @@ impl Lead {
         replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked can_propose");
         replica.perform_effects(host);
         replica.accept_next(draft.growths, Some(ItemTree::new(draft.leaves)), host);
-        if draft.spent.len() > host.tuning.requests_per_job / 2 {
-            host.out.job(Work::Free(draft.spent));
-        }
     }
 
     /// Takes a share of one namespace's requests. It must state the same items, in the
@@ -268,8 +257,7 @@ impl Lead {
         let expected_bytes = queue.size().1.min(share);
         draft.writes.reserve(expected_bytes);
         let (mut growing, mut taken) = (tip.grow(committee, ns, time, expected_bytes / OVERHEAD_BYTES), 0);
-        // The pool hears of one gateway's consecutive writes together.
-        let (mut has_invitation, mut uncounted_bytes) = (false, 0);
+        let mut has_invitation = false;
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.
         let may_go = |write: &Hashed, tip: &Tip, has_other: bool| {
             let lands =
@@ -294,10 +282,7 @@ impl Lead {
                 (waited, draft.rechecked_for) = (waited.saturating_sub(self.recheck.took), self.recheck.took);
             }
             draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
-            uncounted_bytes += ask.bytes;
-            if queue.next_write().is_none_or(|next| next.asker.gateway != ask.asker.gateway) {
-                self.pool.took(ShortKey::of(ask.asker.gateway), std::mem::take(&mut uncounted_bytes), now);
-            }
+            self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
                 Decision::Accept
@@ -342,10 +327,6 @@ impl Lead {
                 }
                 Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
             }
-            draft.spent.push(ask.what);
-        }
-        if let Some(next) = queue.next_write().filter(|_| uncounted_bytes > 0) {
-            self.pool.took(ShortKey::of(next.asker.gateway), uncounted_bytes, now);
         }
         draft.growths.extend(growing.finish(start, section.accepted.len as usize, Some(&mut draft.leaves)));
         for (ask, write) in judged {
@@ -439,7 +420,7 @@ fn permit(
 ) -> Result<(), Decline> {
     let Some(policy) = tip.log.policy() else {
         return match (question.query, stamp.doubt()) {
-            (Query::Follow | Query::FollowLatest, _) => Err(Decline::NotYet(NotYet::NoNamespace)),
+            (Query::Follow, _) => Err(Decline::NotYet(NotYet::NoNamespace)),
             (Query::DOUBT, Some(now)) if question.token.is_none() && rule("core.doubts_are_told") => {
                 Err(Decline::TokenTime { now })
             }

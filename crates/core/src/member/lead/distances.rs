@@ -7,15 +7,12 @@
 
 use keelway_format::{Member, PublicKey};
 use keelway_marks::rule;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The first choice rests on this many surveys in quick succession. A few round trips would mislead, since delays vary
-/// and the first on a link includes its dial.
-const FIRST_SURVEYS: usize = 32;
-const FIRST_GAP: Duration = Duration::from_millis(20);
-/// Writes do not count during this many of them, while the gateways settle on their members.
-const SETTLING_SURVEYS: usize = 20;
+/// The first surveys come quickly, since the first round trip on a link includes its dial.
+const FIRST_SURVEYS: u32 = 3;
+const FIRST_GAP: Duration = Duration::from_millis(200);
 const LATER_GAP: Duration = Duration::from_secs(5);
 /// A member's writers count if they send more than one write in this many.
 const WRITERS_SHARE: u64 = 50;
@@ -26,51 +23,13 @@ const LONELY_PENALTY_PERCENT: u32 = 15;
 /// A change of leader holds writes up for a few round trips, so the path must shrink by this much, and by a tenth.
 const LEAST_GAIN: Duration = Duration::from_millis(3);
 
-/// The latest round trips between two members, and the shortest of all.
-#[derive(Default)]
-pub(crate) struct RoundTrips {
-    latest: VecDeque<Duration>,
-    shortest: Option<Duration>,
-}
-
-impl RoundTrips {
-    pub fn add(&mut self, trip: Duration) {
-        if !rule("core.jitter_moves_no_leader") {
-            *self = Self::default();
-        }
-        self.latest.push_front(trip);
-        self.latest.truncate(FIRST_SURVEYS);
-        self.shortest = Some(self.shortest.map_or(trip, |known| known.min(trip)));
-    }
-
-    fn shortest(&self) -> Option<Duration> {
-        self.shortest
-    }
-
-    pub fn median(&self) -> Option<Duration> {
-        self.sorted().get(self.latest.len().saturating_sub(1) / 2).copied()
-    }
-
-    /// Their mean, without the slowest eighth, which may have met a dial or a stall.
-    fn usual(&self) -> Option<Duration> {
-        let count = self.latest.len() - self.latest.len() / 8;
-        self.sorted()[..count].iter().sum::<Duration>().checked_div(count as u32)
-    }
-
-    fn sorted(&self) -> Vec<Duration> {
-        let mut trips = Vec::from(self.latest.clone());
-        trips.sort_unstable();
-        trips
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Distances {
-    /// Those of this term, by the members' numbers, lower first.
-    round_trips: BTreeMap<(u32, u32), RoundTrips>,
-    /// Since the last choice, by the member that took them, or None if they came from another site than its own.
+    /// The two shortest seen in this term, by the members' numbers, lower first.
+    round_trips: BTreeMap<(u32, u32), (Duration, Option<Duration>)>,
+    /// Since the last survey, by the member that took them, or None if they came from another site than its own.
     writes: Vec<(Option<PublicKey>, u64)>,
-    surveys: usize,
+    surveys: u32,
     next_at: Duration,
 }
 
@@ -80,7 +39,16 @@ fn pair(one: Member, other: Member) -> (u32, u32) {
 
 impl Distances {
     pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
-        self.round_trips.entry(pair(one, other)).or_default().add(round_trip);
+        let add = |(first, second): &mut (Duration, Option<Duration>)| {
+            // A member tells what it recalls at every survey, and one lucky trip must not count as two.
+            if round_trip == *first {
+                return;
+            }
+            let longer = round_trip.max(*first);
+            (*first, *second) =
+                (round_trip.min(*first), Some(second.map_or(longer, |known| known.min(longer))));
+        };
+        self.round_trips.entry(pair(one, other)).and_modify(add).or_insert((round_trip, None));
     }
 
     pub fn count_writes(&mut self, via: Option<PublicKey>, count: usize) {
@@ -94,11 +62,6 @@ impl Distances {
         self.next_at <= now
     }
 
-    /// When the next of the first surveys is due. Later ones can wait for a write.
-    pub fn deadline(&self) -> Option<Duration> {
-        (self.surveys <= FIRST_SURVEYS).then_some(self.next_at)
-    }
-
     /// Ends a period. Returns the member that should lead in place of `me`, of those that `may_lead`.
     pub fn review(
         &mut self,
@@ -108,44 +71,29 @@ impl Distances {
         now: Duration,
     ) -> Option<Member> {
         self.surveys += 1;
-        if self.surveys == SETTLING_SURVEYS {
-            self.writes.clear();
-        }
-        if self.surveys <= FIRST_SURVEYS {
-            self.next_at = now + FIRST_GAP;
-            return None;
-        }
-        self.next_at = now + LATER_GAP;
+        self.next_at = now + if self.surveys <= FIRST_SURVEYS { FIRST_GAP } else { LATER_GAP };
         let writes = std::mem::take(&mut self.writes);
         let all: u64 = writes.iter().map(|(_, count)| count).sum();
         let has_writers = |voter: &Member| {
             writes.iter().any(|(via, count)| *via == Some(voter.node) && count * WRITERS_SHARE > all)
         };
         let writers: Vec<Member> = voters.iter().copied().filter(has_writers).collect();
-        let path = |leader, measure| self.path(leader, measure, voters, &writers);
-        let others = voters.iter().copied().filter(|voter| all > 0 && *voter != me && may_lead(*voter));
-        let (_, best) = others.filter_map(|voter| Some((path(voter, RoundTrips::usual)?, voter))).min()?;
-        // The shortest trips are a matter of luck where delays vary, and a busy leader's usual ones pass its own queue.
-        let gains = |measure| {
-            let paths = path(best, measure).zip(path(me, measure));
-            paths.is_some_and(|(path, own)| path + LEAST_GAIN.max(own / 10) <= own)
-        };
-        (gains(RoundTrips::usual) && gains(RoundTrips::shortest)).then_some(best)
+        let own = self.path(me, me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS && all > 0)?;
+        let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
+        let (path, best) =
+            others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
+        (path + LEAST_GAIN.max(own / 10) <= own).then_some(best)
     }
 
-    /// None if a distance that it needs is not known.
-    fn path(
-        &self,
-        leader: Member,
-        measure: fn(&RoundTrips) -> Option<Duration>,
-        voters: &[Member],
-        writers: &[Member],
-    ) -> Option<Duration> {
+    /// None if a distance that it needs is not known. Another member than `me` is judged by its second best round trips,
+    /// or jitter would pass the lead back and forth among equals.
+    fn path(&self, me: Member, leader: Member, voters: &[Member], writers: &[Member]) -> Option<Duration> {
         let to = |other: &Member| {
             if *other == leader {
                 Some(Duration::ZERO)
             } else {
-                measure(self.round_trips.get(&pair(leader, *other))?)
+                let (first, second) = *self.round_trips.get(&pair(leader, *other))?;
+                if leader == me || !rule("core.jitter_moves_no_leader") { Some(first) } else { second }
             }
         };
         let farthest =

@@ -21,7 +21,6 @@ mod recheck;
 mod steer;
 mod time;
 
-pub(crate) use distances::RoundTrips;
 pub(crate) use time::ends;
 
 use crate::Tuning;
@@ -88,6 +87,10 @@ pub(crate) struct Lead {
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
     expectant: BTreeSet<NsId>,
+    /// An operator chose the latest aim, and the log does not say so yet.
+    owes_pin: bool,
+    /// An aim that enters the log only with its pin. A later leader would not know that one is owed.
+    held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
     pub approvals: crate::member::approval::Approvals,
@@ -121,6 +124,8 @@ impl Lead {
             parked: Parked::default(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
+            owes_pin: false,
+            held_aim: None,
             dismissed: Vec::new(),
             approvals: Default::default(),
         }
@@ -131,19 +136,6 @@ impl Lead {
         if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
             self.enqueue(ask, host);
         }
-    }
-
-    /// [`Lead::ask`] for plain writes that share their namespace, their way here and their time of arrival.
-    pub fn ask_run(&mut self, asks: Vec<Ask>, host: &mut Host) {
-        let mut asks = asks.into_iter();
-        if let Some(first) =
-            asks.next().and_then(|ask| self.recheck.foresee(ask, !self.readings.is_empty(), host))
-        {
-            let ns = first.ns();
-            self.enqueue(first, host);
-            self.queues.extend(ns, &mut asks, &host.tuning, host.now.elapsed);
-        }
-        asks.for_each(|ask| self.ask(ask, host));
     }
 
     fn enqueue(&mut self, ask: Ask, host: &mut Host) {
@@ -221,26 +213,18 @@ impl Lead {
 
     /// While the committee is busy, surveys the distances between its members, and hands over to a better placed one.
     fn seek_shortest_path(&mut self, replica: &mut Replica, host: &mut Host) {
+        let (now, me) = (host.now.elapsed, replica.seat.member);
         let may_move = host.tuning.repair.balance && rule("core.leaders_take_the_shortest_path");
-        if !(self.pacing.is_busy(host.now.elapsed) && may_move) || replica.is_moving() {
+        if !(self.pacing.is_busy(now) && self.distances.is_due(now) && may_move) || replica.is_moving() {
             return;
         }
-        if self.distances.is_due(host.now.elapsed) {
-            self.survey(replica, host);
-        }
-        self.distances.deadline().into_iter().for_each(|at| replica.wake_by(at));
-    }
-
-    fn survey(&mut self, replica: &mut Replica, host: &mut Host) {
-        let (now, me) = (host.now.elapsed, replica.seat.member);
-        // Behind the surveys on the same links, its own round trips would seem longer than the others'.
-        replica.measure_distances(host);
         let voters = &replica.raft.config().voters;
         for follower in voters.iter().filter(|voter| **voter != me) {
             host.out.post(replica.envelope(*follower), MemberMessage::Survey);
             let (every, roster_size) = (host.tuning.repair.review_every, host.control.folded.roster.size);
             host.control.reports.ask(follower.node, every, roster_size, now, &mut host.out);
         }
+        replica.measure_distances(host);
         // Within a site, round trips differ only by queues, and the leader's is the longest whoever leads.
         let site = |member: Member| host.context().nodes.get(&member.node).map(|info| &info.site);
         let may_lead =
@@ -263,7 +247,6 @@ impl Lead {
         self.seek_shortest_path(replica, host);
         self.resume_bulk(&host.tuning);
         self.ask_for_floors(replica, host);
-        self.pool.step_time = host.link.watchdog.check_time;
         self.release_checked(replica, host);
         self.end_doubt(replica, host);
         self.propose_all(replica, host);

@@ -264,19 +264,6 @@ impl Queues {
         Ok(())
     }
 
-    /// Takes all these plain writes if their queue stays short, so that none needs a share of its own. Else it takes none.
-    pub fn extend(&mut self, ns: NsId, asks: &mut std::vec::IntoIter<Ask>, tuning: &Tuning, now: Duration) {
-        let bytes: usize = asks.as_slice().iter().map(|ask| ask.bytes).sum();
-        if let Some(queue) = self.queues.get_mut(&ns)
-            && queue.bytes + bytes < tuning.namespace_queue_bytes / SHORT_QUEUE_DIVISOR
-            && self.bytes + bytes < tuning.committee_queue_bytes / 2
-        {
-            mark("core.run_queued_whole");
-            (queue.bytes, self.bytes) = (queue.bytes + bytes, self.bytes + bytes);
-            queue.writes.extend(asks.map(|ask| (now, ask)));
-        }
-    }
-
     /// Gives each namespace a turn, as far as there is room. A member asks again for the rest.
     pub fn restate(&mut self, namespaces: &[NsId]) {
         for &ns in namespaces {

@@ -1,24 +1,26 @@
-//! Changes to the committee itself: carve-outs, moves and its version.
+//! Changes to the committee itself: carve-outs and moves.
 //!
 //! Each step follows from replicated state alone, so a new leader carries on where the last stopped.
 //! A move goes: aim, learners, joint charter, new charter. Each charter is certified and then recorded
 //! in the log before the next step, so the chain of handovers has no gap.
 
 use super::Lead;
+use crate::CommandError;
 use crate::batch::Op;
 use crate::host::Host;
 use crate::member::approval::Approvals;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
-use crate::{CommandError, versions};
 use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
-use keelway_roster::Version;
+use std::time::Duration;
 
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
 const BIRTHS_AT_ONCE: usize = 128;
 /// Past this, a namespace waits for a later review.
 const MAX_EXPECTANT: usize = 1 << 17;
+/// How soon a pin that waits for a member's version is looked at again.
+const PIN_WAIT: Duration = Duration::from_millis(20);
 
 impl Lead {
     pub fn carve(&mut self, prefix: Prefix, replica: &Replica) -> Result<(), CommandError> {
@@ -61,41 +63,33 @@ impl Lead {
         replica: &Replica,
         host: &mut Host,
     ) -> Result<(), CommandError> {
-        let members = self.seats(nodes, replica, host)?;
-        self.push_aim(members, replica.ledger.pinned && rule("core.repairs_keep_the_pin"));
+        if self.held_aim.is_some() {
+            return Err(CommandError::Busy);
+        }
+        self.amend_aim(self.seats(nodes, replica, host)?, replica, host);
         Ok(())
     }
 
-    /// An aim enters the log together with its pin, since a later leader would not know that one is owed.
-    fn push_aim(&mut self, members: Vec<Member>, is_pinned: bool) {
-        self.ops.push(Op::Aim(members));
-        self.ops.extend(is_pinned.then_some(Op::Pin));
-    }
-
-    /// The committee's version once all that it has taken on is applied.
-    fn coming_version(&self, replica: &Replica) -> Version {
-        versions::after(replica.ledger.version, replica.unapplied_ops().chain(&self.ops))
-    }
-
-    /// Raises the committee as far as all its members can go. It waits for a move, whose newcomers were chosen by the
-    /// present version.
-    fn raise(&mut self, replica: &Replica, host: &Host) {
-        if let Some(next) = replica.next_version(host)
-            && next > self.coming_version(replica)
-            && !((replica.is_moving() || self.coming_aim(replica).is_some())
-                && rule("core.raises_wait_for_moves"))
-        {
-            self.ops.push(Op::Raise(next));
+    fn amend_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.owes_pin = false;
+        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
+            self.keep_aim(members, replica, host);
+        } else {
+            self.ops.push(Op::Aim(members));
         }
     }
 
     /// Numbers come from the applied state, so no other aim may be on its way.
     fn may_aim(&self, replica: &Replica) -> bool {
-        replica.is_checked() && self.coming_aim(replica).is_none()
+        replica.is_checked() && self.unapplied_aim(replica).is_none()
     }
 
     /// The latest aim that it has taken on, until that is applied. A change of leader may still lose it.
     pub fn coming_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
+        self.held_aim.as_deref().or_else(|| self.unapplied_aim(replica))
+    }
+
+    fn unapplied_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
         let aim = |op: &'a Op| if let Op::Aim(members) = op { Some(&members[..]) } else { None };
         replica.unapplied_ops().chain(&self.ops).filter_map(aim).last()
     }
@@ -104,7 +98,7 @@ impl Lead {
         &self,
         nodes: &[PublicKey],
         replica: &Replica,
-        host: &mut Host,
+        host: &Host,
     ) -> Result<Vec<Member>, CommandError> {
         let distinct = nodes.iter().enumerate().all(|(at, node)| !nodes[..at].contains(node));
         if !distinct || !(1..=limits::MEMBERS).contains(&nodes.len()) {
@@ -114,15 +108,11 @@ impl Lead {
             return Err(CommandError::Busy);
         }
         let config = replica.raft.config();
-        let version = self.coming_version(replica);
         let mut numbers = replica.ledger.next_number..;
         let seat = |node: &PublicKey| {
             let disk = host.nodes.get(node).ok_or(CommandError::UnknownNode(*node))?.disk;
             let mut staying = config.voters.iter().chain(&config.learners).copied();
             let seated = staying.find(|member| (member.node, member.disk) == (*node, disk));
-            if seated.is_none() {
-                versions::check_newcomer(*node, version, host)?;
-            }
             Ok(seated.unwrap_or_else(|| Member {
                 number: numbers.next().unwrap_or(u32::MAX),
                 node: *node,
@@ -161,8 +151,46 @@ impl Lead {
         }
         let members = self.seats(nodes, replica, host)?;
         replica.judge_move(nodes, host)?;
-        self.push_aim(members, true);
+        self.owes_pin &= rule("core.repeated_moves_wait_once");
+        self.keep_aim(members, replica, host);
         Ok(())
+    }
+
+    /// Aims at `members`, and has that pinned.
+    fn keep_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.held_aim = Some(members);
+        if !std::mem::replace(&mut self.owes_pin, true) {
+            self.care.pin_asked_at = host.now.elapsed;
+        }
+        self.pin(replica, host);
+    }
+
+    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member that may have
+    /// restarted since it gave its version is asked first. If it stays silent, its last word counts, or else the default.
+    fn pin(&mut self, replica: &Replica, host: &mut Host) {
+        let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
+        let version =
+            |node| if node == me { Some(host.tuning.version) } else { host.control.reports.version(&node) };
+        let nodes = || replica.raft.config().members().map(|member| member.node);
+        // A repair does not wait for the silent member that it replaces.
+        let is_renewal = replica.ledger.pinned && rule("core.pins_are_renewed_at_once");
+        let is_awaited = |node: &PublicKey| {
+            let is_current = host.control.reports.latest(node).is_some()
+                || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
+            let is_given_up = is_renewal
+                && (host.control.reports.is_silent(node, host) || !rule("core.renewed_pins_ask_the_living"));
+            !is_given_up && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
+        };
+        let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
+        let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
+        let may_pin = !(is_held_back && rule("core.new_kinds_wait_for_all"));
+        self.owes_pin = may_pin && !awaited.is_empty() && rule("core.pins_wait_for_reports");
+        let is_due = !(self.owes_pin && rule("core.aims_wait_for_their_pins"));
+        self.ops.extend(self.held_aim.take_if(|_| is_due).map(Op::Aim));
+        self.ops.extend((may_pin && awaited.is_empty()).then_some(Op::Pin));
+        for node in awaited.into_iter().filter(|_| may_pin) {
+            host.control.reports.ask(node, soon, host.control.folded.roster.size, now, &mut host.out);
+        }
     }
 
     pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) {
@@ -174,7 +202,10 @@ impl Lead {
         for learner in self.dismissed.extract_if(.., is_final) {
             host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
         }
-        self.raise(replica, host);
+        if self.owes_pin {
+            self.pin(replica, host);
+            replica.wake_by(host.now.elapsed + PIN_WAIT);
+        }
         let committee = replica.committee;
         let config = replica.raft.config();
         if host.directory.charter(&committee, config.generation).is_none() {
@@ -198,9 +229,11 @@ impl Lead {
         // It names members as they sit now, and one that is removed meanwhile could not take that seat again.
         let aiming = self.ops.iter().any(|op| matches!(op, Op::Aim(_) | Op::Pin))
             && rule("core.queued_aims_hold_a_move");
+        // This leader may leave with the move, and a pin that is not in the log would go with it.
         if replica.ledger.births.is_empty()
             && !carving
             && !aiming
+            && !self.owes_pin
             && move_on(replica, &mut self.dismissed, &mut self.approvals, host)
         {
             replica.wake_by(host.now.elapsed);

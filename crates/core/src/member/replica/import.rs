@@ -97,11 +97,6 @@ impl Replica {
         if offer.base.index <= self.raft.commit() {
             return self.raft.restore(now, offer.base);
         }
-        if offer.ledger.version > host.tuning.version && rule("core.old_releases_take_no_offer") {
-            return host
-                .out
-                .event(Event::Rejected { committee: self.committee, why: crate::versions::TOO_OLD });
-        }
         let peers = Peers::new(self.seat.member, from, self.known_voters(&offer, host), &offer);
         let may_try = peers.is_voter() && !self.is_left_behind(host);
         if host.is_full() && !(may_try && rule("core.full_members_copy_changes")) {
@@ -126,7 +121,6 @@ impl Replica {
             }
         };
         mark("core.import_started");
-        host.raise_data(offer.ledger.version);
         host.out.event(Event::CatchingUp(self.committee));
         self.rewind(host);
         let mut import = self.new_import(peers, Survey::new(self.committee, offer, is_bare), host);

@@ -5,7 +5,6 @@ use crate::batch::Op;
 use crate::host::{Host, Notice};
 use crate::message::MemberMessage;
 use crate::messages::ledger::Birth;
-use crate::versions::TOO_OLD;
 use keelway_format::{Charter, Hash, Item, Member, NsId, Prefix, PrefixMap, Seq, Statement, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Base, Config, Index, Proven};
@@ -132,17 +131,10 @@ impl Replica {
     }
 
     /// Checks an op of the entry at `index`, and brings it into the tip. Returns its item, if it has one.
-    /// `spoken` is the highest version that this node speaks.
-    pub fn check_op(&mut self, op: &Op, index: Index, spoken: u16) -> Result<Option<Hash>, &'static str> {
+    pub fn check_op(&mut self, op: &Op, index: Index, version: u16) -> Result<Option<Hash>, &'static str> {
         let own = || charter(self.committee, self.raft.config_at(index));
         match op {
-            _ if op.since() > self.ledger.version && op.since() > self.version_at(index) => {
-                Err("it holds a kind of entry that the committee's version lacks")
-            }
-            Op::Raise(to) if *to > spoken && rule("core.old_releases_stop_at_a_raise") => Err(TOO_OLD),
-            Op::Raise(_) => Ok(None),
-            #[cfg(feature = "test-version")]
-            Op::OwnIndex(stated) if *stated == index => Ok(None),
+            _ if op.since() > version => Err("it holds a kind of entry that this version does not know"),
             Op::Carve(prefix) if self.can_carve(prefix, index) => {
                 self.carved.all.insert(*prefix, index);
                 self.carved.pending.push(*prefix);
@@ -173,7 +165,6 @@ impl Replica {
                 let under = self.carved.from(*prefix).skip(1).take_while(|longer| prefix.is_above(longer));
                 let Base { term, config, .. } = self.raft.base_at(self.applied);
                 let birth = Birth {
-                    version: self.ledger.version,
                     config,
                     term: if term >= crate::restore::leaps::LEAP { term } else { 0 },
                     seated: self.ledger.joints[1],
@@ -189,14 +180,6 @@ impl Replica {
                 self.ledger.next_number = after.fold(self.ledger.next_number, u32::max);
                 (self.ledger.aim, self.ledger.pinned) = (members.clone(), false);
             }
-            Op::Raise(to) => {
-                mark("core.committee_raised");
-                self.ledger.version = self.ledger.version.max(*to);
-                // This disk may be an old image, from before the node reported that version.
-                host.raise_data(*to);
-            }
-            #[cfg(feature = "test-version")]
-            Op::OwnIndex(_) => {}
             Op::Pin => self.ledger.pinned = true,
             Op::Unsure { width_ms } => self.ledger.early.open(self.ledger.time, *width_ms),
             Op::Sure => self.ledger.early.close(self.ledger.time),

@@ -351,7 +351,7 @@ impl Replica {
             &mut message
             && !entries.is_empty()
         {
-            host.link.liveness.batched(from.node, self.committee, now, &host.tuning);
+            host.link.liveness.expect(from.node, now, &host.tuning);
             if host.is_nearly_full() {
                 crate::repair::warn(from.node, host);
             }
@@ -360,12 +360,6 @@ impl Replica {
                 too_early = self.has_future_batch(entries, *term, settled, host);
                 is_unapproved = !self.may_append((*prev_index, *prev_term), entries, host);
             }
-        }
-        if let keelway_raft::Message::Append { prev_index, entries, commit, .. } = &message
-            && entries.is_empty()
-            && prev_index <= commit
-        {
-            host.link.liveness.settled(from.node, self.committee);
         }
         if too_early || is_unapproved {
             mark(if too_early { "core.leader_clock_ahead" } else { "core.change_of_voters_refused" });
@@ -580,7 +574,6 @@ impl Replica {
         let is_spared = !reset && suspected_for.is_some_and(|time| self.frontend.can_wait(time));
         if self.raft.leader().is_some_and(|leader| leader.node == node) && !is_spared {
             let why = if reset { Vacancy::BrokenLink } else { Vacancy::Silence };
-            crate::member::heirs::yield_if_unfit(self, host);
             doubts.add(Doubt::Leader(why), self.committee, node);
         }
         if reset {
@@ -668,7 +661,6 @@ impl Replica {
             catching_up: self.import.is_some() || self.applied == 0,
             too_full: self.is_left_behind(host),
             pinned: self.ledger.pinned && (coming_aim.is_none() || !rule("core.coming_aims_show_no_pin")),
-            version: self.ledger.version,
             members: nodes(&config.voters),
             outgoing: nodes(&config.outgoing),
             learners: nodes(&config.learners),

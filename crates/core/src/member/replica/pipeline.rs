@@ -234,12 +234,6 @@ impl Replica {
         if !header.sections.iter().all(|section| section.time == header.time && self.owns(section.ns)) {
             return Check::Invalid("a section has another time, or a namespace of another committee");
         }
-        #[cfg(feature = "test-version")]
-        if !batch.data.is_empty()
-            && crate::messages::test_version::lacks_last_op(self.version_at(index), &header.ops)
-        {
-            return Check::Invalid("it is not of the committee's version");
-        }
         let candidate = &mut self.slots[self.checked].candidate;
         let mut effects = match candidate.check(self.committee, host) {
             Check::Valid(effects) => effects,

@@ -1,28 +1,25 @@
 //! The round trips that a member measured while neither it nor the other end led.
 
-use crate::lead::RoundTrips;
 use keelway_format::Member;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Routes change, so a member's round trips are forgotten this long after the last.
+/// Routes change, so a round trip is forgotten after this long.
 const LASTS: Duration = Duration::from_secs(600);
 
-/// Each member's, and when the last was measured.
+/// Each member's latest, in microseconds, and when that was measured.
 #[derive(Default)]
-pub(super) struct Trips(BTreeMap<Member, (RoundTrips, Duration)>);
+pub(super) struct Trips(Vec<(Member, u64, Duration)>);
 
 impl Trips {
     pub fn remember(&mut self, member: Member, took_us: u64, now: Duration) {
-        self.0.retain(|_, (_, at)| now < *at + LASTS);
-        let (trips, at) = self.0.entry(member).or_default();
-        trips.add(Duration::from_micros(took_us));
-        *at = now;
+        self.0.retain(|(known, _, at)| *known != member && now < *at + LASTS);
+        self.0.push((member, took_us, now));
     }
 
-    /// The median in microseconds, since one lucky trip would be told again at every survey.
     pub fn recall(&self, member: Member, now: Duration) -> Option<u64> {
-        let (trips, _) = self.0.get(&member).filter(|(_, at)| now < *at + LASTS)?;
-        Some(trips.median()?.as_micros() as u64)
+        self.0
+            .iter()
+            .find(|(known, _, at)| *known == member && now < *at + LASTS)
+            .map(|(_, took_us, _)| *took_us)
     }
 }

@@ -33,30 +33,20 @@ pub(super) enum Found {
 }
 
 impl Lookup {
-    /// Loads all the namespaces together, and then finds the IDs.
-    pub fn run_all(mut lookups: Vec<Self>, disk: &Disk, network: NsId) -> Result<Vec<Loaded>, StoreError> {
-        lookups.sort_by_key(|lookup| lookup.ns);
-        let wanted = lookups.iter().filter_map(|lookup| match lookup.what {
-            Sought::Namespace(horizon) => Some((lookup.ns, horizon)),
-            Sought::Ids(_) => None,
-        });
-        let mut loaded = keelway_store::load_many(disk, &Vec::from_iter(wanted))?.into_iter();
-        let run = |Self { ns, token, what }| {
-            let what = match what {
-                Sought::Namespace(horizon) => {
-                    let stored = loaded.next().expect("each was loaded");
-                    let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
-                    let old_use =
-                        stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
-                    Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
-                }
-                Sought::Ids(keys) => {
-                    let seen = keelway_store::find_ids(disk, ns, &keys)?;
-                    Found::Ids(keys.into_iter().zip(seen).collect())
-                }
-            };
-            Ok(Loaded { ns, token, what })
+    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
+        let Self { ns, token, what } = self;
+        let what = match what {
+            Sought::Namespace(horizon) => {
+                let stored = keelway_store::load(disk, ns, horizon)?;
+                let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
+                let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
+                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
+            }
+            Sought::Ids(keys) => {
+                let seen = keelway_store::find_ids(disk, ns, &keys)?;
+                Found::Ids(keys.into_iter().zip(seen).collect())
+            }
         };
-        lookups.into_iter().map(run).collect()
+        Ok(Loaded { ns, token, what })
     }
 }

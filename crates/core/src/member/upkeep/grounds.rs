@@ -136,7 +136,7 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
     let mut all = Vec::new();
     for Leave { ns, entries, bytes } in leave {
         let (mut last, mut known, mut policy) = (store::size(disk, ns)?, bearing(disk, ns, &mut 0)?, None);
-        known.iter().for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq, entry.time));
+        known.iter().for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq));
         for entry in entries {
             let is_entitled = match (&policy, &entry.write.body.action) {
                 (None, Action::Create(first)) => first.id() == ns,
@@ -148,7 +148,7 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
                 entry.write.body.ns == ns && known.iter().all(|one| one.write.body != entry.write.body);
             if last < entry.seq && ((is_entitled && is_new && is_signed()) || !rule("core.leave_is_signed")) {
                 last = entry.seq;
-                Policy::fold(&mut policy, &entry.write, entry.seq, entry.time);
+                Policy::fold(&mut policy, &entry.write, entry.seq);
                 known.push(entry);
             }
         }

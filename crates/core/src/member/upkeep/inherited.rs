@@ -83,11 +83,11 @@ fn mend_policy(disk: &Disk, ns: NsId, lost: Vec<Entry>) -> Result<(), StoreError
     entries.sort_by_key(|entry| entry.seq);
     entries.dedup_by_key(|entry| entry.seq);
     let (mut policy, mut needless) = (None::<Box<Policy>>, Vec::new());
-    for Entry { seq, time, write } in &entries {
+    for Entry { seq, write, .. } in &entries {
         if write.is_redemption() && policy.as_ref().is_some_and(|policy| !policy.is_first_use(write)) {
             needless.push(*seq);
         } else {
-            Policy::fold(&mut policy, write, *seq, *time);
+            Policy::fold(&mut policy, write, *seq);
         }
     }
     store::restore_old_uses(disk, ns, lost, &needless)

@@ -49,7 +49,6 @@ impl Loading {
                 }
                 Piece::Floor { ns, floor } => floors.push((ns, floor)),
                 Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
-                Piece::Card(info) => host.keep_lost_listing(*info),
                 Piece::Ticket(ticket) => _ = host.apps.keep(*ticket, &mut host.storage),
             }
         }
@@ -173,7 +172,6 @@ pub(super) fn take_seat(id: RangeId, time: Time, committees: &mut Committees, ho
     };
     let next_number = config.voters.iter().map(|voter| voter.number.saturating_add(1)).max().unwrap_or(0);
     let birth = Birth {
-        version: keelway_roster::FIRST_VERSION,
         config,
         term: 0,
         seated: Time(0),

@@ -6,18 +6,14 @@ mod node;
 pub mod plans;
 mod recover;
 pub mod relocate;
-pub mod rotate;
 mod status;
-pub mod upgrade;
 
 pub use node::Command as NodeCommand;
 
 use super::change::Delivery;
 use crate::{context::Context, exit::Exit, print::Out};
-use anyhow::{Context as _, Result, ensure};
-use keelway_format::PublicKey;
+use anyhow::{Context as _, Result};
 use keelway_ops::{Http, roster};
-use keelway_roster::Roster;
 use std::time::Duration;
 
 /// A node that takes longer than this to say how it is counts as down.
@@ -44,8 +40,6 @@ pub enum Operator {
     Admit(Target),
     /// Bar an operator for ever, and retire all its nodes
     Remove(Target),
-    /// Replace an operator's key. Its nodes and its customers' tickets go on as they are
-    Rotate(rotate::OperatorArgs),
     /// List the operators
     List,
 }
@@ -77,17 +71,17 @@ impl Operator {
                 (delivery, keelway_roster::admission(context.home.public_key(&operator)?))
             }
             Self::Remove(Target { operator, delivery }) => {
-                let roster = roster::read(context.client()?).await?;
-                let key = find_operator(context, &roster, &operator)?;
-                let latest = roster.latest_key(key);
-                ensure!(
-                    latest == key,
-                    "that key has been replaced, and the operator's is now {}",
-                    latest.printed()
-                );
+                let keelway_roster::Roster { operators, admissions, .. } =
+                    roster::read(context.client()?).await?;
+                let is_known = |key: &_| operators.contains_key(key) || admissions.fallen.contains_key(key);
+                // A key goes before a name, since operators name themselves.
+                let by_key = context.home.public_key(&operator).ok().filter(is_known);
+                let by_name = operators.iter().find(|(_, name)| **name == operator).map(|(key, _)| *key);
+                let key = by_key
+                    .or(by_name)
+                    .with_context(|| format!("{operator} is not in `keelway operator list`"))?;
                 (delivery, keelway_roster::dismissal(key))
             }
-            Self::Rotate(args) => return args.run(context, out).await,
             Self::List => {
                 let roster = roster::read(context.client()?).await?;
                 for (key, name) in &roster.operators {
@@ -108,20 +102,6 @@ impl Operator {
     }
 }
 
-pub fn http(context: &Context) -> Http {
+fn http(context: &Context) -> Http {
     Http::new(context.global.timeout.min(HTTP_PATIENCE))
-}
-
-/// The operator with this key or name. Its admission may have fallen, or its key have been replaced.
-fn find_operator(context: &Context, roster: &Roster, text: &str) -> Result<PublicKey> {
-    let Roster { operators, admissions, successions, .. } = roster;
-    let is_known = |key: &_| {
-        operators.contains_key(key)
-            || admissions.fallen.contains_key(key)
-            || successions.operators.contains_key(key)
-    };
-    // A key goes before a name, since operators name themselves.
-    let by_key = context.home.public_key(text).ok().filter(is_known);
-    let by_name = operators.iter().find(|(_, name)| *name == text).map(|(key, _)| *key);
-    by_key.or(by_name).with_context(|| format!("{text} is not in `keelway operator list`"))
 }

@@ -16,8 +16,6 @@ pub enum Command {
     Found(Found),
     /// Write the roster's first entry, as the stewards, once the founders run
     Open(Proposing),
-    /// Raise the network's version, as the stewards, once its nodes run a new release. No node can go back afterwards
-    Upgrade(super::upgrade::Args),
 }
 
 #[derive(clap::Args)]
@@ -48,7 +46,6 @@ impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
             Self::Found(args) => args.run(context, out),
-            Self::Upgrade(args) => args.run(context, out).await,
             Self::Open(Proposing { propose, expires }) => {
                 let client = context.client()?;
                 client.ready().await?;

@@ -1,11 +1,10 @@
 //! The files of recovery plans, and a steward's signing of them.
 //!
-//! A steward's home keeps each plan that it signs or applies, so that no two decrees share an era. A mark beside
-//! a plan says that `recover apply` may have begun its era from here.
+//! A steward's home keeps each plan that it signs or applies, so that no two decrees share an era.
 
 use crate::{context::Context, exit::Exit, files, print::Out};
 use anyhow::{Context as _, Result, ensure};
-use keelway_format::{NodeInfo, NsId, PublicKey};
+use keelway_format::{NsId, PublicKey};
 use keelway_recover::Plan;
 use serde_json::{Value, json};
 use std::fs;
@@ -34,18 +33,10 @@ pub fn kept(context: &Context, network: NsId) -> Result<Vec<(PathBuf, Plan)>> {
     Ok(plans)
 }
 
-fn place(context: &Context, plan: &Plan) -> Result<PathBuf> {
-    let (folder, decree) = (context.home.folder(&format!("plans/{}", plan.network()))?, plan.decree());
-    Ok(folder.join(format!("era-{}-{}.plan", decree.era, hex::encode(&decree.courier.0[..8]))))
-}
-
-/// The file that exists if this home may have begun the plan's era.
-pub fn applied_mark(context: &Context, plan: &Plan) -> Result<PathBuf> {
-    Ok(place(context, plan)?.with_extension("applied"))
-}
-
 pub fn keep(context: &Context, plan: &Plan) -> Result<()> {
-    let (path, mut all) = (place(context, plan)?, plan.clone());
+    let folder = context.home.folder(&format!("plans/{}", plan.network()))?;
+    let (decree, mut all) = (plan.decree(), plan.clone());
+    let path = folder.join(format!("era-{}-{}.plan", decree.era, hex::encode(&decree.courier.0[..8])));
     if path.exists() {
         all.join(&load(&path, None)?);
     }
@@ -65,14 +56,6 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
                     file.display()
                 ))
             );
-            let earlier = other.decree().era;
-            ensure!(
-                !plan.never_applied().contains(&earlier) || !applied_mark(context, &other)?.try_exists()?,
-                Exit::Refused.because(format!(
-                    "this plan says that era {earlier} never began, but you have run `recover apply` for that era: \
-                     plan again, with --applied {earlier}"
-                ))
-            );
         }
         let why =
             format!("{} is not a steward's key in this plan's roster: pick another with --key", signer.name);
@@ -85,14 +68,12 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
 
 pub fn describe(plan: &Plan) -> Value {
     let node = |key: &PublicKey| json!({"key": key, "name": plan.name(key)});
-    let card = |NodeInfo { key, name, operator, address, url, .. }| json!({"key": key, "name": name, "operator": operator, "address": address, "url": url});
     let committees = plan.decree().committees.iter().map(|new| {
         let members = Vec::from_iter(new.members.iter().map(|(member, _)| node(&member.node)));
         json!({"committee": new.committee, "keeps": new.keeps, "members": members, "seed": new.seed})
     });
     json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
            "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
-           "cards": Vec::from_iter(plan.cards().map(card)), "never_applied": plan.never_applied(),
            "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.needed()})
 }
 
@@ -110,20 +91,6 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
         new.members.iter().try_for_each(|(member, _)| out.text(format_args!("  {}", node(&member.node))))?;
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
-    for NodeInfo { key, name, operator, address, .. } in plan.cards() {
-        out.text(format_args!(
-            "The roster lists {} as {} at {}, of the operator {}, in place of any node of that name",
-            key.printed(),
-            name.escape_debug(),
-            address.escape_debug(),
-            operator.printed()
-        ))?;
-    }
-    for era in plan.never_applied() {
-        out.text(format_args!(
-            "It holds that nobody applied the plan for era {era}. Do not sign it otherwise"
-        ))?;
-    }
     plan.signers().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
     out.text(format_args!(
         "It has {} of the {} signatures that it needs",

@@ -3,16 +3,14 @@
 use super::{backup, plans};
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use keelway_client::{Client, Trust};
-use keelway_format::{DecreeProof, Era, Prefix};
-use keelway_ops::Card;
+use keelway_format::Prefix;
 use keelway_ops::recovery::{self, Sockets};
-use keelway_recover::{Error, Fate, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled};
+use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled};
 use serde_json::json;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use tokio::task::block_in_place;
 
 /// As text, a plan lists this many namespaces of each kind. `--json` lists all.
@@ -43,18 +41,9 @@ pub struct PlanArgs {
     /// Where a node answers, if the roster lists another URL
     #[arg(long, value_name = "NODE=URL", value_parser = node_and_url)]
     at: Vec<(String, String)>,
-    /// The card.toml of each node that has joined, moved or replaced its key since the backups of a lost roster
-    #[arg(long, value_name = "FILE", num_args = 1..)]
-    card: Vec<PathBuf>,
     /// A plan that a steward has signed elsewhere, whether or not it was applied
     #[arg(long, value_name = "PLAN")]
     after: Vec<PathBuf>,
-    /// Somebody applied the signed plan for this era, or may have, although no node holds it
-    #[arg(long, value_name = "ERA", value_delimiter = ',')]
-    applied: Vec<Era>,
-    /// Nobody applied the signed plan for this era. If that is false, its writes are lost without their owners' consent
-    #[arg(long, value_name = "ERA", value_delimiter = ',')]
-    never_applied: Vec<Era>,
     /// Where to save the plan. Its data goes beside it, in FILE.seed
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -93,36 +82,17 @@ impl Command {
 }
 
 impl PlanArgs {
-    /// The decrees of this home's plans and of those given, each with what this home or the flags say of it.
-    fn earlier(&self, context: &Context) -> Result<Vec<(Arc<DecreeProof>, Fate)>> {
-        let (network, mut earlier) = (context.network()?, Vec::new());
-        let kept = plans::kept(context, network)?.into_iter().map(|(_, plan)| Ok(plan));
-        for plan in kept.chain(self.after.iter().map(|path| plans::load(path, Some(network)))) {
-            let plan = plan?;
-            let era = plan.decree().era;
-            let is_applied =
-                self.applied.contains(&era) || plans::applied_mark(context, &plan)?.try_exists()?;
-            let fate = match (is_applied, self.never_applied.contains(&era)) {
-                (true, true) => bail!(Exit::Usage.because(format!(
-                    "leave out --never-applied {era}: `recover apply` has run here for that era, or --applied names it"
-                ))),
-                (true, false) => Fate::Applied,
-                (false, true) => Fate::NeverApplied,
-                (false, false) => Fate::Untold,
-            };
-            earlier.push((plan.proof(), fate));
-        }
-        Ok(earlier)
-    }
-
     async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (mut output, seed) =
             (Output::open(&self.out, self.replace)?, Output::open(&seed_of(&self.out), self.replace)?);
-        let client = context.client()?;
+        let (client, network) = (context.client()?, context.network()?);
         let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
         let backups = self.backups.iter().map(|path| files::open(path)).collect::<Result<Vec<_>>>()?;
-        let cards = self.card.iter().map(|path| Ok(Card::read(path)?.info())).collect::<Result<_>>()?;
-        let earlier = self.earlier(context)?;
+        let mut earlier =
+            Vec::from_iter(plans::kept(context, network)?.into_iter().map(|(_, plan)| plan.proof()));
+        for path in &self.after {
+            earlier.push(plans::load(path, Some(network))?.proof());
+        }
         if client.trust().directory().is_none() {
             client.ready().await?;
         }
@@ -135,7 +105,6 @@ impl PlanArgs {
             lost_silent: self.lost_silent,
             urls: [self.at, recovery::contacts(known, context.global.timeout).await].concat(),
             replace: self.give_up,
-            cards,
             earlier,
             spread: &backup::in_parallel,
         };
@@ -262,17 +231,8 @@ impl ApplyArgs {
             plans::keep(context, &plan)?;
         }
         let mut sockets = Sockets::new(client, timeout);
-        let mark = plans::applied_mark(context, &plan)?;
-        let is_first_try = !mark.try_exists()?;
-        files::replace(&mark, "")?;
-        let applied = block_in_place(|| keelway_recover::apply(&mut sockets, &plan, seed));
-        // These stop a run before any node is sent a seed.
-        if is_first_try
-            && matches!(applied, Err(Error::Unsigned { .. } | Error::OtherSeed | Error::PlanAgain(_)))
-        {
-            std::fs::remove_file(mark)?;
-        }
-        let applied = applied.map_err(explain)?;
+        let applied =
+            block_in_place(|| keelway_recover::apply(&mut sockets, &plan, seed)).map_err(explain)?;
         let (era, unfinished) = (plan.decree().era, &applied.unfinished);
         let json = json!({"era": era, "committees": Vec::from_iter(plan.decree().committees.iter().map(|new| new.committee)),
                           "unfinished": Vec::from_iter(unfinished.0.iter().map(|(_, name)| name))});
@@ -293,16 +253,12 @@ fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
-        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) | Error::Card { .. } | Error::NeedlessCards => {
-            Exit::Usage
-        }
+        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
-        Error::NeedsBackups(_)
-        | Error::NoMembers
-        | Error::MaybeApplied { .. }
-        | Error::FormerStewards(_)
-        | Error::Unsigned { .. } => Exit::NotYet,
+        Error::NeedsBackups(_) | Error::NoMembers | Error::FormerStewards(_) | Error::Unsigned { .. } => {
+            Exit::NotYet
+        }
         Error::Certifies(_)
         | Error::NothingLost
         | Error::RosterRefuses(_)

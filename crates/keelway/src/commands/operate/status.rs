@@ -3,7 +3,6 @@
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
 use keelway_ops::survey::{self, Node, Stall, Survey};
-use keelway_ops::upgrade::Progress;
 use serde_json::{Value, json};
 
 /// As text, so many stalled committees are named, and the rest counted.
@@ -39,16 +38,15 @@ impl Args {
         let unlisted: Vec<_> = nodes.iter().filter(is_unlisted).map(|node| &*node.name).collect();
         let names = |keys: &[_]| keys.iter().map(|key| survey.name(key)).collect::<Vec<_>>();
         let leader = |key: Option<_>| key.map(|key| survey.name(&key));
-        let upgrade = Progress::of(&survey);
         if out.json {
             let committees = survey.committees.iter().map(|(prefix, one)| {
                 json!({"committee": prefix, "generation": one.generation, "members": names(&one.members),
-                       "outgoing": names(&one.outgoing), "leader": leader(one.leader), "version": one.version})
+                       "outgoing": names(&one.outgoing), "leader": leader(one.leader)})
             });
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
                              "unlisted": unlisted, "unsurveyed": survey.unsurveyed(),
-                             "waiting_moves": survey.waiting_moves(), "version": upgrade,
+"waiting_moves": survey.waiting_moves(),
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
@@ -64,7 +62,6 @@ impl Args {
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
-        upgrade.iter().flat_map(Progress::lines).try_for_each(|line| out.text(line))?;
         for name in &unlisted {
             out.text(format_args!(
                 "{name} holds seats, but is not in the roster, so its committees replace no member: run \

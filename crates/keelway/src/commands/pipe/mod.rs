@@ -6,7 +6,7 @@ mod webhook;
 
 pub use lag::LagJson;
 
-use super::feed::{Feed, lines};
+use super::feed::{Feed, Line};
 use super::read::Source;
 use crate::{context::Context, exit::Exit, print::Out, signals};
 use anyhow::{Context as _, Result, bail, ensure};
@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", default_value = "keelway_entries", requires = "to")]
     table: String,
     /// Share the namespaces with this group's other workers, and keep the places there
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from", "archive", "latest"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from"])]
     group: Option<String>,
     /// How long the others wait before they take over from this worker, if it goes silent
     #[arg(long, default_value = "10s", value_parser = keelway_node::duration::parse, requires = "group")]
@@ -135,15 +135,13 @@ impl Sink {
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
             Self::Command(command) => {
-                let status = run(command, fence, &lines(&batch.entries, with_ns, &batch.skipped))
+                let status = run(command, fence, &Line::all(&batch.entries, with_ns))
                     .await
                     .context("cannot run the command")?;
                 ensure!(status.success(), "the command ended with {status}");
                 Ok(())
             }
-            Self::Webhook(webhook) => {
-                webhook.post(fence, lines(&batch.entries, true, &batch.skipped).into(), stop).await
-            }
+            Self::Webhook(webhook) => webhook.post(fence, Line::all(&batch.entries, true).into(), stop).await,
             Self::Postgres(database) => database.book(batch).await,
         }
     }

@@ -72,7 +72,7 @@ impl Postgres {
             .collect()
     }
 
-    pub async fn book(&self, AppBatch { entries, cursors, claim, .. }: &AppBatch) -> Result<()> {
+    pub async fn book(&self, AppBatch { entries, cursors, claim }: &AppBatch) -> Result<()> {
         fn column<'a, T>(entries: &'a [Entry], value: impl Fn(&'a Entry) -> T) -> Vec<T> {
             entries.iter().map(value).collect()
         }

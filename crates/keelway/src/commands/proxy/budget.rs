@@ -1,7 +1,7 @@
 //! The proxy's memory, however many callers it has and however slowly they read.
 //!
 //! Requests wait for room before their bodies are read. An answer counts until its last byte has left, and no page
-//! is taken from a reader while answers fill their room. Slow callers' answers then [move to files](super::spool).
+//! is taken from a reader while answers fill their room. A caller that then takes nothing is cut off.
 
 use crate::exit::Exit;
 use axum::body::Bytes;
@@ -11,9 +11,11 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::time::Sleep;
 
 const REQUEST_BYTES: usize = 64 << 20;
 const ANSWER_BYTES: usize = 64 << 20;
@@ -21,8 +23,8 @@ const ANSWER_BYTES: usize = 64 << 20;
 const CONNECTIONS: usize = 4096;
 /// Exports, workers and reads of whole apps each keep a batch while their callers are away.
 const LARGE_READS: usize = 32;
-/// A slow caller whose answer finds no room in these either is cut off.
-const FILE_BYTES: usize = 4 << 30;
+/// How long a caller may take nothing while others wait for room.
+const STALL: Duration = Duration::from_secs(2);
 
 /// Pages can turn out eight times as large as the client had reckoned, so it reads less far ahead than others do.
 pub fn tuning() -> Tuning {
@@ -32,32 +34,21 @@ pub fn tuning() -> Tuning {
 pub struct Budget {
     /// A permit for each byte.
     pub requests: Semaphore,
-    pub files: Arc<Semaphore>,
     large_reads: Arc<Semaphore>,
     answer_bytes: AtomicUsize,
     freed: Notify,
-    filled: Notify,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         let (requests, large_reads) = (Semaphore::new(REQUEST_BYTES), Semaphore::new(LARGE_READS).into());
-        let (answer_bytes, freed, filled) = Default::default();
-        Self { requests, files: Semaphore::new(FILE_BYTES).into(), large_reads, answer_bytes, freed, filled }
+        Self { requests, large_reads, answer_bytes: 0.into(), freed: Notify::new() }
     }
 }
 
 impl Budget {
     fn has_room(&self) -> bool {
         self.answer_bytes.load(SeqCst) < ANSWER_BYTES
-    }
-
-    /// Waits until there is no room.
-    pub async fn shortage(&self) {
-        let filled = self.filled.notified();
-        if self.has_room() {
-            filled.await;
-        }
     }
 
     /// Lets `work` go on only while there is room. It must [`Budget::charge`] what it makes before it next waits.
@@ -80,9 +71,6 @@ impl Budget {
     /// Counts these bytes until they are dropped.
     pub fn charge(self: &Arc<Self>, bytes: Vec<u8>) -> Bytes {
         self.answer_bytes.fetch_add(bytes.capacity(), SeqCst);
-        if !self.has_room() {
-            self.filled.notify_waiters();
-        }
         Bytes::from_owner(Charged(bytes, self.clone()))
     }
 
@@ -112,12 +100,13 @@ impl Drop for Charged {
 
 pub struct Listener {
     socket: TcpListener,
+    budget: Arc<Budget>,
     places: Arc<Semaphore>,
 }
 
 impl Listener {
-    pub fn new(socket: TcpListener) -> Self {
-        Self { socket, places: Semaphore::new(CONNECTIONS).into() }
+    pub fn new(socket: TcpListener, budget: Arc<Budget>) -> Self {
+        Self { socket, budget, places: Semaphore::new(CONNECTIONS).into() }
     }
 }
 
@@ -128,7 +117,7 @@ impl axum::serve::Listener for Listener {
     async fn accept(&mut self) -> (Connection, Self::Addr) {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         let (socket, address) = axum::serve::Listener::accept(&mut self.socket).await;
-        (Connection { socket, _place: place }, address)
+        (Connection { socket, budget: self.budget.clone(), stall: None, _place: place }, address)
     }
 
     fn local_addr(&self) -> io::Result<Self::Addr> {
@@ -138,6 +127,9 @@ impl axum::serve::Listener for Listener {
 
 pub struct Connection {
     socket: TcpStream,
+    budget: Arc<Budget>,
+    /// It runs while the caller takes nothing.
+    stall: Option<Pin<Box<Sleep>>>,
     _place: OwnedSemaphorePermit,
 }
 
@@ -162,7 +154,22 @@ impl AsyncWrite for Connection {
         cx: &mut Context,
         parts: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, parts)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
+        self.stall.take_if(|_| written.is_ready());
+        while written.is_pending()
+            && self
+                .stall
+                .get_or_insert_with(|| Box::pin(tokio::time::sleep(STALL)))
+                .as_mut()
+                .poll(cx)
+                .is_ready()
+        {
+            self.stall = None;
+            if !self.budget.has_room() {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
+        }
+        written
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

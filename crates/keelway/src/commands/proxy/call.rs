@@ -46,7 +46,6 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
     };
     drop(room.split(most - body.len()));
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
-    let answer = answer.map(|answer| super::spool::spooled(answer, proxy.budget.clone()));
     answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
 }
 

@@ -4,14 +4,12 @@
 //! token, which neither another local user nor a web page in a local browser has.
 //! Its OpenAPI document is made from the same handlers and types that serve the calls.
 
-mod apps;
 mod budget;
 mod call;
 mod namespaces;
 mod proofs;
 mod reads;
 mod rights;
-mod spool;
 mod workers;
 mod writes;
 
@@ -95,9 +93,6 @@ fn routes() -> (Router<Arc<Proxy>>, utoipa::openapi::OpenApi) {
         .routes(routes!(rights::revoke))
         .routes(routes!(rights::invite))
         .routes(routes!(rights::token))
-        .routes(routes!(apps::app_grant))
-        .routes(routes!(apps::app_revoke))
-        .routes(routes!(apps::app_invite))
         .routes(routes!(proofs::may_write))
         .routes(routes!(proofs::export))
         .routes(routes!(proofs::verify))
@@ -146,7 +141,7 @@ impl Args {
             "Signing as {}. Try: curl -H 'Authorization: Bearer TOKEN' -d hello {url}/v1/ns/NAME/entries",
             proxy.signer.name
         ));
-        let listener = budget::Listener::new(listener);
+        let listener = budget::Listener::new(listener, proxy.budget.clone());
         let routes = routes
             .route("/openapi.json", routing::get(Json(document)))
             .layer(DefaultBodyLimit::disable())

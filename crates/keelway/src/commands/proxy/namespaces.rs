@@ -50,12 +50,6 @@ struct Rate {
 }
 
 impl Settings {
-    async fn checked(self, context: &crate::context::Context) -> anyhow::Result<Vec<Setting>> {
-        let sites = self.sites.as_deref().unwrap_or_default();
-        crate::commands::ns::check_placement(context, self.members.flatten(), sites).await?;
-        Ok(self.list())
-    }
-
     fn list(self) -> Vec<Setting> {
         let rate = |Rate { amount, per_ms }| keelway_format::Rate { amount, per_ms };
         let settings = [
@@ -93,9 +87,8 @@ pub struct Creation {
 pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Creation>) -> Answer<Report> {
     call.proxy.need_admin()?;
     let (Call { client, signer, .. }, context) = (&call, &call.proxy.context);
-    let settings = settings.unwrap_or_default().checked(context).await?;
     let (ns, created) = client.create(&signer.key, checked_name(&name)?);
-    let mut written = created.await;
+    let (mut written, settings) = (created.await, settings.unwrap_or_default().list());
     let mut next = 2;
     // A setting can let others write, so those come after the app's bans.
     if let (Some(app), Ok(_)) = (app, written.saved()) {
@@ -139,9 +132,8 @@ impl Call<Changing> {
 /// Sets the given fields in one entry, and leaves the others.
 #[utoipa::path(patch, path = "/v1/ns/{ns}", tag = "namespaces", params(Ns, As, Changing), request_body = Settings, responses(Outcomes))]
 pub async fn set(Ns { ns }: Ns, call: Call<Changing>, Body(settings): Body<Settings>) -> Answer<Report> {
-    let settings = Some(settings.checked(&call.proxy.context).await?)
-        .filter(|list| !list.is_empty())
-        .ok_or_else(|| usage("give a setting"))?;
+    let settings =
+        Some(settings.list()).filter(|list| !list.is_empty()).ok_or_else(|| usage("give a setting"))?;
     call.change(ns, Changes::new(vec![Change::set(settings)])).await
 }
 

@@ -5,14 +5,14 @@
 
 use super::Proxy;
 use super::call::{Answer, As, Call, Failures, Ns, usage};
-use crate::commands::{feed::lines, read::default_start};
-use anyhow::{Context as _, Result, anyhow, ensure};
+use crate::commands::{feed::Line, read::start};
+use anyhow::{Context as _, Result, anyhow};
 use axum::body::{Body, Bytes};
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::stream;
-use keelway_client::{Access, Cursor, Read, ReadError, Start, Turn};
-use keelway_format::{NsId, json::Line};
+use keelway_client::{Access, Cursor, Read, Start, Turn};
+use keelway_format::NsId;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::time::Duration;
@@ -37,27 +37,13 @@ pub struct Reading {
     to: Option<u64>,
     /// Whether to wait for new entries.
     follow: Option<bool>,
-    /// Makes it a follow that gives only the newest data entry, at most once in so many milliseconds.
-    latest_ms: Option<u64>,
 }
 
 fn read_of(ns: NsId, call: &Call<Reading>) -> Result<Read> {
-    let Reading { ref from, cursor, to, follow, latest_ms } = call.query;
-    ensure!(cursor.is_none_or(|cursor| cursor.ns == ns), usage("the cursor is a place in another namespace"));
-    let latest = latest_ms.map(Duration::from_millis);
-    ensure!(latest.is_none() || to.is_none(), usage("a read with `latest_ms` has no end: leave out `to`"));
-    let from =
-        from.as_deref().map_or(Ok(default_start(latest)), keelway_node::start::parse).map_err(usage)?;
+    let Reading { ref from, cursor, to, follow } = call.query;
+    let from = from.as_deref().map_or(Ok(Start::Earliest), start).map_err(usage)?;
     let (from, access) = (cursor.map_or(from, Start::After), Access::Key(call.signer.key.clone()));
-    Ok(Read {
-        access,
-        from,
-        to,
-        follow: follow == Some(true) || latest.is_some(),
-        latest,
-        group: Some(0),
-        ..Read::new(ns)
-    })
+    Ok(Read { access, from, to, follow: follow == Some(true), group: Some(0), ..Read::new(ns) })
 }
 
 /// An entry, checked against its committee's signatures. A policy entry may have more fields.
@@ -76,8 +62,6 @@ pub struct Entry {
     data: Option<String>,
     /// Any other payload, in Base64.
     data_b64: Option<String>,
-    /// With `latest_ms`, how many entries were passed over just before this one.
-    skipped: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -119,11 +103,8 @@ pub async fn read(Ns { ns }: Ns, call: Call<Reading>) -> Answer<Response> {
     let page = async {
         let batch = timeout(patience, reader.next_batch()).await.ok().flatten().transpose()?;
         let last_seq = batch.as_ref().map_or(reader.head(), |batch| &batch.page.head).item.size;
-        let entries = batch
-            .iter()
-            .flat_map(|batch| &batch.entries)
-            .map(|entry| Line::new(entry, false, reader.skipped()))
-            .collect();
+        let entries =
+            batch.iter().flat_map(|batch| &batch.entries).map(|entry| Line::new(entry, false)).collect();
         proxy.json(&Page { entries, cursor: reader.cursor().to_string(), last_seq })
     };
     Ok(proxy.budget.with_room(page).await?)
@@ -137,24 +118,7 @@ pub fn too_old(version: Version) -> Option<Response> {
         .then(|| (StatusCode::HTTP_VERSION_NOT_SUPPORTED, axum::Json(why)).into_response())
 }
 
-/// Reads just the first entry, since a start that is trimmed or has diverged shows only there.
-async fn check_start(client: &keelway_client::Client, read: &Read) -> Result<(), ReadError> {
-    let first = match read.from {
-        Start::At(seq) => seq.max(1),
-        Start::After(cursor) => cursor.seq.saturating_add(1),
-        _ => return Ok(()),
-    };
-    let to = Some(first.min(read.to.unwrap_or(first)));
-    let probe = Read { to, follow: false, latest: None, ..read.clone() };
-    match async { client.read(probe).await?.next_batch().await.transpose() }.await {
-        Err(ReadError::Trimmed { .. }) if read.latest.is_some() => Ok(()),
-        first => first.map(drop),
-    }
-}
-
-/// Streams entries, one a line.
-///
-/// A read that fails midway breaks off its answer. A call from that place then says why.
+/// Streams entries, one a line. A read that fails midway breaks off its answer.
 #[utoipa::path(get, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Reading),
     responses((status = 200, description = "An entry on each line.", body = Entry, content_type = "application/x-ndjson"), Failures))]
 pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Answer<Response> {
@@ -162,7 +126,6 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
         return Ok(refusal);
     }
     let mut read = read_of(ns, &call)?;
-    check_start(&call.client, &read).await?;
     let mut reader = call.client.read(read.clone()).await?;
     if !read.follow {
         read.to = Some(reader.head().item.size.min(read.to.unwrap_or(u64::MAX)));
@@ -172,26 +135,17 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
         loop {
             // The reader lets go of its last page once it has worked out the cursor.
             read.from = Start::After(reader.cursor());
-            // The empty part is taken only once the last has left, so no part waits here, out of the spool's reach.
-            let mut next_place = std::pin::pin!(async {
-                sender.send(Bytes::new()).await?;
-                anyhow::Ok(sender.reserve().await?)
-            });
-            let place = match timeout(SLOW, &mut next_place).await {
+            let place = match timeout(SLOW, sender.reserve()).await {
                 Ok(place) => place?,
                 Err(_) => {
                     drop(reader);
-                    let place = next_place.await?;
+                    let place = sender.reserve().await?;
                     reader = call.client.read(read.clone()).await?;
                     place
                 }
             };
             let lines = async {
-                Ok(reader
-                    .next_batch()
-                    .await
-                    .transpose()?
-                    .map(|batch| lines(&batch.entries, false, reader.skipped().as_slice())))
+                Ok(reader.next_batch().await.transpose()?.map(|batch| Line::all(&batch.entries, false)))
             };
             tokio::select! {
                 part = call.proxy.part(lines) => match part? {
@@ -227,7 +181,7 @@ pub async fn stream_app(Ns { ns }: Ns, version: Version, call: Call<Reading>) ->
     let parts = stream::try_unfold(reading, async |(mut reader, proxy, place)| {
         let lines = async {
             Ok(reader.next().await.transpose()?.map(|turn| match turn {
-                Turn::Entries(batch) => lines(&batch.entries, true, &batch.skipped),
+                Turn::Entries(batch) => Line::all(&batch.entries, true),
                 Turn::Failed(ns, error) => {
                     format!("{}\n", json!({"ns": ns, "error": error.to_string()})).into()
                 }

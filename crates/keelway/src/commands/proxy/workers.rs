@@ -5,12 +5,11 @@
 use super::Proxy;
 use super::call::{Answer, As, Body, Call, Failures, usage};
 use super::reads::Entry;
-use crate::commands::pipe::LagJson;
+use crate::commands::{feed::Line, pipe::LagJson};
 use crate::exit::Exit;
 use anyhow::Result;
 use axum::{Json, extract::Path, http::StatusCode, response::Response};
 use keelway_client::{Cursor, Group, Worker};
-use keelway_format::json::Line;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -31,15 +30,6 @@ struct Seat {
     turns: u64,
     called_at: Instant,
     _place: tokio::sync::OwnedSemaphorePermit,
-}
-
-/// Notes when a call ends, also if its caller has hung up.
-struct Calling<'a>(&'a mut Instant);
-
-impl Drop for Calling<'_> {
-    fn drop(&mut self) {
-        *self.0 = Instant::now();
-    }
 }
 
 impl Workers {
@@ -157,7 +147,7 @@ impl<'a> Turn<'a> {
         };
         match given {
             keelway_client::Turn::Entries(batch) => Self {
-                entries: batch.entries.iter().map(|entry| Line::new(entry, true, None)).collect(),
+                entries: batch.entries.iter().map(|entry| Line::new(entry, true)).collect(),
                 cursors: batch.cursors.iter().map(Cursor::to_string).collect(),
                 ..under("entries", batch.claim)
             },
@@ -181,7 +171,6 @@ pub async fn next_turn(
     let seat = proxy.workers.all().get(&id).cloned().ok_or_else(gone)?;
     let mut seat = seat.lock().await;
     let seat = seat.as_mut().ok_or_else(gone)?;
-    let _calling = Calling(&mut seat.called_at);
     if progress.done == Some(seat.turns) {
         if let Some(keelway_client::Turn::Claimed(_)) = seat.in_hand {
             seat.worker.resume(progress.places.ok_or_else(|| usage("that turn was a claim: give `places`"))?);
@@ -200,6 +189,7 @@ pub async fn next_turn(
                 );
             }
         }
+        seat.called_at = Instant::now();
         proxy.json(&Turn {
             turn: seat.turns,
             ..seat.in_hand.as_ref().map_or(Turn { kind, ..Turn::default() }, Turn::of)

@@ -228,7 +228,6 @@ fn tickets() {
     let draft = Ticket::draft(public(OWNER), START, START.plus_ms(86_400_000));
     let unlimited = draft.signed(&key(9), network);
     let limited = Ticket { max_namespaces: 1000, max_bytes: 1 << 30, ..draft }.signed(&key(9), network);
-    let lapsing = Ticket { writes_until: Some(START.plus_ms(60_000)), ..limited }.signed(&key(9), network);
     let cases = [
         ("no limits", unlimited, true),
         ("1,000 namespaces and 1 GiB", limited, true),
@@ -237,9 +236,6 @@ fn tickets() {
         ("another app", Ticket { app: public(2), ..limited }, false),
         ("another operator", Ticket { operator: public(8), ..limited }, false),
         ("for another network", draft.signed(&key(9), Room::new().ns()), false),
-        ("one that lapses", lapsing, true),
-        ("a later lapse", Ticket { writes_until: Some(START.plus_ms(60_001)), ..lapsing }, false),
-        ("its lapse left out", Ticket { writes_until: None, ..lapsing }, false),
     ];
     let case = |(name, ticket, valid): (&str, Ticket, bool)| {
         let claim = ticket.claim(network);
@@ -250,7 +246,6 @@ fn tickets() {
             "app": ticket.app,
             "issued": ticket.issued.0,
             "expires": ticket.expires.0,
-            "writes_until": ticket.writes_until.map(|until| until.0),
             "max_namespaces": ticket.max_namespaces.to_string(),
             "max_bytes": ticket.max_bytes.to_string(),
             "digest": claim.digest,

@@ -21,7 +21,7 @@ fn a_lot_with_rules() {
     // The second at which each is saved, and the one at which the lot then closes.
     let steps = [
         (0, OWNER, bid(), None),
-        (1, OWNER, set(&rules), at(13)),
+        (1, OWNER, set(&rules), at(10)),
         (9, 8, room.invited_to_app(OWNER, app, 8), at(21)),
         (11, OWNER, set(&[Setting::Extend(Some(8_000)), Setting::BytesPerKey(None)]), at(17)),
         (16, 8, bid(), at(24)),

@@ -69,24 +69,3 @@ fn until_its_own_decree_follows_them_it_clears_nobody() {
         (0..2).try_for_each(after_a_move_that_the_seed_lacks)
     });
 }
-
-#[test]
-fn backups_from_before_every_change_of_key_recover_the_loss_of_all_disks() {
-    needs("core.seeds_give_cards", "does not answer", || {
-        let mut stage = staged(two_committees(7), right())?;
-        let (backups, all) = (stage.backups(&[A, D])?, Vec::from_iter(stage.nodes()));
-        // The roster's record of each change is lost with the disks, so it need not be made.
-        stage.lose(&all)?;
-        for node in &all {
-            let key = stage.new_key();
-            stage.wipe(*node);
-            stage.restart_as(*node, key);
-        }
-        stage.recover_with(PlanInputs { backups, cards: all.clone(), ..Default::default() })?;
-        stage.run_for(ms(60_000))?;
-        // A cold start waits for nodes that the roster lists, on the disks that they have posted.
-        all.iter().for_each(|node| stage.cut_power(*node));
-        all.iter().for_each(|node| stage.start(*node));
-        stage.end_in(1, G, &["first"])
-    });
-}
