@@ -65,10 +65,19 @@ async function stands(folder: string, claim: string): Promise<boolean> {
   return false;
 }
 
-async function claim(folder: string): Promise<boolean> {
+/** A recursive `mkdir` takes several steps, and fails in odd ways if others make and remove the folder between them. */
+async function makeIfAbsent(folder: string): Promise<void> {
   try {
-    await mkdir(folder, { recursive: true, mode: 0o700 });
-    await mkdir(join(folder, ME), { recursive: true, mode: 0o700 });
+    await mkdir(folder, { mode: 0o700 });
+  } catch (error) {
+    if (!hasCode(error, "EEXIST")) throw error;
+  }
+}
+
+async function claim(folder: string): Promise<boolean> {
+  await makeIfAbsent(folder);
+  try {
+    await makeIfAbsent(join(folder, ME));
     for (const other of await readdir(folder))
       if (other !== ME && (await stands(folder, other))) return false;
     return true;

@@ -153,14 +153,33 @@ test("containers that share a folder undo none of each other's updates, also aft
       const { folderStore } = await import("${new URL("../src/node.js", import.meta.url).href}");
       const { update } = await import("${new URL("../src/store.js", import.meta.url).href}");
       for (let count = 0; count < 60; count++) await update(folderStore(process.argv[1]), "count", ${work});`;
-    return once(spawn(process.execPath, ["--input-type=module", "-e", program, root]), "exit");
+    const args = ["--input-type=module", "-e", program, root];
+    return once(spawn(process.execPath, args, { stdio: ["ignore", "ignore", "inherit"] }), "exit");
   };
-  await run("killed", `() => process.kill(pid, "SIGKILL")`);
-  await Promise.all(
+  assert.deepEqual(await run("killed", `() => process.kill(pid, "SIGKILL")`), [null, "SIGKILL"]);
+  const exits = await Promise.all(
     ["a", "b", "c"].map((name) => run(name, "(old) => new Uint8Array([(old?.[0] ?? 0) + 1])")),
   );
+  for (const exit of exits) assert.deepEqual(exit, [0, null]);
   assert.deepEqual([...(await folderStore(root).get("count"))!], [180]);
   assert.deepEqual(readdirSync(root), ["count.keelway"]);
+});
+
+test("a lock is taken while others make and remove its folder", async (t) => {
+  const root = mkdtempSync(join(tmpdir(), "keelway-store-"));
+  const program = `console.log();
+    for (;;) for (const step of [fs.mkdirSync, fs.rmdirSync]) try { step(process.argv[1]); } catch {}`;
+  const other = spawn(process.execPath, ["-e", program, join(root, "ledger.lock")]);
+  t.after(async () => {
+    other.kill();
+    await once(other, "exit");
+    rmSync(root, { recursive: true });
+  });
+  await once(other.stdout, "data");
+  let held = 0;
+  for (let round = 0; round < 40; round++)
+    await folderStore(root).lock!("ledger", () => Promise.resolve(void held++));
+  assert.equal(held, 40);
 });
 
 test("a claim is renewed while a slow disk holds all of Node's threads", { skip }, async (t) => {

@@ -155,7 +155,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   /** Saves a record after those before it, and waits until the ledger has it. */
   private post(record: GroupRecord): Promise<number> {
     const posted = this.posting.then(() => this.postNow(record));
-    this.posting = posted;
+    this.posting = posted.catch(() => undefined);
     return posted;
   }
 
