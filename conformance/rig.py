@@ -4,6 +4,7 @@ import base64
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -15,6 +16,7 @@ from pathlib import Path
 from shutil import copy
 from tempfile import mkdtemp
 from typing import Any
+from urllib.parse import urlsplit
 
 import keelway
 
@@ -22,6 +24,7 @@ Json = dict[str, Any]
 
 HERE = Path(__file__).parent
 BINARY = Path(os.environ["KEELWAY_BIN"])
+BLOCK_PORTS = 64
 ADAPTERS = {
     "rust": [str(BINARY.with_name("keelway-conformance"))],
     "python": [sys.executable, str(HERE / "python/adapter.py")],
@@ -51,16 +54,22 @@ class Network:
     def __init__(self, home: Path) -> None:
         self.home = home
         self.frozen: list[int] = []
+        self.claim: socket.socket | None = None
 
     def start(self) -> None:
         [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5")
         (self.home / "keys/dev.key").write_text(OWNER.seed)
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]
+        # Whoever listens on the first port of a block keeps other networks off it, also while all its nodes are down.
+        port = urlsplit(self.urls[0]).port or 0
+        self.claim = socket.create_server(("127.0.0.1", port - port % BLOCK_PORTS))
 
     def stop(self) -> None:
         self.thaw()
         self.cli("dev", "stop")
+        if self.claim:
+            self.claim.close()
 
     def cli(self, *args: str, timeout: str = "30s") -> list[Json]:
         command = [str(BINARY), *args, "--json", "--home", str(self.home), "--timeout", timeout]

@@ -14,7 +14,9 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from trials import Json
@@ -25,22 +27,30 @@ PORTS = 32
 Done = subprocess.CompletedProcess[str]
 
 
-def free_ports() -> int:
-    """Below the ports of `keelway dev`, whose networks may start at the same time."""
+@contextmanager
+def free_ports() -> Iterator[int]:
+    """The first of PORTS ports, below those of `keelway dev`. Listening on the port before keeps others off them."""
 
     def is_free(port: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) != 0
 
-    while not all(map(is_free, range(base := random.randrange(2_000, 4_900), base + PORTS))):
-        pass
-    return base
+    while True:
+        first = random.randrange(2_000, 4_900, PORTS + 1)
+        try:
+            claim = socket.create_server(("127.0.0.1", first))
+        except OSError:
+            continue
+        with claim:
+            if all(map(is_free, range(first + 1, first + 1 + PORTS))):
+                yield first + 1
+                return
 
 
 class Rehearsal(unittest.TestCase):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.port = free_ports()
+        self.port = self.enterContext(free_ports())
 
     def trial(self, index: int, label: str, *more: str) -> Done:
         flags = {

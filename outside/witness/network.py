@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -22,7 +22,7 @@ REPAIR = {"review_every": "1s", "dead_after": "6s"}
 """So short that self-repair runs in the midst of other faults."""
 SITES = 3
 """A gateway asks a member in its own site."""
-PORTS = range(7000, 10_000)
+BLOCKS = range(7000, 9_984, 8)
 FAKETIME = {
     **{"LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME_CACHE_DURATION": "1"},
     **{"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1", "NO_FAKE_STAT": "1"},
@@ -37,12 +37,16 @@ def _keelway(binary: Path, home: Path, *words: str | Path) -> str:
     return done.stdout.strip()
 
 
-def _free_ports() -> Iterator[int]:
-    for port in random.sample(PORTS, len(PORTS)):
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("0.0.0.0", port))
-            probe.close()
-            yield port
+def _free_ports(claims: ExitStack) -> Iterator[int]:
+    """Listens on the first port of each block that it gives out, which keeps other networks off the rest."""
+    for first in random.sample(BLOCKS, len(BLOCKS)):
+        rest = range(first + 1, first + BLOCKS.step)
+        with suppress(OSError):
+            claims.enter_context(socket.create_server(("127.0.0.1", first)))
+            for port in rest:
+                with socket.socket() as probe:
+                    probe.bind(("0.0.0.0", port))
+            yield from rest
 
 
 class Node:
@@ -126,7 +130,8 @@ class Node:
 
 class Network:
     def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool, clock_jumps: bool) -> None:
-        self.notes, ports = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), _free_ports()
+        self.notes, self.claims = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), ExitStack()
+        ports = _free_ports(self.claims)
         self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
         keelway = partial(_keelway, binary, home)
         keelway("key", "new", "steward")
@@ -150,4 +155,5 @@ class Network:
             if node.disk:
                 node.disk.unmount()
         self.links.close()
+        self.claims.close()
         shutil.rmtree(self.notes, ignore_errors=True)

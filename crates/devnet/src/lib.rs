@@ -22,4 +22,4 @@ mod roster;
 pub use command::{Args, run};
 pub use devnet::Devnet;
 pub use layout::{DevNode, Spec};
-pub use ports::reclaim;
+pub use ports::{reclaim, reserve};

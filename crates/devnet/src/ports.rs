@@ -19,9 +19,12 @@ pub fn reserve(count: usize) -> Result<(Vec<u16>, Vec<TcpListener>)> {
     let (mut ports, mut claims) = (Vec::new(), Vec::new());
     for first in blocks {
         let rest = first + 1..first + BLOCK_PORTS;
+        let is_free = || rest.clone().all(|port| probe(port).is_ok());
+        // The first look keeps this from holding, even for a moment, a claim that a running network's owner wants back.
         if ports.len() < count
+            && is_free()
             && let Some(claim) = listen(first)
-            && rest.clone().all(|port| probe(port).is_ok())
+            && is_free()
         {
             ports.extend(rest);
             claims.push(claim);

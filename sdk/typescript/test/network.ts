@@ -3,7 +3,7 @@
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, type TestContext } from "node:test";
@@ -32,6 +32,11 @@ after(() => {
 
 export const dev = await profile("dev", home);
 export const owner = dev.key!;
+
+// Whoever listens on the first port of a block keeps other networks off it, also while all its nodes are down.
+const [BLOCK_PORTS, port] = [64, Number(new URL(dev.urls[0]!).port)];
+const claim = createServer().listen(port - (port % BLOCK_PORTS), "127.0.0.1");
+await once(claim.unref(), "listening");
 
 export async function client(t: TestContext, options: Partial<Options> = {}) {
   const client = await connect({ ...dev, ...options });

@@ -3,7 +3,7 @@
 //! An archive that is unpacked with `-m` stands for data that is upgraded in place, and any other for a backup.
 
 use crate::shell::{Running, Shell};
-use std::net::TcpListener;
+use std::net::SocketAddr;
 
 #[test]
 fn the_data_of_0_1_0_opens_whole() {
@@ -23,6 +23,11 @@ fn the_data_of_0_3_0_opens_whole() {
 #[test]
 fn the_data_of_0_4_0_opens_whole() {
     opens_whole("0.4.0");
+}
+
+#[test]
+fn the_data_of_0_5_0_opens_whole() {
+    opens_whole("0.5.0");
 }
 
 #[test]
@@ -48,8 +53,8 @@ fn a_copy_of_each_release_waits_unless_it_arrives_and_then_opens_whole() {
         shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
         shell.fails(4, "keelway write auction early --key bob --timeout 1s --expect-seq 1", "");
         let shell = unpack();
-        let (_node, url) = start(&shell, "--arrive");
-        await_ready(&shell, &url);
+        let (mut node, address) = start(&shell, "--arrive");
+        node.await_ready(address);
         is_whole(&shell);
     }
 }
@@ -73,16 +78,14 @@ fn open(shell: &Shell, release: &str) -> Running {
     shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     // The archive stands for a folder that is upgraded in place. With its mark it would be a backup.
     shell.ok("rm -f home/dev/node1/data/origin");
-    let (node, url) = start(shell, "");
-    await_ready(shell, &url);
+    let (mut node, address) = start(shell, "");
+    node.await_ready(address);
     node
 }
 
-/// Runs the unpacked node, and gives its URL.
-fn start(shell: &Shell, flags: &str) -> (Running, String) {
-    // Addresses that nothing else here uses, so the ports stay free.
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.1.1:0").unwrap());
-    let [clients, admin] = listeners.map(|listener| listener.local_addr().unwrap());
+/// Runs the unpacked node, and gives its address.
+fn start(shell: &Shell, flags: &str) -> (Running, SocketAddr) {
+    let [clients, admin] = shell.free_addresses();
     shell.ok(&format!("sed -i 's|^nodes = .*|nodes = [\"http://{clients}\"]|' home/profiles/dev.toml"));
     shell.ok(&format!(
         r#"sed -i '/^\[admin]/,/^listen/s/^listen = .*/listen = "{admin}"/' home/dev/node1/node.toml"#
@@ -91,12 +94,7 @@ fn start(shell: &Shell, flags: &str) -> (Running, String) {
         "keelway node run --config home/dev/node1/node.toml --notes \"$PWD/notes\" --log-level warn 2>log \
          --clients-listen {clients} --peers-listen 127.0.0.1:0 --admin-listen {admin} {flags}"
     ));
-    (node, format!("http://{clients}"))
-}
-
-fn await_ready(shell: &Shell, url: &str) {
-    shell
-        .ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors {url}/readyz || ! cat log >&2"));
+    (node, clients)
 }
 
 fn opens_whole(release: &str) {

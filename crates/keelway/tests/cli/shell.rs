@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
@@ -61,6 +61,13 @@ impl Shell {
             nodes.filter_map(|node| keelway_node::Config::read(&node.path().join("node.toml")).ok());
         let ports = settings.map(|settings| settings.clients.listen.port());
         self.1.lock().unwrap().extend(keelway_devnet::reclaim(ports));
+    }
+
+    /// Addresses for a node to listen at, which no other test takes while this shell lasts.
+    pub fn free_addresses<const N: usize>(&self) -> [SocketAddr; N] {
+        let (ports, claims) = keelway_devnet::reserve(N).unwrap();
+        self.1.lock().unwrap().extend(claims);
+        std::array::from_fn(|index| (Ipv4Addr::LOCALHOST, ports[index]).into())
     }
 
     pub fn run(&self, script: &str) -> Ran {
@@ -129,7 +136,10 @@ impl Shell {
 impl Drop for Shell {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("{}", self.run("find home/dev -name '*.log' | xargs -r tail -n 15").stdout);
+            eprintln!(
+                "{}",
+                self.run("find . -name '*.log' -o -name log -type f | xargs -r tail -n 15").stdout
+            );
         }
         self.run("keelway dev stop");
     }
@@ -148,6 +158,21 @@ impl Running {
             Ok(line) => Some(serde_json::from_str(&line).expect(&line)),
             Err(mpsc::RecvTimeoutError::Disconnected) => None,
             Err(hang) => panic!("{hang}"),
+        }
+    }
+
+    /// Waits until the node that this command runs is ready at `address`. Another node's answer does not count.
+    #[track_caller]
+    pub fn await_ready(&mut self, address: SocketAddr) {
+        let (url, start) = (format!("http://{address}/readyz"), std::time::Instant::now());
+        loop {
+            let probe = Command::new("curl").args(["-sf", "--max-time", "5", &url]).output().unwrap();
+            assert_eq!(self.child.try_wait().unwrap(), None, "the node has ended");
+            if probe.status.success() {
+                return;
+            }
+            assert!(start.elapsed() < PATIENCE, "the node is not ready");
+            std::thread::sleep(Duration::from_millis(100));
         }
     }
 

@@ -80,15 +80,14 @@ fn every_node_says_who_may_write_to_a_private_namespace_and_shows_no_data() {
 fn a_block_is_on_disk_when_it_is_confirmed() {
     let shell = Shell::offline();
     shell.ok("keelway dev --detach --nodes 1; keelway dev stop");
-    // An address that nothing else here uses, so the port stays free.
-    let admin = std::net::TcpListener::bind("127.0.1.2:0").unwrap().local_addr().unwrap();
+    let [admin] = shell.free_addresses();
     let call = r#"curl -sf -H @- <<<"Authorization: Bearer $(<home/dev/node1/data/admin.token)""#;
     for blocks in 0..5 {
-        let _node = shell.start(&format!(
+        let mut node = shell.start(&format!(
             "bash -c 'echo $$ >pid; exec keelway node run --config home/dev/node1/node.toml --notes notes 2>log \
              --clients-listen 127.0.0.1:0 --peers-listen 127.0.0.1:0 --admin-listen {admin}'"
         ));
-        shell.ok(&format!("curl -sf --retry 60 --retry-delay 1 --retry-all-errors http://{admin}/readyz"));
+        node.await_ready(admin);
         let apps: Vec<Value> =
             serde_json::from_str(&shell.ok(&format!("{call} http://{admin}/apps"))).unwrap();
         assert_eq!(apps.len(), blocks);

@@ -3,13 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { browser, json, keelway } from "./network.js";
+import { browser, json, keelway, start } from "./network.js";
 
 const MARKUP = `<img src=x onerror="document.title='ran'"><script>document.title='ran'</script><b>bold</b>`;
 const NAME = "<i>lot</i> & 7";
 
-const address =
-  /console: (\S+)/.exec(keelway(["dev", "--nodes", "5", "--detach"]).err)?.[1] ?? assert.fail("no address was printed");
+const { address } = await start(5);
 /** @type {{name: string, operator: string, pid: number}[]} */
 const nodes = json("dev", "status").nodes;
 const lot = json("ns", "create", NAME, "--public").ns;

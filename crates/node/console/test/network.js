@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after } from "node:test";
@@ -22,6 +24,22 @@ export function keelway(args, input) {
 }
 /** @param {string[]} args */
 export const json = (...args) => JSON.parse(keelway(["--json", ...args]).out);
+
+const BLOCK_PORTS = 64;
+
+/**
+ * Starts the network, and gives the console's address and a port that nothing else takes.
+ * @param {number} nodes
+ */
+export async function start(nodes) {
+  const printed = keelway(["dev", "--nodes", `${nodes}`, "--detach"]).err;
+  // Whoever listens on the first port of a block keeps other networks off it, also while all its nodes are down.
+  const port = Number(new URL(json("dev", "status").nodes[0].url).port);
+  const first = port - (port % BLOCK_PORTS);
+  await once(createServer().listen(first, "127.0.0.1").unref(), "listening");
+  const address = /console: (\S+)/.exec(printed)?.[1] ?? assert.fail("no address was printed");
+  return { address, sparePort: first + BLOCK_PORTS - 1 };
+}
 
 export const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 after(async () => {

@@ -7,9 +7,9 @@ import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { browser, home, json, keelway } from "./network.js";
+import { browser, home, json, keelway, start } from "./network.js";
 
-const address = /console: (\S+)/.exec(keelway(["dev", "--nodes", "3", "--detach"]).err)?.[1] ?? assert.fail();
+const { address, sparePort: port } = await start(3);
 /** @type {{name: string, url: string, pid: number}[]} */
 const [, leader] = json("dev", "status").nodes;
 assert.ok(leader);
@@ -17,9 +17,6 @@ assert.ok(leader);
 // The node moves to another port, and the proxy takes the one that the roster lists.
 const [listed, config] = [Number(new URL(leader.url).port), join(home, "dev", leader.name, "node.toml")];
 let delayMs = 0;
-const spare = createServer().listen(0, "127.0.0.1");
-await once(spare, "listening");
-const { port } = /** @type {import("node:net").AddressInfo} */ (spare.address());
 const proxy = createServer((client) => {
   const node = connect(port, "127.0.0.1");
   client.pipe(node);
@@ -30,7 +27,6 @@ const proxy = createServer((client) => {
 after(() => proxy.close());
 process.kill(leader.pid, "SIGKILL");
 while (json("dev", "status").nodes[1].pid) await sleep(50);
-await new Promise((resolve) => spare.close(resolve));
 await once(proxy.listen(listed, "127.0.0.1"), "listening");
 const settings = readFileSync(config, "utf8");
 writeFileSync(config, settings.replace(`listen = "127.0.0.1:${listed}"`, `listen = "127.0.0.1:${port}"`));
