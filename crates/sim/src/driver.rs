@@ -3,7 +3,7 @@
 //! A job takes effect at some moment after its issue, and the node hears of it later still.
 //! The journal's and the index's jobs each run in order. All others overtake each other freely.
 
-use crate::dice::us;
+use crate::dice::{Source, us};
 use crate::host::{Host, RESTART_WAIT};
 use crate::liar::is_for_readers;
 use crate::net::{Party, Socket};
@@ -96,7 +96,7 @@ impl World {
                     *session = process.number(*session);
                 }
                 as_built(*lacks, || process.node.handle(now, input));
-                let busy = self.dice.up_to(self.plan.busy);
+                let busy = self.dice.of(Source::Turns(node)).up_to(self.plan.busy);
                 self.wake(node, busy);
             }
         }
@@ -157,7 +157,8 @@ impl World {
                     Lane::Read => self.plan.read,
                     Lane::Cpu => self.plan.cpu,
                 };
-                let (wait, life) = (self.dice.around(usual, self.plan.stray), process.life);
+                let dice = self.dice.of(Source::Jobs(node, job.lane()));
+                let (wait, life) = (dice.around(usual, self.plan.stray), process.life);
                 process.jobs_issued += 1;
                 process.jobs.insert(process.jobs_issued, (self.now + wait, job));
                 self.after(wait, Event::RunJobs(life));
@@ -197,7 +198,7 @@ impl World {
                 self.count_index_job(node);
             }
             let done = job.run(&self.hosts[node].disk);
-            let wait = self.dice.around(self.plan.cpu, self.plan.stray);
+            let wait = self.dice.of(Source::Turns(node)).around(self.plan.cpu, self.plan.stray);
             self.after(wait, Event::Done(life, Box::new(done)));
         }
     }
@@ -242,7 +243,8 @@ impl World {
         self.transmit(socket, bytes, message.live());
     }
 
-    /// Returns whether the node takes the connection. A peer's replaces its last.
+    /// Returns whether the node takes the connection. A peer's replaces its last, and ends those that it has
+    /// lost in silence, since a real node ends the whole link once its peer starts afresh.
     pub(crate) fn accept(&mut self, node: usize, from: Party, socket: Socket, is_bulk: bool) -> bool {
         let Party::Node(peer) = from else {
             self.feed(node, Input::Request(Session(socket.connection), Request::Ping));
@@ -265,8 +267,12 @@ impl World {
         if process.links.get(&link).is_some_and(|last| *last > socket) {
             return false;
         }
-        if let Some(replaced) = process.links.insert(link, socket) {
-            self.hang_up(replaced);
+        let is_abandoned =
+            |link: &(usize, bool, bool), old: &mut Socket| link.0 == peer && self.net.is_abandoned(*old);
+        let mut ended = Vec::from_iter(process.links.extract_if(.., is_abandoned).map(|(_, old)| old));
+        ended.extend(process.links.insert(link, socket));
+        if !ended.is_empty() {
+            ended.into_iter().for_each(|old| self.hang_up(old));
             self.feed(node, Input::PeerDown(key));
         }
         true

@@ -1,6 +1,6 @@
 //! A machine: its disk, its clock and the node's process, and what operators and faults do to them.
 
-use crate::dice::ms;
+use crate::dice::{Source, ms};
 use crate::driver::{Process, as_built, is_ordered};
 use crate::net::Party;
 use crate::trace::say;
@@ -133,7 +133,8 @@ impl World {
             tuning,
             provenance: host.provenance,
         };
-        match as_built(host.lacks, || Node::open(config, &host.disk, self.dice.bytes(), now)) {
+        let entropy = self.dice.of(Source::Entropy(Party::Node(node))).bytes();
+        match as_built(host.lacks, || Node::open(config, &host.disk, entropy, now)) {
             Ok(core) => {
                 (host.lives, host.provenance) = (host.lives + 1, Provenance::Original);
                 host.process = Some(Process::new(core, node, host.lives));
@@ -163,7 +164,7 @@ impl World {
     pub fn cut_power(&mut self, node: usize) {
         say!(self, Story, "n{node} loses power");
         self.end_process(node, true);
-        self.hosts[node].memory.power_loss(self.dice.seed());
+        self.hosts[node].memory.power_loss(self.dice.of(Source::Disk(node)).seed());
     }
 
     /// Kills the node, and puts an old copy in place of its data.
@@ -194,7 +195,7 @@ impl World {
         host.memory.restore(&Backup::default());
         host.memory.fail_flushes(false);
         host.memory.set_capacity(u64::MAX);
-        keelway_store::init(&host.disk, DiskId(self.dice.bytes()))
+        keelway_store::init(&host.disk, DiskId(self.dice.of(Source::Disk(node)).bytes()))
             .expect("an empty disk can be made a node's");
         (host.is_damaged, host.needs_new_disk, host.has_new_disk) = (true, false, true);
     }
@@ -260,7 +261,7 @@ impl World {
             self.hosts[node].started_at += lost;
             self.hosts[node].clock_ms -= lost.as_millis() as i64;
         }
-        if self.dice.chance(0.5) {
+        if self.dice.of(Source::Turns(node)).chance(0.5) {
             self.poll(node);
         }
         inputs.into_iter().for_each(|input| self.feed(node, input));
@@ -329,9 +330,9 @@ impl World {
         let Some(process) = host.process.take() else { return };
         let changes_disk = |job: &Job| is_ordered(job.lane()) && !host.held.contains(&job.lane());
         if let Some((_, job)) = process.jobs.into_values().find(|(_, job)| changes_disk(job))
-            && self.dice.chance(0.7)
+            && self.dice.of(Source::Disk(node)).chance(0.7)
         {
-            host.memory.crash_after(self.dice.within(0..=2) as u32);
+            host.memory.crash_after(self.dice.of(Source::Disk(node)).within(0..=2) as u32);
             drop(job.run(&host.disk));
         }
         self.unplug(Party::Node(node), is_silent);

@@ -4,6 +4,7 @@
 //! peers claim to see through. A relay or gateway may say anything. A whole committee's lie cannot be stopped,
 //! but a client that is told both stories must say so.
 
+use crate::dice::Source;
 use crate::script::App;
 use crate::trace::say;
 use crate::world::{Failure, PATIENCE, World};
@@ -55,7 +56,7 @@ impl Overheard {
 impl World {
     /// A lying leader may send a false append ahead of the true one in `bytes`.
     pub(crate) fn lie_as_member(&mut self, from: usize, to: usize, bytes: &[u8]) {
-        if !(self.hosts[from].lies_as_member && self.dice.chance(LIE_CHANCE)) {
+        if !(self.hosts[from].lies_as_member && self.dice.of(Source::Lies(from)).chance(LIE_CHANCE)) {
             return;
         }
         let Some(mut wire) = raft_wire(bytes) else { return };
@@ -63,8 +64,8 @@ impl World {
             return;
         };
         let entry = |term, config| Entry { term, config, data: Default::default() };
-        match self.dice.below(4) {
-            0 => *term = self.dice.pick(&[*term + (1 << 39), u64::MAX]),
+        match self.dice.of(Source::Lies(from)).below(4) {
+            0 => *term = self.dice.of(Source::Lies(from)).pick(&[*term + (1 << 39), u64::MAX]),
             1 => entries.push(entry(*term + 1, None)),
             2 => entries.push(entry(*term, Some(Box::new(Config::default())))),
             _ => {
@@ -80,24 +81,25 @@ impl World {
     /// A lying relay may flip a bit of the page that it passes on. Only some of a member's pages are checked.
     pub(crate) fn lie_as_relay(&mut self, node: usize, message: &PeerMessage, bytes: &mut [u8]) {
         let host = &self.hosts[node];
-        if host.lies_as_relay && message.is_relayed() && self.dice.chance(LIE_CHANCE) {
+        if host.lies_as_relay && message.is_relayed() && self.dice.of(Source::Lies(node)).chance(LIE_CHANCE) {
             // The first two bytes say what kind of message it is.
-            self.flip_bit::<PeerMessage>(bytes, 2);
+            self.flip_bit::<PeerMessage>(node, bytes, 2);
         }
     }
 
     /// A lying gateway may flip any bit of a reply. Returns whether it tried.
     pub(crate) fn lie_as_gateway(&mut self, node: usize, bytes: &mut [u8]) -> bool {
-        let lies = self.hosts[node].lies_as_gateway && self.dice.chance(LIE_CHANCE);
+        let lies = self.hosts[node].lies_as_gateway && self.dice.of(Source::Lies(node)).chance(LIE_CHANCE);
         if lies {
-            self.flip_bit::<Reply>(bytes, 0);
+            self.flip_bit::<Reply>(node, bytes, 0);
         }
         lies
     }
 
     /// Flips a bit at or after `from`, unless the bytes would then be no `T`.
-    fn flip_bit<T: BorshDeserialize>(&mut self, bytes: &mut [u8], from: usize) {
-        let (at, bit) = (from + self.dice.below(bytes.len() - from), 1 << self.dice.below(8));
+    fn flip_bit<T: BorshDeserialize>(&mut self, node: usize, bytes: &mut [u8], from: usize) {
+        let dice = self.dice.of(Source::Lies(node));
+        let (at, bit) = (from + dice.below(bytes.len() - from), 1 << dice.below(8));
         bytes[at] ^= bit;
         if decode::<T>(bytes).is_err() {
             bytes[at] ^= bit;

@@ -3,7 +3,7 @@
 //! Bytes arrive in order or the connection ends, and each end learns of that in its own time. A
 //! cut link is silent: packets wait until it is mended, or until the connection times out.
 
-use crate::dice::ms;
+use crate::dice::{Source, ms};
 use crate::liar::Overheard;
 use crate::trace::say;
 use crate::world::{Event, World};
@@ -77,6 +77,12 @@ struct End {
     is_severed: bool,
 }
 
+impl End {
+    fn mishaps(&self) -> Source {
+        Source::Mishaps(self.remote, self.party)
+    }
+}
+
 type Tripwire = Box<dyn Fn(&Overheard) -> bool>;
 
 #[derive(Default)]
@@ -90,6 +96,13 @@ pub struct Net {
     pub(crate) slow: BTreeMap<(Party, Party), Duration>,
     /// Senders and receivers whose messages do not take the sender's link.
     neighbours: BTreeSet<(usize, usize)>,
+}
+
+impl Net {
+    /// Whether the other end is gone, and this one has yet to time out.
+    pub(crate) fn is_abandoned(&self, socket: Socket) -> bool {
+        self.ends.get(&socket.other()).is_some_and(|other| other.is_severed && other.state == State::Closed)
+    }
 }
 
 impl World {
@@ -113,10 +126,11 @@ impl World {
     pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>, live: Option<(NsId, Seq)>) {
         self.trace.absorb((self.now, socket, &bytes));
         if let (Some((ns, size)), Some(end)) = (live, self.net.ends.get_mut(&socket.other())) {
+            let dice = self.dice.of(end.mishaps());
             for (_, packet) in &mut end.incoming {
                 let is_covered =
                     matches!(packet, Packet::Bytes(_, Some(older)) if older.0 == ns && older.1 <= size);
-                if is_covered && self.dice.chance(0.3) {
+                if is_covered && dice.chance(0.3) {
                     *packet = Packet::Nothing;
                 }
             }
@@ -136,7 +150,7 @@ impl World {
             let Some(end) = self.net.ends.get_mut(&socket) else { continue };
             end.incoming.clear();
             end.is_severed = true;
-            let wait = self.dice.up_to(within);
+            let wait = self.dice.of(end.mishaps()).up_to(within);
             self.after(wait, Event::Ended(socket));
         }
     }
@@ -149,10 +163,11 @@ impl World {
     /// Ends a party's connections: at once if its kernel lives on, or else by time-outs.
     pub(crate) fn unplug(&mut self, party: Party, is_silent: bool) {
         for socket in self.sockets_of(party) {
+            let dice = self.dice.of(self.net.ends[&socket].mishaps());
             if is_silent {
-                let time_out = self.dice.scale(LEAST_TIME_OUT, MOST_TIME_OUT);
+                let time_out = dice.scale(LEAST_TIME_OUT, MOST_TIME_OUT);
                 self.sever(socket, time_out);
-            } else if self.dice.chance(self.plan.stray) {
+            } else if dice.chance(self.plan.stray) {
                 self.sever(socket, self.plan.link_delay);
             }
             self.hang_up(socket);
@@ -208,7 +223,8 @@ impl World {
         let stalled =
             |(socket, end): (&Socket, &mut End)| std::mem::take(&mut end.is_stalled).then_some(*socket);
         for socket in self.net.ends.iter_mut().filter_map(stalled).collect::<Vec<_>>() {
-            let wait = self.dice.around(self.plan.link_delay, self.plan.stray);
+            let dice = self.dice.of(self.net.ends[&socket].mishaps());
+            let wait = dice.around(self.plan.link_delay, self.plan.stray);
             self.after(wait, Event::Arrive(socket));
         }
     }
@@ -230,7 +246,8 @@ impl World {
         let to = from.other();
         let Some(end) = self.net.ends.get_mut(&to).filter(|end| !end.is_severed) else { return };
         let usual = self.net.slow.get(&(end.remote, end.party)).unwrap_or(&self.plan.link_delay);
-        let mut wait = pause + self.dice.around(*usual, self.plan.stray);
+        let dice = self.dice.of(Source::Link(end.remote, end.party));
+        let mut wait = pause + dice.around(*usual, self.plan.stray);
         let mut trickles = None;
         if let (Party::Node(sender), Party::Node(receiver), Packet::Bytes(bytes, _)) =
             (end.remote, end.party, &packet)
@@ -288,7 +305,7 @@ impl World {
             }
             if self.net.cuts.contains(&(remote, party)) {
                 if !std::mem::replace(&mut end.is_stalled, true) && self.plan.has_time_outs {
-                    let wait = self.dice.scale(LEAST_TIME_OUT, MOST_TIME_OUT);
+                    let wait = self.dice.of(end.mishaps()).scale(LEAST_TIME_OUT, MOST_TIME_OUT);
                     self.after(wait, Event::TimeOut(socket));
                 }
                 return;

@@ -1,5 +1,6 @@
 //! What scripts need to look into a recovery, and to judge the era that it begins.
 
+use crate::dice::Source;
 use crate::world::{Failure, World};
 use keelway_check::Record;
 use keelway_format::recovery::{Answer, Call, Step};
@@ -24,7 +25,7 @@ impl World {
         courier: Option<&SecretKey>,
     ) -> Result<Answer, Failure> {
         let (call, user) = (
-            Call::new(self.network, self.key_of(node), self.dice.seed(), step, courier),
+            Call::new(self.network, self.key_of(node), self.dice.of(Source::Stewards).seed(), step, courier),
             self.user(&[node], false),
         );
         let socket = self.send_call(user, node, &call);

@@ -1,6 +1,6 @@
 //! Steps that wait for their result, from which scripts are written.
 
-use crate::dice::ms;
+use crate::dice::{Source, ms};
 use crate::world::{Failure, PATIENCE, World};
 use keelway_core::{Command, ReplicaStatus};
 use keelway_format::{Action, Body, FirstPolicy, NsId, Prefix, SecretKey, Seq, Time, Write, WriteId};
@@ -30,7 +30,7 @@ impl App {
 
 impl World {
     pub fn new_key(&mut self) -> SecretKey {
-        SecretKey::from_seed(self.dice.bytes())
+        SecretKey::from_seed(self.dice.of(Source::Keys).bytes())
     }
 
     /// An app whose ID starts with `prefix`. Its namespace does not exist yet.
@@ -43,7 +43,8 @@ impl World {
 
     /// A write with an automatic ID.
     pub fn sign(&mut self, ns: NsId, key: &SecretKey, action: Action, deadline: Time) -> Write {
-        Body::new(ns, WriteId::Auto { deadline, nonce: self.dice.seed() }, action).sign(key)
+        Body::new(ns, WriteId::Auto { deadline, nonce: self.dice.of(Source::Nonces).seed() }, action)
+            .sign(key)
     }
 
     pub fn submit(&mut self, user: usize, write: &Write, timeout: Duration) -> Id {

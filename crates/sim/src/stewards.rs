@@ -1,6 +1,6 @@
 //! Operators' backups and the stewards' tools, which run the real `recover` crate over simulated connections.
 
-use crate::dice::ms;
+use crate::dice::{Source, ms};
 use crate::net::{Party, Socket};
 use crate::script::App;
 use crate::trace::say;
@@ -259,6 +259,6 @@ impl<S: Scene> recover::Network for Tool<'_, S> {
     }
 
     fn nonce(&mut self) -> u64 {
-        self.scene.world().dice.seed()
+        self.scene.world().dice.of(Source::Stewards).seed()
     }
 }

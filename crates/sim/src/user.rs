@@ -1,5 +1,6 @@
 //! Applications: real clients, whose every send, answer and read goes into the checker's record.
 
+use crate::dice::Source;
 use crate::driver::LEAST_SLEEP;
 use crate::net::{Party, Socket};
 use crate::trace::say;
@@ -71,7 +72,8 @@ impl World {
     pub fn user(&mut self, nodes: &[usize], roams: bool) -> usize {
         let urls = nodes.iter().copied().map(url_of).collect();
         let config = Config { discover: roams, tuning: self.plan.client, ..Config::new(urls) };
-        let client = Client::new(config, Trust::new(self.network), self.dice.bytes());
+        let entropy = self.dice.of(Source::Entropy(Party::User(self.users.len()))).bytes();
+        let client = Client::new(config, Trust::new(self.network), entropy);
         self.users.push(User {
             client,
             link: None,
@@ -248,7 +250,7 @@ impl World {
                 }
             }
             Output::Job(job) => {
-                let wait = self.dice.around(self.plan.cpu, self.plan.stray);
+                let wait = self.dice.of(Source::User(user)).around(self.plan.cpu, self.plan.stray);
                 self.after(wait, Event::UserInput(user, Box::new(Input::Done(job.run()))));
             }
             Output::Event(event) => self.tell_user(user, event),
@@ -292,7 +294,7 @@ impl World {
                 reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
                 reading.entries.extend(batch.entries);
                 reading.eras.resize(reading.entries.len(), batch.page.head.certificate.statement.era());
-                let wait = self.dice.around(self.plan.read, self.plan.stray);
+                let wait = self.dice.of(Source::User(user)).around(self.plan.read, self.plan.stray);
                 self.after(wait, Event::UserInput(user, Box::new(consumed)));
             }
             protocol::Event::Ended(id, end) => {

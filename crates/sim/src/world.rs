@@ -2,7 +2,7 @@
 
 use crate::agenda::Agenda;
 use crate::churn::Churn;
-use crate::dice::{Dice, ms};
+use crate::dice::{Dice, Streams, ms};
 use crate::driver::Life;
 use crate::host::Host;
 use crate::net::{Net, Socket};
@@ -94,7 +94,7 @@ pub struct World {
     /// Each node's operator.
     pub operator_keys: Vec<SecretKey>,
     pub(crate) now: Duration,
-    pub(crate) dice: Dice,
+    pub(crate) dice: Streams,
     pub(crate) trace: Trace,
     pub founding: Arc<FirstPolicy>,
     pub(crate) network: NsId,
@@ -173,7 +173,7 @@ impl World {
             keys: hosts.iter().map(|host| host.key.public()).collect(),
             hosts,
             now: Duration::ZERO,
-            dice,
+            dice: Streams::new(seed),
             trace: Trace::new(detail),
             network: founding.id(),
             roster: App::new(steward, founding.clone()),
