@@ -59,7 +59,7 @@ pub fn last_old_use(disk: &Disk, ns: NsId, seqs: RangeInclusive<Seq>) -> Result<
     })
 }
 
-fn policy(
+pub(crate) fn policy(
     disk: &Disk,
     view: &dyn View,
     summary: &Summary,

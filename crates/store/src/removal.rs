@@ -3,13 +3,14 @@
 //! An update only records a removal, so it costs the same for a namespace of any size. The cleaner
 //! then sweeps up in bounded steps.
 
-use crate::namespace::scan_summaries;
+use crate::namespace::{policy, scan_summaries};
 use crate::page::Reader;
 use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::walk::Listed;
-use crate::{Disk, Extent, Refund, Result, StoreError, extent};
-use keelway_format::{NsId, Prefix, Retention, Seq, Time, decode};
+use crate::{Disk, Extent, Refund, Result, StoreError, View, extent};
+use keelway_format::limits::PAGE_BYTES;
+use keelway_format::{Action, NsId, Prefix, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
 /// The most namespaces that [`forget_some`] looks at.
@@ -103,18 +104,27 @@ pub struct Expiry {
     pub holds_until: Time,
 }
 
-/// A floor below which every entry is older than `retention` allows, or beyond its bytes. It may be
+/// A floor below which every entry is older than `retention` allows, or beyond its bytes of data. It may be
 /// lower than the highest such floor: runs go whole, and a long backlog takes several trims.
 pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -> Result<Expiry> {
-    let view = disk.index.view()?;
-    let summary = Summary::read(&*view, ns)?;
+    extent::with_view(disk, |view| expiry(disk, view, ns, retention, now))
+}
+
+fn expiry(disk: &Disk, view: &dyn View, ns: NsId, retention: Retention, now: Time) -> Result<Expiry> {
+    let summary = Summary::read(view, ns)?;
     let (mut floor, mut bytes, mut left) = (summary.trimmed.size() + 1, summary.bytes, RETENTION_EXTENTS);
-    let mut holds_until = Time(u64::MAX);
-    extent::visit_from(&*view, &summary, 1, |extent| {
+    let (mut holds_until, mut changes) = (Time(u64::MAX), None);
+    extent::visit_from(view, &summary, 1, |extent| {
         (bytes, left) = (less(bytes, extent.len.into())?, left - 1);
-        let may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
-            || retention.max_bytes.is_some_and(|max_bytes| bytes >= max_bytes)
+        let mut may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
             || extent.last() < floor;
+        if let Some(max_bytes) = retention.max_bytes.filter(|max_bytes| !may_go && bytes >= *max_bytes) {
+            let changes = match &changes {
+                Some(changes) => changes,
+                None => changes.insert(ChangeBytes::read(disk, view, &summary)?),
+            };
+            may_go = bytes.saturating_sub(changes.after(extent.last())) >= max_bytes;
+        }
         if may_go {
             floor = floor.max(extent.last() + 1);
         } else if let Some(age_ms) = retention.max_age_ms {
@@ -123,6 +133,29 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
         Ok(go_on_if(may_go && left > 0))
     })?;
     Ok(Expiry { floor, holds_until: if left > 0 { holds_until } else { now } })
+}
+
+/// The number of each untrimmed entry that is not data, with the bytes of it and all later ones. The policy keeps them
+/// for ever, so a retention that counted them would drop only data in their place.
+struct ChangeBytes(Vec<(Seq, u64)>);
+
+impl ChangeBytes {
+    fn read(disk: &Disk, view: &dyn View, summary: &Summary) -> Result<Self> {
+        let (mut all, mut from) = (Vec::new(), Some(summary.trimmed.size() + 1));
+        while let Some(first) = from {
+            let (entries, more) = policy(disk, view, summary, first..=Seq::MAX, PAGE_BYTES)?;
+            from = entries.last().filter(|_| more).map(|last| last.seq.max(first).saturating_add(1));
+            let changes =
+                entries.iter().filter(|entry| !matches!(entry.write.body.action, Action::Data { .. }));
+            all.extend(changes.map(|entry| (entry.seq, entry.write.encoded_len() as u64)));
+        }
+        (1..all.len()).rev().for_each(|at| all[at - 1].1 += all[at].1);
+        Ok(Self(all))
+    }
+
+    fn after(&self, last: Seq) -> u64 {
+        self.0.get(self.0.partition_point(|(seq, _)| *seq <= last)).map_or(0, |(_, bytes)| *bytes)
+    }
 }
 
 /// The bytes of the namespace's entries that the cleaner has not dropped.

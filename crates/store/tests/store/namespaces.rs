@@ -205,7 +205,8 @@ fn the_annex_does_not_grow_into_a_segment_that_the_cleaner_has_found_empty() {
 fn retention_keeps_what_is_young_or_fits() {
     let (mut store, mut twin) = (Store::new(), Twin::new(0));
     store.grow(&mut twin, 10, 11, 100);
-    let last_two_runs: u64 = twin.entries[88..].iter().map(|entry| entry.write.encoded_len() as u64).sum();
+    let data = twin.entries[88..].iter().filter(|entry| entry.write.payload().is_some());
+    let last_two_runs: u64 = data.map(|entry| entry.write.encoded_len() as u64).sum();
     store.trim(&mut twin, 15);
     let floor = |max_age_ms, max_bytes| {
         retention_floor(&store.disk, twin.ns, Retention { max_age_ms, max_bytes }, Time(100)).unwrap().floor

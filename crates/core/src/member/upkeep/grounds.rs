@@ -3,6 +3,7 @@
 //! A majority works out each floor before it is committed. A member that later has only one node's word for a floor
 //! cannot repeat that, but it can see that nothing in the policy explains the floor. These bounds are never below a
 //! floor that a sound committee has agreed, since that was worked out for a time which the log has reached.
+//! They count the bytes of changes too, as floors that 0.5.0 and earlier agreed did.
 
 use super::changes;
 use crate::messages::copies::Leave;

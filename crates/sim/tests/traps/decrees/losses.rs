@@ -107,6 +107,7 @@ fn a_seed_carries_trims_retentions_deletions_and_the_ids_of_trimmed_writes() {
             stage.save(user, app.ns, &app.owner, Action::data("gone"))?;
             stage.save(user, app.ns, &app.owner, Action::change(change))?;
         }
+        stage.save(user, retained.ns, &retained.owner, Action::data("kept"))?;
         stage.run_for(ms(30_000))?;
         let floors = [stage.floor(user, &deleted)?, stage.floor(user, &retained)?];
         stage.lose(&[B, C])?;
