@@ -30,11 +30,13 @@ impl std::str::FromStr for PerKey {
             let rate = |amount| (amount > 0 && per_ms > 0).then_some(Some(Rate { amount, per_ms }));
             match amount.parse() {
                 Ok(writes) => rate(writes).map(Setting::WritesPerKey),
+                // `10k` could be either.
+                Err(_) if !amount.ends_with(['B', 'b']) => None,
                 Err(_) => rate(amount.parse::<Size>().ok()?.0).map(Setting::BytesPerKey),
             }
         };
         parse().map(Self).ok_or(
-            "give a number of writes or a size, above 0, and a period, such as 5/s, 100/10m or 1MB/day",
+            "give a number of writes in digits or a size that ends in B, above 0, and a period, such as 5/s, 10000/10m or 1MB/day",
         )
     }
 }
@@ -71,7 +73,7 @@ mod tests {
         assert_eq!("5/s".parse(), Ok(PerKey(Setting::WritesPerKey(rate(5, 1000)))));
         assert_eq!(" 100 / 10min".parse(), Ok(PerKey(Setting::WritesPerKey(rate(100, 600_000)))));
         assert_eq!("1MB/day".parse(), Ok(PerKey(Setting::BytesPerKey(rate(1_000_000, 86_400_000)))));
-        for wrong in ["5", "0/s", "5/0s", "5/", "/s", "-1/s", "0.5/s", "5/7"] {
+        for wrong in ["5", "0/s", "5/0s", "5/", "/s", "-1/s", "0.5/s", "5/7", "10k/day", "1M/day", "2Ki/s"] {
             assert!(wrong.parse::<PerKey>().is_err(), "{wrong}");
         }
     }
