@@ -5,7 +5,7 @@ use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use crate::writers::WriterRules;
 use keelway_format::{
     Action, Change, Closing, Era, FirstPolicy, Hash, NsId, Owners, Placement, PublicKey, Retention, Role,
-    Seq, Setting, Time, Write,
+    Seq, Setting, Time, Write, WriteId, encode,
 };
 use std::borrow::Cow;
 
@@ -39,6 +39,12 @@ pub struct Policy {
     /// The number of the last entry that ended or replaced a retention.
     retained_until: Seq,
     placement: Placement,
+    /// A bit for each field that some entry has set.
+    set_fields: u32,
+}
+
+fn fields_of(change: &Change) -> u32 {
+    change.settings().iter().fold(0, |fields, setting| fields | 1 << encode(setting)[0])
 }
 
 impl Policy {
@@ -136,6 +142,22 @@ impl Policy {
 
     pub fn placement(&self) -> &Placement {
         &self.placement
+    }
+
+    /// The name under which a creation saves this change. It follows from the fields, and not from their values.
+    pub fn creation_id(change: &Change) -> String {
+        match change {
+            Change::Set(all) => format!("create/{}", Vec::from_iter(all.iter().map(Setting::name)).join("+")),
+            _ => format!("create/{}", Action::change(change.clone()).kind()),
+        }
+    }
+
+    /// Whether this is a creation's setting of a field that has been set before. It could put back a limit that has
+    /// been lifted, so leaders do not admit it. The accept function takes it.
+    pub fn is_stale_creation(&self, write: &Write) -> bool {
+        let (Action::Change(change), id) = (&write.body.action, write.body.id) else { return false };
+        self.set_fields & fields_of(change) != 0
+            && id == WriteId::from_text(&Self::creation_id(change), id.deadline())
     }
 
     /// How many keys the policy remembers: those granted or revoked, their issuers, and former owners.
@@ -271,6 +293,7 @@ impl Policy {
             retention: Retention::default(),
             retained_until: 1,
             placement: Placement::default(),
+            set_fields: 0,
         }
     }
 
@@ -314,6 +337,7 @@ impl Policy {
     }
 
     fn set(&mut self, change: &Change, ns: NsId, seq: Seq) {
+        self.set_fields |= fields_of(change);
         if let Some(retention) = self.retention.after(change)
             && std::mem::replace(&mut self.retention, retention) != Retention::default()
         {

@@ -100,15 +100,10 @@ impl Args {
                     page => page?.entries,
                 },
             };
-            let Some(creator) = entries.first().map(|first| first.write.author()) else {
-                return Err(ReadError::NotFound.into());
-            };
-            match repeats::created(&entries, creator, name, |entry, setting| {
-                steps::fits(entry, setting, mark)
-            }) {
+            match repeats::created(&entries, name, |entry, setting| steps::fits(entry, setting, mark)) {
                 Created::AsAsked(seq) => last = last.max(seq),
                 Created::Otherwise(seq) => {
-                    return Err(cannot_tell(format!("entry {seq} is from a run with other flags")));
+                    return Err(cannot_tell(format!("entry {seq} gave it another setting")));
                 }
                 Created::Unset => return Ok(entries.iter().find_map(deletion).unwrap_or(Fate::NotSoFar)),
             }

@@ -7,10 +7,9 @@ use super::closing::{self, Waits};
 use crate::{context::Context, print};
 use anyhow::Result;
 use keelway_client::{Changes, Outcome, ReadError, Written};
-use keelway_format::{
-    Action, Author, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting, Time, WriteId,
-};
-use std::sync::Arc;
+use keelway_format::{Action, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting};
+use keelway_log::Policy;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// One command's settings for one namespace.
 pub struct Asked<'a> {
@@ -20,7 +19,7 @@ pub struct Asked<'a> {
     pub waits: Waits,
 }
 
-/// What the runs of `ns create` so far have made of one field.
+/// What the entries so far have made of one field.
 pub enum Created {
     AsAsked(Seq),
     Otherwise(Seq),
@@ -46,12 +45,12 @@ impl Asked<'_> {
         Ok(client.change_all(self.ns, self.key, &again).await)
     }
 
-    /// Saves a creation's settings as one entry, less those that an earlier run has saved. So a repeat undoes no
-    /// change that came after the creation. `next` is the number that follows the creation's other entries.
+    /// Saves a creation's settings as one entry, less the fields that any entry has set. So a repeat undoes no
+    /// change that came after the first run. `next` is the number that follows the creation's other entries.
     pub async fn create(&self, settings: &[Setting], next: Seq) -> Result<Written> {
         // That entry can follow no other run's settings, so a new namespace needs no look at its policy.
-        let mut written = self.send_created(settings.to_vec(), Some(next)).await?;
-        let mut sent = None;
+        let mut written = self.send_created(settings.to_vec(), Some(next), true).await?;
+        let mut sent = BTreeSet::new();
         while matches!(written.outcome, Outcome::Refused(_) | Outcome::NotYet(NotYet::NotEntitled)) {
             let entries = match self.policy().await {
                 Err(error) if error.downcast_ref() == Some(&ReadError::NotReader) => return Ok(written),
@@ -63,7 +62,7 @@ impl Asked<'_> {
             let (mut unset, mut last) = (Vec::new(), 1);
             for setting in settings {
                 let is_asked = |entry: &Entry, _: &Setting| self.is_in(entry, setting);
-                match created(&entries, Author::Key(self.key.public()), setting.name(), is_asked) {
+                match created(&entries, setting.name(), is_asked) {
                     Created::AsAsked(seq) => last = last.max(seq),
                     Created::Otherwise(at) => {
                         return Ok(Written::bare(Outcome::Refused(Refusal::Conflict { at })));
@@ -74,18 +73,26 @@ impl Asked<'_> {
             if unset.is_empty() {
                 return Ok(Written::bare(Outcome::Saved(last)));
             }
-            if sent.replace(unset.len()) == Some(unset.len()) {
+            // Data can take any name.
+            let is_name_free = !matches!(written.outcome, Outcome::Refused(Refusal::Conflict { at })
+                if entries.iter().all(|entry| entry.seq != at || change_of(entry).is_none()));
+            if !sent.insert((unset.len(), is_name_free)) {
                 break;
             }
-            written = self.send_created(unset, None).await?;
+            written = self.send_created(unset, None, is_name_free).await?;
         }
         Ok(written)
     }
 
-    async fn send_created(&self, settings: Vec<Setting>, expect_seq: Option<Seq>) -> Result<Written> {
+    async fn send_created(
+        &self,
+        settings: Vec<Setting>,
+        expect_seq: Option<Seq>,
+        is_named: bool,
+    ) -> Result<Written> {
         let change = Change::set(settings);
-        let id = creation_id(&change);
-        let changes = Changes::new(vec![change]).named(Some(id)).expecting(expect_seq);
+        let id = is_named.then(|| Policy::creation_id(&change));
+        let changes = Changes::new(vec![change]).named(id).expecting(expect_seq);
         Ok(self.context.client()?.change_all(self.ns, self.key, &changes).await)
     }
 
@@ -102,34 +109,17 @@ impl Asked<'_> {
     }
 }
 
-/// Looks among the policy entries for those with which `author`'s creations set the field of this name.
-pub fn created(
-    entries: &[Entry],
-    author: Author,
-    name: &str,
-    is_asked: impl Fn(&Entry, &Setting) -> bool,
-) -> Created {
+/// Looks among the policy entries for those that set the field of this name.
+pub fn created(entries: &[Entry], name: &str, is_asked: impl Fn(&Entry, &Setting) -> bool) -> Created {
     let mut found = Created::Unset;
     for (entry, change) in entries.iter().filter_map(|entry| Some((entry, change_of(entry)?))) {
-        let is_creations = || {
-            entry.write.body.id.key(entry.write.author())
-                == WriteId::from_text(&creation_id(change), Time(0)).key(author)
-        };
-        match change.settings().iter().find(|setting| setting.name() == name).filter(|_| is_creations()) {
+        match change.settings().iter().find(|setting| setting.name() == name) {
             Some(setting) if is_asked(entry, setting) => return Created::AsAsked(entry.seq),
             Some(_) => found = Created::Otherwise(entry.seq),
             None => {}
         }
     }
     found
-}
-
-/// The name under which a creation writes this change. It follows from the fields, and not from their values.
-fn creation_id(change: &Change) -> String {
-    match change {
-        Change::Set(all) => format!("create/{}", Vec::from_iter(all.iter().map(Setting::name)).join("+")),
-        _ => format!("create/{}", Action::change(change.clone()).kind()),
-    }
 }
 
 fn change_of(entry: &Entry) -> Option<&Change> {

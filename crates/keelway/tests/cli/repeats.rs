@@ -131,22 +131,58 @@ fn each_command_takes_one_entry() {
     shell.ok("keelway write lot bid --key bob; keelway read lot --key bob");
 }
 
+/// Sends one of a creation's settings as 0.4.0 does, and returns the outcome.
+fn create_as_0_4_0(shell: &Shell, ns: &str, change: Change) -> String {
+    let seed = hex::decode(shell.ok("cat home/keys/dev.key")).unwrap();
+    let owner = SecretKey::from_seed(seed.try_into().unwrap());
+    let now = u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap();
+    let (url, action) = (text(&shell.nodes()[0]["url"]), Action::change(change));
+    let id = WriteId::from_text(&format!("create/{}", action.kind()), Time(now + 86_400_000));
+    std::fs::write(shell.path("write"), encode(&Body::new(ns.parse().unwrap(), id, action).sign(&owner)))
+        .unwrap();
+    shell.ok(&format!(
+        "curl -sS --noproxy '*' -H 'Content-Type: application/octet-stream' --data-binary @write {url}/v1/ns/{ns}/writes | jq -r .outcome"
+    ))
+}
+
+const AN_HOUR: Change = Change::SetRetention(Retention { max_age_ms: Some(3_600_000), max_bytes: None });
+
+#[test]
+fn a_creation_that_0_4_0_repeats_undoes_no_later_change() {
+    let shell = Shell::with_network(3);
+    let ns = shell.ok("keelway ns create lot --public --max-age 1h");
+    shell.ok("keelway ns set lot --public=false --max-age none");
+    for change in [AN_HOUR, Change::SetPublic(true)] {
+        assert_eq!(create_as_0_4_0(&shell, &ns, change), "not_yet");
+    }
+    assert_eq!(shell.json(0, "keelway ns policy lot")["last_seq"], 3);
+}
+
+#[test]
+fn an_unfinished_creation_sets_no_field_that_has_been_set_since() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway ns set lot --public --max-age 1h");
+    shell.ok("keelway ns set lot --public=false --max-age none --open=false");
+    let before = shell.json(0, "keelway ns policy lot");
+    shell.ok("keelway ns create lot --public --max-age 1h");
+    shell.fails(3, "keelway ns create lot --open", "another setting");
+    assert_eq!(shell.json(0, "keelway ns policy lot"), before);
+}
+
+#[test]
+fn data_under_a_creations_name_does_not_keep_its_settings_out() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway write lot bid --id create/set_public");
+    assert_eq!(shell.json(0, "keelway ns create lot --public")["seq"], 3);
+    assert_eq!(shell.json(0, "keelway ns create lot --public")["seq"], 3);
+}
+
 #[test]
 fn a_creation_that_0_4_0_made_is_repeated_without_undoing_later_changes() {
     let shell = Shell::with_network(3);
     let ns = shell.ok("keelway ns create lot");
-    let seed = hex::decode(shell.ok("cat home/keys/dev.key")).unwrap();
-    let owner = SecretKey::from_seed(seed.try_into().unwrap());
-    let now = u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap();
-    let url = text(&shell.nodes()[0]["url"]);
-    let retention = Change::SetRetention(Retention { max_age_ms: Some(3_600_000), max_bytes: None });
-    for action in [retention, Change::SetPublic(true)].map(Action::change) {
-        let id = WriteId::from_text(&format!("create/{}", action.kind()), Time(now + 86_400_000));
-        std::fs::write(shell.path("write"), encode(&Body::new(ns.parse().unwrap(), id, action).sign(&owner)))
-            .unwrap();
-        shell.ok(&format!(
-            "curl -fsS --noproxy '*' -H 'Content-Type: application/octet-stream' --data-binary @write {url}/v1/ns/{ns}/writes"
-        ));
+    for change in [AN_HOUR, Change::SetPublic(true)] {
+        assert_eq!(create_as_0_4_0(&shell, &ns, change), "saved");
     }
     shell.ok("keelway ns set lot --public=false --max-age none");
     let before = shell.json(0, "keelway ns policy lot");

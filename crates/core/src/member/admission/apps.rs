@@ -327,7 +327,9 @@ impl Apps {
         time: Time,
         now: Duration,
     ) -> Result<Option<(Limit, Use)>, NotYet> {
-        if write.body.ns == self.network && revokes_another(log, write, roster) {
+        if (write.body.ns == self.network && revokes_another(log, write, roster))
+            || log.policy().is_some_and(|policy| policy.is_stale_creation(write))
+        {
             return Err(NotYet::NotEntitled);
         }
         if !log.has_room_for(write, self.policy_items) {
