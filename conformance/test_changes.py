@@ -114,6 +114,9 @@ def test_a_change_that_fails_in_one_part_sets_nothing(network: Network, connect:
         == "refused: closing_time_past"
     )
     assert fate(client.call("set", ns, settings={"public": True, "members": 4})) == "refused: malformed"
+    for other in (connect(language=language) for language in ADAPTERS if language != "python"):
+        for nothing in {"max_age_ms": 0}, {"max_bytes": 0}:
+            assert fate(other.call("set", ns, settings=nothing)) == "refused: malformed"
     assert fate(client.call("close", ns)) == 3
     assert fate(client.call("set", ns, settings={"public": True, "close_at": None})) == "refused: closed"
     policy = network.cli("ns", "policy", ns)[0]

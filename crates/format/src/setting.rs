@@ -199,6 +199,12 @@ impl Change {
         })
     }
 
+    /// Whether this sets a retention of no time or no bytes. Elsewhere 0 often means no limit, and here it would drop
+    /// all data, so clients do not sign it.
+    pub fn keeps_nothing(&self) -> bool {
+        self.settings().iter().any(|one| matches!(one, Setting::MaxAge(Some(0)) | Setting::MaxBytes(Some(0))))
+    }
+
     /// The closing time that this change sets or clears, if it does.
     pub fn closing_time(&self) -> Option<Option<Time>> {
         self.settings()

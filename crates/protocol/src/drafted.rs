@@ -32,6 +32,9 @@ impl Drafted {
     /// over, the write still goes out, because only the committee knows whether its ID was saved before.
     pub fn body(&mut self, link: &mut Link, after: Option<WriteId>) -> Result<Body, Refusal> {
         let Draft { ns, ref action, ref id, expect_seq, lifetime, .. } = self.draft;
+        if action.changes().iter().any(keelway_format::Change::keeps_nothing) {
+            return Err(Refusal::Malformed);
+        }
         let now = link.clock.for_deadline(link.now, ns);
         self.only_asks = matches!(action, Action::Change(change) if change.closes_long_before(now));
         if self.only_asks && id.is_none() {

@@ -8,6 +8,7 @@ use crate::outcome::{Failure, Saved};
 use crate::proofs::{self, Policy, export_error};
 use crate::reader::{Feed, Places, Source};
 use crate::session::Session;
+use crate::settings::Number;
 use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
@@ -192,13 +193,13 @@ impl Connection {
         ns: &str,
         key: &Key,
         keys: Vec<String>,
-        fall_after: Option<u64>,
+        fall_after: Option<Number<u64>>,
         id: Option<String>,
     ) -> PyResult<Task> {
         let grants = match fall_after {
             None => Grants::Stand,
-            Some(0) => Grants::Fall,
-            Some(seq) => Grants::FallAfter(seq),
+            Some(Number(0)) => Grants::Fall,
+            Some(Number(seq)) => Grants::FallAfter(seq),
         };
         let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Revoke { keys, grants });
         self.change_all(ns, key, changes, id)
@@ -293,10 +294,10 @@ impl Connection {
         ns: &str,
         key: &Key,
         owners: Vec<String>,
-        threshold: u8,
+        threshold: Number<u8>,
         id: Option<String>,
     ) -> PyResult<Task> {
-        let owners = keelway_client::format::Owners::new(threshold, key.public_keys(&owners)?);
+        let owners = keelway_client::format::Owners::new(threshold.0, key.public_keys(&owners)?);
         self.change_all(ns, key, Changes::new(vec![Change::SetOwners(owners)]), id)
     }
 

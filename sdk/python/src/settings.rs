@@ -5,8 +5,26 @@ use crate::key::time;
 use keelway_client::format::{Rate, Setting};
 use pyo3::{exceptions::PyValueError, prelude::*};
 
+/// Python counts `False` as 0, which as a limit is the opposite of what it says.
+pub struct Number<T>(pub T);
+
+impl<'a, 'py, T: FromPyObject<'a, 'py>> FromPyObject<'a, 'py> for Number<T> {
+    type Error = PyErr;
+
+    fn extract(value: Borrowed<'a, 'py, PyAny>) -> PyResult<Self> {
+        if value.extract::<bool>().is_ok() {
+            return Err(PyValueError::new_err("True and False are not numbers: give a number, or None"));
+        }
+        value.extract().map(Self).map_err(Into::into)
+    }
+}
+
+fn number<'py, T: FromPyObjectOwned<'py>>(value: &Bound<'py, PyAny>) -> PyResult<Option<T>> {
+    Ok(value.extract::<Option<Number<T>>>()?.map(|number| number.0))
+}
+
 pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
-    let seconds = || value.extract::<Option<f64>>();
+    let seconds = || number::<f64>(value);
     Ok(match name {
         "public" => Setting::Public(value.extract()?),
         "open" => Setting::Open(value.extract()?),
@@ -15,11 +33,16 @@ pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
             Setting::Recovery(value.extract::<Option<String>>()?.as_deref().map(parse).transpose()?)
         }
         "max_age" => Setting::MaxAge(seconds()?.map(age_ms).transpose()?),
-        "max_bytes" => Setting::MaxBytes(value.extract()?),
+        "max_bytes" => match number(value)? {
+            Some(0) => {
+                return Err(PyValueError::new_err("0 bytes would drop all data: give None for no limit"));
+            }
+            bytes => Setting::MaxBytes(bytes),
+        },
         "own_committee" => Setting::OwnCommittee(value.extract()?),
-        "members" => Setting::Members(value.extract()?),
+        "members" => Setting::Members(number(value)?),
         "sites" => Setting::Sites(value.extract()?),
-        "max_payload" => Setting::MaxPayload(value.extract()?),
+        "max_payload" => Setting::MaxPayload(number(value)?),
         "writes_per_key" => Setting::WritesPerKey(rate(value)?),
         "bytes_per_key" => Setting::BytesPerKey(rate(value)?),
         "extend" => Setting::Extend(seconds()?.map(age_ms).transpose()?),
@@ -30,8 +53,8 @@ pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
 
 /// So many in so many seconds.
 fn rate(value: &Bound<PyAny>) -> PyResult<Option<Rate>> {
-    let rate = |(amount, seconds)| Ok(Rate { amount, per_ms: age_ms(seconds)? });
-    value.extract::<Option<(u64, f64)>>()?.map(rate).transpose()
+    let rate = |(Number(amount), Number(seconds))| Ok(Rate { amount, per_ms: age_ms(seconds)? });
+    value.extract::<Option<(Number<u64>, Number<f64>)>>()?.map(rate).transpose()
 }
 
 fn age_ms(seconds: f64) -> PyResult<u64> {

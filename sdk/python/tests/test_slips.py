@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import keelway
 import pytest
@@ -88,3 +89,22 @@ def test_a_cursor_replaces_only_a_cursor(client: Client, tmp_path: Path) -> None
     with pytest.raises(ValueError, match="not replaced"):
         client.read("room").save(tmp_path / "key")
     assert Key.load(tmp_path / "key").public == key.public
+
+
+def test_no_flag_or_zero_is_taken_for_a_limit(client: Client) -> None:
+    flags: list[Any] = [False, True]
+    wrong: dict[str, list[Any]] = {
+        "max_bytes": [*flags, 0, -1, 0.5, float("nan")],
+        "max_age": [*flags, 0, -1, 0.0001, float("nan")],
+        "max_payload": flags,
+        "extend": flags,
+        "writes_per_key": [False, (True, 60), (5, True)],
+    }
+    for name, values in wrong.items():
+        for value in values:
+            with pytest.raises((ValueError, TypeError, OverflowError)):
+                client.set("room", **{name: value})
+    for flag in flags:
+        with pytest.raises(ValueError, match="not numbers"):
+            client.revoke("room", Key.generate().public, grants_fall_after=flag)
+    assert client.head("room").size == 1

@@ -127,7 +127,10 @@ export class Writes {
   /** Signs and stores a write at once, whether or not a node is connected. */
   draft(ns: string, draft: Draft, timeoutMs: number, lane = this.lane()): Promise<Written> {
     const { action } = draft;
-    const { closeAt, closeBy } = action.kind === "change" ? settingsOf(action.change) : {};
+    const { closeAt, closeBy, maxAgeMs, maxBytes } =
+      action.kind === "change" ? settingsOf(action.change) : {};
+    // Elsewhere 0 often means no limit, and here it would drop all data.
+    if (maxAgeMs === 0 || maxBytes === 0) return Promise.resolve({ outcome: "refused", reason: "malformed" });
     if (Math.min(closeAt ?? Infinity, closeBy ?? Infinity) < this.clock.time() - LONG_PAST_MS) {
       const past = { outcome: "refused", reason: "closing_time_past" } as const;
       if (draft.id === undefined) return Promise.resolve(past);

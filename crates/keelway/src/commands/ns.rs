@@ -214,6 +214,11 @@ impl Settings {
         ];
         let mut settings = Vec::from_iter(settings.into_iter().flatten().chain(self.limits.list()?));
         settings.sort();
+        ensure!(
+            !Change::set(settings.clone()).keeps_nothing(),
+            Exit::Usage
+                .because("a --max-age or --max-size of 0 would drop all data: for no limit, give none")
+        );
         Ok(settings)
     }
 }

@@ -21,6 +21,9 @@ fn a_write_over_a_limit_is_not_yet_and_lands_once_the_limit_is_lifted() {
     for wrong in ["--per-key 5", "--per-key 1/s,2/s", "--max-payload 2MB", "--extend 0s"] {
         shell.exits(2, &format!("keelway ns set lot {wrong}"));
     }
+    for nothing in ["--max-age 0", "--max-age 900us", "--max-size 0GB", "--max-size 0.5B"] {
+        shell.fails(2, &format!("keelway ns set lot {nothing}"), "none");
+    }
 }
 
 #[test]

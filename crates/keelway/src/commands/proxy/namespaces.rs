@@ -50,7 +50,7 @@ struct Rate {
 }
 
 impl Settings {
-    fn list(self) -> Vec<Setting> {
+    fn list(self) -> anyhow::Result<Vec<Setting>> {
         let rate = |Rate { amount, per_ms }| keelway_format::Rate { amount, per_ms };
         let settings = [
             self.public.map(Setting::Public),
@@ -67,7 +67,12 @@ impl Settings {
             self.extend_ms.map(Setting::Extend),
             self.close_by.map(|time| Setting::CloseBy(time.map(Time))),
         ];
-        settings.into_iter().flatten().collect()
+        let settings = Vec::from_iter(settings.into_iter().flatten());
+        anyhow::ensure!(
+            !Change::set(settings.clone()).keeps_nothing(),
+            usage("a max_age_ms or max_bytes of 0 would drop all data: for no limit, give null")
+        );
+        Ok(settings)
     }
 }
 
@@ -87,8 +92,9 @@ pub struct Creation {
 pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Creation>) -> Answer<Report> {
     call.proxy.need_admin()?;
     let (Call { client, signer, .. }, context) = (&call, &call.proxy.context);
+    let settings = settings.unwrap_or_default().list()?;
     let (ns, created) = client.create(&signer.key, checked_name(&name)?);
-    let (mut written, settings) = (created.await, settings.unwrap_or_default().list());
+    let mut written = created.await;
     let mut next = 2;
     // A setting can let others write, so those come after the app's bans.
     if let (Some(app), Ok(_)) = (app, written.saved()) {
@@ -133,7 +139,7 @@ impl Call<Changing> {
 #[utoipa::path(patch, path = "/v1/ns/{ns}", tag = "namespaces", params(Ns, As, Changing), request_body = Settings, responses(Outcomes))]
 pub async fn set(Ns { ns }: Ns, call: Call<Changing>, Body(settings): Body<Settings>) -> Answer<Report> {
     let settings =
-        Some(settings.list()).filter(|list| !list.is_empty()).ok_or_else(|| usage("give a setting"))?;
+        Some(settings.list()?).filter(|list| !list.is_empty()).ok_or_else(|| usage("give a setting"))?;
     call.change(ns, Changes::new(vec![Change::set(settings)])).await
 }
 
