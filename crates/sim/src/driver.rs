@@ -244,7 +244,7 @@ impl World {
     }
 
     /// Returns whether the node takes the connection. A peer's replaces its last, and ends those that it has
-    /// lost in silence, since a real node ends the whole link once its peer starts afresh.
+    /// left, since a real node ends the whole link once its peer starts afresh.
     pub(crate) fn accept(&mut self, node: usize, from: Party, socket: Socket, is_bulk: bool) -> bool {
         let Party::Node(peer) = from else {
             self.feed(node, Input::Request(Session(socket.connection), Request::Ping));

@@ -99,9 +99,9 @@ pub struct Net {
 }
 
 impl Net {
-    /// Whether the other end is gone, and this one has yet to time out.
+    /// Whether the other end is gone, and this one has yet to find out.
     pub(crate) fn is_abandoned(&self, socket: Socket) -> bool {
-        self.ends.get(&socket.other()).is_some_and(|other| other.is_severed && other.state == State::Closed)
+        self.ends.get(&socket.other()).is_some_and(|other| other.state == State::Closed)
     }
 }
 

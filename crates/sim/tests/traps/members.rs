@@ -84,13 +84,21 @@ fn a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once
         stage.tell("B and C hear each other only after D has asked them, and they have named A");
         stage.freeze(A);
         stage.slow_down(B, C, ms(40));
-        let (term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
-        for _ in 0..200 {
-            if stage.term(B).min(stage.term(C)) == term {
-                stage.run_for(ms(5))?;
-            }
+        let (mut term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
+        // The wait counts from the term that elects a leader, since a vote may be split.
+        while !matches!(stage.leader(root()), Some(B | C)) {
+            let has_risen = |world: &keelway_sim::World, node| {
+                world.replica(node, root()).is_some_and(|one| one.term > term)
+            };
+            expect(
+                stage.run_until(ms(1_000), |world| has_risen(world, B) && has_risen(world, C))?,
+                "they vote",
+            )?;
+            term = stage.term(B).max(stage.term(C));
+            stage.run_until(ms(130), |world| {
+                [B, C].iter().any(|node| world.replica(*node, root()).is_some_and(|one| one.term > term))
+            })?;
         }
-        stage.run_for(ms(130))?;
         expect(stage.outcome(bid).is_some(), "it does not wait to ask again")?;
         stage.thaw(A);
         stage.end()

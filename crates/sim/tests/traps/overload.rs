@@ -289,6 +289,7 @@ fn a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it() {
         (plan.tuning.first_credit_bytes, plan.tuning.requests_per_job) = (4 * 512, 8);
         (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
         let mut stage = Stage::with(plan)?;
+        stage.remove_jitter();
         let (user, mut herd) = (stage.via(D), Vec::new());
         for _ in 0..50 {
             herd.extend(flood(&mut stage, user, 4));

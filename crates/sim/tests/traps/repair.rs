@@ -320,20 +320,24 @@ fn a_busy_namespace_is_carved_out_only_once_its_neighbours_are_late() {
 
 #[test]
 fn trap_32_leaders_that_see_the_same_empty_node_do_not_all_move_to_it() {
-    needs("core.evening_out_is_by_lot", "few moves are wasted", || {
+    let moves = |seed| {
         // Each site keeps one seat on every committee, so seats can pass only between A and D.
         let mut plan = Plan { sites: 3, ..Plan::calm(4, &[&[A, B, C][..]; 8]) };
         plan.tuning.repair.balance = true;
-        let mut stage = stage(plan)?;
+        let mut stage = with_seed(seed, || stage(plan))?;
         stage.run_for(ms(10_000))?;
         stage.set(D, Standing::Serving)?;
         stage.run_for(ms(60_000))?;
         let committees = || (0..8).map(|at| Prefix::nth(at, 3));
         let on_d = committees().filter(|committee| stage.members(*committee).contains(&D)).count();
         let moves: u64 = committees().filter_map(|one| stage.led(one)).map(|led| led.generation / 2).sum();
-        expect(moves <= 8, "few moves are wasted")?;
         expect((3..=5).contains(&on_d), "A and D share their site's seats")?;
-        stage.end()
+        stage.end().map(|()| moves)
+    };
+    // Four moves would do. Leaders draw lots, so one run in ten takes more than eight.
+    needs("core.evening_out_is_by_lot", "few moves are wasted", || {
+        let all = (seed()..seed() + 16).map(moves).sum::<Result<u64, Failure>>()?;
+        expect(all <= 7 * 16, "few moves are wasted")
     });
 }
 

@@ -80,6 +80,8 @@ fn eventful_past() -> Result<(Stage, Vec<Id>, Vec<Letter>), Failure> {
     stage.kill(C);
     keep_bidding(&mut stage, ms(1_000))?;
     stage.start(C);
+    // A node tells of a broken link when it next hears from that peer, whatever it hears.
+    (D..=STRANGER).for_each(|node| stage.say(C, node, "Ping", ()));
     stage.change(Change::SetPublic(false))?;
     let readers = vec![follow(&mut stage, D, &owner)];
     keep_bidding(&mut stage, ms(1_000))?;

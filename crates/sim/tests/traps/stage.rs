@@ -31,6 +31,18 @@ thread_local! {
     static SEED: Cell<u64> = std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse().expect("a number")).into();
 }
 
+pub fn seed() -> u64 {
+    SEED.get()
+}
+
+/// Makes a stage with this seed, for a script that judges many runs together.
+pub fn with_seed<T>(seed: u64, make: impl FnOnce() -> T) -> T {
+    let before = SEED.replace(seed);
+    let made = make();
+    SEED.set(before);
+    made
+}
+
 #[track_caller]
 pub fn holds(script: impl Fn() -> Verdict) {
     script().unwrap_or_else(|failure| panic!("{failure}"));

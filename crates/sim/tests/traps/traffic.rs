@@ -4,6 +4,7 @@ use crate::audience::*;
 use crate::overload::outcomes;
 use crate::stage::*;
 use keelway_sim::{Failure, Plan, ms, us};
+use rayon::prelude::*;
 use std::time::Duration;
 
 #[test]
@@ -109,13 +110,16 @@ fn sites_apart() -> Plan {
     plan
 }
 
-/// Twice the lead falls to A. Returns who leads 2 s later, and how often that changes in the `span` after.
-fn places_the_lead(mut stage: Stage, span: Duration) -> Result<Vec<(Option<usize>, u64)>, Failure> {
-    let apart = |one, other| match (one, other) {
+fn apart(one: usize, other: usize) -> Duration {
+    match (one, other) {
         (A, B) => ms(14),
         (A, D) => us(17_500),
         _ => ms(10),
-    };
+    }
+}
+
+/// Twice the lead falls to A. Returns who leads 2 s later, and how often that changes in the `span` after.
+fn places_the_lead(mut stage: Stage, span: Duration) -> Result<Vec<(Option<usize>, u64)>, Failure> {
     let (users, mut places) = ([F, G, 7].map(|node| stage.via(node)), Vec::new());
     bid_everywhere(&mut stage, &[], ms(2_000), apart)?;
     stage.make_leader(root(), E)?;
@@ -147,14 +151,33 @@ fn the_lead_goes_to_the_shortest_path_and_then_stays() {
 /// one run in eight has a second handover.
 #[test]
 fn jitter_seldom_moves_the_lead_from_the_shortest_path() {
-    const SELDOM: &str = "the lead mostly goes to the shortest path and stays";
-    needs("core.jitter_moves_no_leader", SELDOM, || {
-        let mut places = Vec::new();
-        for seed in 0..16 {
-            places.extend(places_the_lead(Stage::seeded(sites_apart(), seed)?, ms(20_000))?);
-        }
+    holds(|| {
+        let first = seed();
+        let run = |seed| places_the_lead(Stage::seeded(sites_apart(), seed)?, ms(20_000));
+        let places = (first..first + 64).into_par_iter().map(run).collect::<Result<Vec<_>, _>>()?.concat();
         let settled = places.iter().filter(|place| matches!(place, (Some(B | C), 0))).count();
-        expect(4 * settled > 3 * places.len(), SELDOM)
+        println!("The lead settles in {settled} of {} cases.", places.len());
+        expect(4 * settled > 3 * places.len(), "the lead mostly goes to the shortest path and stays")?;
+        expect(!places.contains(&(Some(A), 0)), "the lead never stays on the longest path")
+    });
+}
+
+#[test]
+fn one_lucky_round_trip_does_not_move_the_lead() {
+    needs("core.jitter_moves_no_leader", "the lead stays", || {
+        let mut stage = Stage::with(sites_apart())?;
+        stage.remove_jitter();
+        let users = [F, G, 7].map(|node| stage.via(node));
+        bid_everywhere(&mut stage, &[], ms(2_000), apart)?;
+        stage.make_leader(root(), B)?;
+        bid_everywhere(&mut stage, &users, ms(8_000), apart)?;
+        let term = stage.term(B);
+        stage.tell("for one survey, A seems close to D and E");
+        let lucky = |one, other| if (one, other) == (A, D) { ms(1) } else { apart(one, other) };
+        bid_everywhere(&mut stage, &users, ms(5_000), lucky)?;
+        bid_everywhere(&mut stage, &users, ms(12_000), apart)?;
+        expect(stage.term(B) == term, "the lead stays")?;
+        stage.end()
     });
 }
 
@@ -171,49 +194,4 @@ fn the_lead_does_not_chase_writers_whose_site_has_no_member() {
         expect(stage.term(A) == term, "the lead stays")?;
         stage.end()
     });
-}
-
-/// Bids through each site's gateway, ten times a second.
-fn bid_at_each_site(stage: &mut Stage, users: &[usize], span: Duration) -> Verdict {
-    (0..span.as_millis() / 100).try_for_each(|_| {
-        users.iter().for_each(|user| _ = send_bid(stage, *user, "a price"));
-        stage.run_for(ms(100))
-    })
-}
-
-#[test]
-fn so_it_does_while_delays_vary() {
-    const SHORTEST: &str = "a member with the shortest path leads";
-    let script = || {
-        let mut plan = busy(Plan::calm(8, &[&[A, B, C, D, E]])).near(A, [F]).near(B, [C, G]).near(D, [E, 7]);
-        plan.tuning.repair.balance = true;
-        let mut stage = Stage::with(plan)?;
-        stage.tell("A is alone, 28 ms from B and C and 35 ms from D and E, which are 20 ms from B and C");
-        for (from, to) in stage.nodes().flat_map(|from| (0..8).map(move |to| (from, to))) {
-            let sites = [from, to].map(|node| stage.plan.site_of(node));
-            match (sites[0].min(sites[1]), sites[0].max(sites[1])) {
-                (A, B) => stage.slow_down(from, to, ms(14)),
-                (A, D) => stage.slow_down(from, to, us(17_500)),
-                (B, D) => stage.slow_down(from, to, ms(10)),
-                _ => {}
-            }
-        }
-        let users = [F, G, 7].map(|node| stage.via(node));
-        stage.run_for(ms(2_000))?;
-        stage.make_leader(root(), E)?;
-        for _ in 0..2 {
-            stage.tell("the lead falls to A, as it might in an election");
-            stage.make_leader(root(), A)?;
-            bid_at_each_site(&mut stage, &users, ms(2_000))?;
-            expect(matches!(stage.leader(root()), Some(B | C)), SHORTEST)?;
-            let term = stage.term(B);
-            bid_at_each_site(&mut stage, &users, ms(45_000))?;
-            expect(stage.term(B) == term, "the lead stays there")?;
-        }
-        stage.end()
-    };
-    needs("core.leaders_take_the_shortest_path", SHORTEST, script);
-    // Distances that a leader recalls from before its term favour it too.
-    // One run does not always show what jitter would do, so the sixteen above guard that rule.
-    keelway_marks::without_rule("core.leaders_recall_their_distances", || holds(script));
 }

@@ -41,7 +41,7 @@ fn two_committees(nodes: usize) -> Plan {
 
 /// A stage whose roster is open, and is under `roster`. The auction holds the bid "first".
 fn staged(plan: Plan, roster: Prefix) -> Result<Stage, Failure> {
-    let first = std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse::<u64>().expect("a number") << 16);
+    let first = seed() << 16;
     let fits = |seed: &u64| roster.covers(World::new(plan.clone(), *seed, Detail::Nothing).network());
     let mut stage = Stage::seeded(plan.clone(), (first..).find(fits).expect("the seeds never end"))?;
     stage.create(A, &stage.world.roster.clone())?;
