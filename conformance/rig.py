@@ -61,7 +61,7 @@ class Network:
         (self.home / "keys/dev.key").write_text(OWNER.seed)
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]
-        # Whoever listens on the first port of a block keeps other networks off it, also while all its nodes are down.
+        # Listening on its first port keeps other networks off a block, also while all its nodes are down.
         port = urlsplit(self.urls[0]).port or 0
         self.claim = socket.create_server(("127.0.0.1", port - port % BLOCK_PORTS))
 
