@@ -200,6 +200,34 @@ def test_a_worker_gets_its_turn_again_until_it_is_done(network: Network) -> None
             proxy("leave", worker)
 
 
+def test_a_stream_says_why_it_cannot_start(network: Network) -> None:
+    network.cli("ns", "create", "room")
+    backup = network.back_up("room")
+    with running(network) as proxy:
+        assert proxy.fate("write", "room", body=b"lost") == 2
+        cursor = proxy("read", "room", from_="2")["cursor"]
+        network.recover(backup)
+        network.cli("ns", "resume", "room")
+        assert proxy.fate("write", "room", body=b"new") == 3
+        for follow in False, True:
+            answer = proxy.http.get("/v1/ns/room/entries", params={"cursor": cursor, "follow": follow})
+            assert (answer.status_code, "go on from the cursor" in answer.text) == (502, True)
+        network.cli("ns", "trim", "room", "--below", "3")
+        assert "read from 3" in proxy.http.get("/v1/ns/room/entries?from=2").json()["error"]
+
+
+def test_a_worker_stays_while_its_caller_gives_up_each_call(network: Network) -> None:
+    network.cli("ns", "create", "lot")
+    with running(network) as proxy:
+        worker = proxy("join", body={"group": "g", "ns": "lot", "follow": True, "lease_ms": 8000})["worker"]
+        done = {"done": proxy("next_turn", worker, body={})["turn"]}
+        for _ in range(10):
+            with pytest.raises(httpx.TimeoutException):
+                proxy.http.post(f"/v1/workers/{worker}", json=done, timeout=1)
+        assert proxy.fate("write", "lot", body=b"bid") == 2
+        assert proxy("next_turn", worker, body=done)["entries"][-1]["seq"] == 2
+
+
 def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Network) -> None:
     network.cli("ns", "create", "room")
     with running(network) as proxy, ExitStack() as stack, ThreadPoolExecutor(8) as threads:

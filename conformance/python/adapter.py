@@ -105,7 +105,7 @@ class Adapter:
 
     def read_app(self, ns: str, **options: Any) -> Json:
         self.source = self.client.read_app(ns, on_error=self.failed.append, **options)
-        return {}
+        return {"cursor": self.source.cursor}
 
     def join(self, ns: str, lease_ms: int, places: list[str] | None = None, **options: Any) -> Json:
         own = None if places is None else lambda _: places
@@ -131,10 +131,15 @@ class Adapter:
         return {}
 
     def lag(self, key: keelway.Key, ns: str, group: str) -> Json:
-        return {"lag": self.client.lag(group, app=ns, key=key).total}
+        lag = self.client.lag(group, app=ns, key=key)
+        failed = [ns for ns, count in lag.behind.items() if count is None]
+        return {"lag": lag.total, "failed": failed} if failed else {"lag": lag.total}
 
     def seek(self, key: keelway.Key, ns: str, group: str, places: list[str]) -> Json:
-        self.client.seek(group, "\n".join(places), app=ns, key=key)
+        try:
+            self.client.seek(group, "\n".join(places), app=ns, key=key)
+        except ValueError:
+            return {"error": "refused"}
         return {}
 
     def take(self, ns: str, count: int) -> Json:

@@ -8,11 +8,17 @@ create function raise_fences(mine bigint, shares int[]) returns void as $$
     update fences set fence = greatest(fence, mine) where share = any(shares);
 $$ language sql;
 
--- One call is one transaction, so a worker that freezes holds no lock.
-create function book(mine bigint, shares int[], cursors text[], lots text[], seqs bigint[], bidders text[], payloads bytea[])
-returns void as $$ begin
-    if (select bool_and(fence = mine) from (select fence from fences where share = any(shares) order by share for share) held) then
+-- One call is one transaction, so a worker that freezes holds no lock. It books nothing unless the worker's fence
+-- stands, and the `checked` lots have the cursors that it `expected`.
+create function book(
+    mine bigint, shares int[], checked text[], expected text[],
+    cursors text[], lots text[], seqs bigint[], bidders text[], payloads bytea[]
+) returns boolean as $$ begin
+    if (select bool_and(fence = mine) from (select fence from fences where share = any(shares) order by share for share) held)
+        and expected = array(select (select cursor from places where lot = one) from unnest(checked) one) then
         insert into bids select unnest(lots), unnest(seqs), unnest(bidders), unnest(payloads);
         insert into places select left(one, 64), one from unnest(cursors) one on conflict (lot) do update set cursor = excluded.cursor;
+        return true;
     end if;
+    return false;
 end $$ language plpgsql;

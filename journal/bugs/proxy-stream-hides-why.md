@@ -1,12 +1,10 @@
-# A proxy's stream from a trimmed number answers 200, and never names the floor
+# A proxy's stream that cannot start answers 200, and never says why
 
 Scripts: `proxy-stream-hides-why`
-State: open
+State: fixed
 
-A model that tested the clients found it. Every client, the proxy included, promises that a read from a trimmed number fails and names the floor.
+Two models that tested the clients and recovery found it. A stream from a trimmed number, or from a cursor that had diverged, got status 200 and then broke off with no byte. A caller that reconnects did so for ever.
 
-`GET /v1/ns/NS/entries?from=5`, in a namespace that is trimmed below 137, gets status 200 and no byte of a body, and then the connection closes. So does a cursor below the floor, and a cursor of another history. A caller cannot tell this from a broken connection, so one that reconnects does so for ever. It showed in 6 of 6 runs. The control asks `/page`, which answers 403 with the floor, or 502.
+The proxy answered once a read had its head, but both faults show only with the first page. It now reads the first entry before it answers. A stream that fails midway still breaks off, and the next call from that place says why. That costs a stream from a number or a cursor one more round trip.
 
-The proxy's reads are in a group (`crates/keelway/src/commands/proxy/reads.rs:46`), and such a read opens with only a head (`crates/protocol/src/reads.rs:94`). So `stream` has chosen 200 at line 129 before any entry is asked for, and the error later only aborts the body.
-
-A stream that fails midway, as after a revocation or a recovery, gives no reason either. Its caller never gets the decree and the cursor of a `diverged` read.
+The test is `test_a_stream_says_why_it_cannot_start` in `conformance/test_proxy.py`.

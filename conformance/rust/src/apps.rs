@@ -2,14 +2,14 @@
 
 use anyhow::{Context, Result};
 use keelway_client::format::{NsId, SecretKey};
-use keelway_client::{AppReader, Client, Cursor, Group, Read, Start, Turn, Worker};
+use keelway_client::{AppReader, Client, Cursor, Group, GroupError, Read, Start, Turn, Worker};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(serde::Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 pub enum Op {
-    ReadApp { follow: Option<bool>, resume: Option<String> },
+    ReadApp { follow: Option<bool>, resume: Option<String>, start: Option<String> },
     Join { group: String, follow: Option<bool>, lease_ms: u64, places: Option<Vec<Cursor>> },
     Batches { count: usize },
     Leave,
@@ -31,14 +31,19 @@ impl Op {
         open: &mut Option<Batches>,
     ) -> Result<Value> {
         match self {
-            Self::ReadApp { follow, resume } => {
+            Self::ReadApp { follow, resume, start } => {
+                let start = match start.as_deref() {
+                    Some("next") => Start::Next,
+                    Some("last") => Start::Last,
+                    _ => Start::Earliest,
+                };
                 let places =
                     resume.unwrap_or_default().lines().map(str::parse).collect::<Result<Vec<_>, _>>()?;
-                let read = Read {
-                    follow: follow.unwrap_or(false),
-                    ..Read::new(app).key(key?).start(Start::Earliest)
-                };
-                *open = Some(Batches::App(client.read_app(read, places).await?.into()));
+                let read = Read { follow: follow.unwrap_or(false), ..Read::new(app).key(key?).start(start) };
+                let reader = client.read_app(read, places).await?;
+                let cursor = Vec::from_iter(reader.cursors().map(|cursor| cursor.to_string())).join("\n");
+                *open = Some(Batches::App(reader.into()));
+                return Ok(json!({"cursor": cursor}));
             }
             Self::Join { group, follow, lease_ms, places } => {
                 let (follow, lease) = (follow.unwrap_or(false), Duration::from_millis(lease_ms));
@@ -53,12 +58,25 @@ impl Op {
                 }
             }
             Self::Lag { group } => {
-                let all = client.lag(&Group::of_app(group, app, key?)).await?.namespaces;
-                return Ok(
-                    json!({"lag": all.into_iter().map(|(_, seq, last)| Ok(last? - seq)).sum::<Result<u64>>()?}),
+                let lag = client.lag(&Group::of_app(group, app, key?)).await?;
+                let failed = Vec::from_iter(
+                    lag.namespaces.iter().filter(|(.., last)| last.is_err()).map(|(ns, ..)| ns),
                 );
+                let total = lag.total;
+                return Ok(if failed.is_empty() {
+                    json!({"lag": total})
+                } else {
+                    json!({"lag": total, "failed": failed})
+                });
             }
-            Self::Seek { group, places } => client.seek(&Group::of_app(group, app, key?), &places).await?,
+            Self::Seek { group, places } => {
+                match client.seek(&Group::of_app(group, app, key?), &places).await {
+                    Err(GroupError::Usage(_) | GroupError::Place { .. }) => {
+                        return Ok(json!({"error": "refused"}));
+                    }
+                    sought => sought?,
+                }
+            }
         }
         Ok(json!({}))
     }

@@ -55,6 +55,8 @@ pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};
 pub use closing::ClosingWatch;
+#[doc(hidden)]
+pub use group::Tries;
 pub use group::{Claim, Group, GroupError, Lag, Shares, Worker};
 #[doc(hidden)]
 pub use identity::PUBLIC_KEY_DER;

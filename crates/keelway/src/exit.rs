@@ -65,7 +65,7 @@ impl Exit {
                 GroupError::Read(error) => error.into(),
                 GroupError::Write(outcome) => (*outcome).into(),
                 GroupError::Trimmed => Self::NotYet,
-                GroupError::Usage(_) => Self::Usage,
+                GroupError::Usage(_) | GroupError::Place { .. } => Self::Usage,
             }
         } else if let Some(error) = error.downcast_ref::<ExportError>() {
             match error {

@@ -21,7 +21,13 @@ const AHEAD: Hash = Hash([0xff; 32]);
 const AHEAD_TEXT: &str = "ahead";
 
 impl Cursor {
-    pub(crate) fn ahead(ns: NsId, seq: Seq) -> Self {
+    /// The place after entry `seq` of `era`, with no root.
+    pub fn bare(ns: NsId, seq: Seq, era: Era) -> Self {
+        Self { ns, seq, root: None, era }
+    }
+
+    /// The place after entry `seq`, which the log has not reached.
+    pub fn ahead(ns: NsId, seq: Seq) -> Self {
         Self { ns, seq, root: Some(AHEAD), era: 0 }
     }
 

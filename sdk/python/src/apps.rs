@@ -6,6 +6,7 @@ use crate::reader::Entry;
 use crate::session::Session;
 use crate::task::Task;
 use futures::lock::Mutex;
+use keelway_client::format::NsId;
 use keelway_client::{AppReader, Cursor, Group, GroupError, Shares, Trust, Turn, Worker};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
@@ -44,7 +45,9 @@ pub fn group_error(error: GroupError, source: &Subject, trust: &Trust) -> Raised
     match error {
         GroupError::Read(error) => source.error(error, trust),
         GroupError::Write(outcome) => write_error(outcome, None).into(),
-        GroupError::Trimmed | GroupError::Usage(_) => PyValueError::new_err(error.to_string()).into(),
+        GroupError::Trimmed | GroupError::Usage(_) | GroupError::Place { .. } => {
+            PyValueError::new_err(error.to_string()).into()
+        }
     }
 }
 
@@ -69,7 +72,7 @@ impl Lag {
             .map(|(ns, seq, last)| (ns.to_string(), last.ok().map(|last| last.saturating_sub(seq))));
         let behind: BTreeMap<_, _> = counts.filter(|(_, count)| *count != Some(0)).collect();
         let workers = lag.workers.into_iter().map(|(worker, held)| (worker, claim(held))).collect();
-        Self { group: group.to_string(), total: behind.values().flatten().sum(), behind, workers }
+        Self { group: group.to_string(), total: lag.total, behind, workers }
     }
 }
 
@@ -83,13 +86,21 @@ enum Given {
 pub enum Origin {
     App(Box<AppReader>),
     Group(Worker),
-    /// With the last places of an app's reader.
-    Closed(Vec<Cursor>),
+    Closed,
+}
+
+/// A turn stays here until Python has it, so that an interrupt on the way loses nothing.
+#[derive(Default)]
+struct Hand {
+    turn: Option<Turn>,
+    /// An app reader's places before that turn. A group keeps its own.
+    places: Option<BTreeMap<NsId, Cursor>>,
 }
 
 #[pyclass(frozen, module = "keelway._native")]
 pub struct Turns {
     origin: Arc<Mutex<Origin>>,
+    hand: Arc<std::sync::Mutex<Hand>>,
     source: Arc<Subject>,
     closing: CancellationToken,
     session: Arc<Session>,
@@ -97,7 +108,12 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(origin: Origin, source: Subject, session: Arc<Session>) -> Self {
+        let mut hand = Hand::default();
+        if let Origin::App(reader) = &origin {
+            hand.places = Some(reader.cursors().map(|cursor| (cursor.ns, cursor)).collect());
+        }
         Self {
+            hand: Arc::new(hand.into()),
             origin: Arc::new(origin.into()),
             source: source.into(),
             closing: CancellationToken::new(),
@@ -114,16 +130,25 @@ impl Turns {
 
 #[pymethods]
 impl Turns {
-    /// A batch, a claim, one namespace's error, or None at the end.
+    /// A batch, a claim, one namespace's error, or None at the end. Each comes again until it is taken or answered.
     fn next(&self) -> PyResult<Task> {
         let (origin, source, closing) = (self.origin.clone(), self.source.clone(), self.closing.clone());
+        let hand = self.hand.clone();
         self.session.ask(|client| async move {
             let turn = closing.run_until_cancelled(async {
-                match &mut *origin.lock().await {
+                let mut origin = origin.lock().await;
+                if let Some(turn) = &hand.lock().expect("no holder panics").turn {
+                    return Some(Ok(turn.clone()));
+                }
+                let turn = match &mut *origin {
                     Origin::App(reader) => reader.next().await.map(|turn| Ok(turn?)),
                     Origin::Group(worker) => worker.next().await,
-                    Origin::Closed(_) => None,
+                    Origin::Closed => None,
+                };
+                if let Some(Ok(turn @ (Turn::Entries(_) | Turn::Failed(..)))) = &turn {
+                    hand.lock().expect("no holder panics").turn = Some(turn.clone());
                 }
+                turn
             });
             let turn = turn
                 .await
@@ -148,12 +173,22 @@ impl Turns {
         Ok(())
     }
 
-    fn cursors(&self) -> PyResult<Vec<String>> {
-        Ok(match &*self.idle()? {
-            Origin::App(reader) => reader.cursors().map(|cursor| cursor.to_string()).collect(),
-            Origin::Closed(cursors) => cursors.iter().map(Cursor::to_string).collect(),
-            Origin::Group(_) => Vec::new(),
-        })
+    fn __iter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    /// Takes the turn in hand. Nothing else moves a place.
+    fn __next__(&self) -> Option<bool> {
+        let mut hand = self.hand.lock().expect("no holder panics");
+        if let (Turn::Entries(batch), Some(places)) = (hand.turn.take()?, &mut hand.places) {
+            places.extend(batch.cursors.into_iter().map(|cursor| (cursor.ns, cursor)));
+        }
+        Some(true)
+    }
+
+    fn cursors(&self) -> Vec<String> {
+        let hand = self.hand.lock().expect("no holder panics");
+        hand.places.iter().flat_map(BTreeMap::values).map(Cursor::to_string).collect()
     }
 
     /// Ends the turns now. The task leaves the group.
@@ -162,10 +197,8 @@ impl Turns {
         let origin = self.origin.clone();
         Task::new(async move {
             let mut origin = origin.lock().await;
-            match std::mem::replace(&mut *origin, Origin::Closed(Vec::new())) {
-                Origin::App(reader) => *origin = Origin::Closed(reader.cursors().collect()),
-                Origin::Group(worker) => worker.leave().await,
-                closed => *origin = closed,
+            if let Origin::Group(worker) = std::mem::replace(&mut *origin, Origin::Closed) {
+                worker.leave().await;
             }
             PyResult::Ok(())
         })

@@ -62,3 +62,22 @@ def test_an_asynchronous_loop_that_is_interrupted_misses_nothing(reader: Reader)
         assert given == list(range(1, ENTRIES + 1))
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("in_group", [False, True])
+def test_a_batch_that_is_interrupted_on_its_way_comes_again(
+    client: Client, monkeypatch: pytest.MonkeyPatch, in_group: bool
+) -> None:
+    room = client.create("room")
+    client.write(client.create("house"), f'{{"ns": "{room}"}}')
+
+    def interrupt(*_: object) -> None:
+        raise Interrupt
+
+    with client.join("books", app="house") if in_group else client.read_app("house") as batches:
+        with monkeypatch.context() as patch:
+            patch.setattr("keelway._apps._batch", interrupt)
+            with pytest.raises(Interrupt):
+                next(batches)
+        assert f"{room}:1" not in batches.cursor
+        assert [entry.seq for batch in batches for entry in batch.entries] == [1]

@@ -1,15 +1,15 @@
 /**
  * All the namespaces of an app, read as one. The catalog is read beside them, so a follow takes up later ones too.
- * Each keeps its own order and its own place, and one that fails stops no other.
+ * Each keeps its own order and its own place, and one that fails stops no other. Each entry after a place is given,
+ * or its loss is reported.
  */
 
-import { Feed, type Place, printPlace, type Span } from "./feed.js";
+import type { Catalog } from "./app-catalog.js";
+import { after, bare, type From, type Leeway, type Looks, NO_ANSWER, type Resumed } from "./app-starts.js";
+import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
 import { ReadError } from "./outcome.js";
-import type { Access } from "./queries.js";
-import type { Reader } from "./reader.js";
 import { Rota } from "./rota.js";
-import type { Session } from "./session.js";
 
 /** A batch ends with the page that takes it past either of these. */
 const BATCH = { bytes: 4 << 20, namespaces: 2048 };
@@ -17,25 +17,20 @@ const BATCH = { bytes: 4 << 20, namespaces: 2048 };
 const RETRY_MS = { first: 100, longest: 10_000 };
 /** A new namespace is listed before its readers are granted, so a follow reports only this try's failure. */
 const REPORTED_TRY = 5;
-const CAN_PASS: ReadError["code"][] = [
-  "no_namespace",
-  "not_reader",
-  "frozen",
-  "timeout",
-  "busy",
-  "unavailable",
-];
+const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "frozen", ...NO_ANSWER];
 
-/** Verified entries of one or more namespaces, each in its own order. */
+/** Verified entries of one or more namespaces, each in its own order. One with no entries says where reads start. */
 export interface AppBatch {
   entries: Entry[];
-  /** By namespace, the places that they have moved. A start at "last" or "next" is one, and may come with no entries. */
+  /** By namespace, the places that are new or have moved. */
   cursors: Map<string, string>;
 }
 
-export interface Plan extends Pick<Span, "from" | "follow" | "timeoutMs"> {
-  access: Access;
-  onError: (error: ReadError) => void;
+export interface Plan {
+  from: From;
+  follow: boolean;
+  /** `goesOn` says whether the namespace is tried again. */
+  onError: (error: ReadError, goesOn: boolean) => void;
 }
 
 /** One namespace's read. */
@@ -44,16 +39,13 @@ interface Part {
   hasStarted?: boolean;
   timer?: ReturnType<typeof setTimeout>;
   failures: number;
-  /** Few namespaces are trimmed, and looking for a floor would cost each of the others a round trip. */
-  isTrimmed?: boolean;
+  leeway: Leeway | undefined;
+  /** Whether a trim has passed the start, within its leeway. */
+  seeksFloor?: boolean;
 }
 
-/** All of a namespace that comes later is new. */
-export const ofLater = (from: Span["from"]): Span["from"] =>
-  from === "last" || from === "next" ? "earliest" : from;
-
 /** A payload as JSON, or nothing. */
-export function jsonOf(entry: Entry): unknown {
+function jsonOf(entry: Entry): unknown {
   try {
     return JSON.parse(entry.text);
   } catch {
@@ -70,26 +62,33 @@ export function listedBy(entry: Entry): string | undefined {
 export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal */
   readonly rota: Rota;
-  /** Where each namespace starts if it has no place. */
-  private readonly listed = new Map<string, Span["from"]>();
+  /** @internal */
+  places = new Map<string, Place>();
   private covers: (ns: string) => boolean = () => false;
-  private places = new Map<string, Place>();
-  /** The starting places that no batch has given yet. */
-  private readonly starts = new Map<string, string>();
+  /** How many of the catalog's namespaces it has looked at, since the last `seek`. */
+  private met = 0;
+  private leeways = new Map<string, Leeway>();
+  private resumed: Resumed | undefined;
+  /** The namespaces whose places no batch has given yet. A group learns of its starts otherwise, and has none. */
+  private untold: Set<string> | undefined;
+  /** Whether those are given without waiting for entries. */
+  private tellsAtOnce = false;
+  /** The starts that have moved, and that no entry is there to bring to the consumer. */
+  private readonly starts = new Map<string, Place>();
   private readonly parts = new Map<string, Part>();
   private readonly running = new Set<Part>();
-  private catalog: Reader | undefined;
   private failure: Error | undefined;
+  private isClosed = false;
 
-  /** @internal It reads nothing before `seek`. A namespace in place of a catalog stands for an app of just that. */
+  /** @internal It reads nothing before `begin` or `seek`. */
   constructor(
-    private readonly session: Session,
+    private readonly looks: Looks,
     private readonly plan: Plan,
-    source: string | { catalog: Reader; size: number },
+    /** @internal */
+    readonly catalog: Catalog,
   ) {
-    this.rota = new Rota(session.budget);
-    if (typeof source === "string") this.listed.set(source, plan.from);
-    else void this.list((this.catalog = source.catalog), source.size);
+    this.rota = new Rota(looks.session.budget);
+    catalog.heard = () => this.rota.wake();
   }
 
   /** Leaving the loop closes the reader. */
@@ -106,57 +105,83 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
   }
 
-  /** Text for `resume`, with a line for each namespace that has a place. */
+  /** Text for `resume`, with a line for each namespace and for the catalog. */
   cursor(): string {
     return [...this.places].map(([ns, place]) => printPlace(ns, place)).join("\n");
   }
 
   /** Ends the loop, even while it waits. */
   close(): void {
-    this.catalog?.close();
-    this.seek(() => false, new Map());
+    this.isClosed = true;
+    this.catalog.close();
+    for (const part of this.running) this.stop(part);
     this.rota.wake();
   }
 
-  /** @internal */
+  /** @internal It holds only just after `take` has given nothing. */
   get isDone(): boolean {
-    return !this.catalog && this.running.size === 0 && !this.failure;
+    return this.isClosed || (!this.catalog.isOpen && this.running.size === 0);
+  }
+
+  /** @internal Reads the whole app. Unless these places show that it has begun, it fixes the starts that they lack. */
+  async begin(places: Map<string, Place>): Promise<void> {
+    const { catalog, looks, plan } = this;
+    const lacking = places.has(catalog.ns) ? [] : catalog.listed.filter((ns) => !places.has(ns));
+    const starts = new Map(
+      (await looks.starts(plan.from, lacking, catalog.time)).map((one) => [one.ns, one]),
+    );
+    for (const { ns, place } of starts.values()) places.set(ns, place);
+    [this.untold, this.tellsAtOnce] = [new Set(lacking), plan.from !== "earliest"];
+    this.seek(() => true, places, starts, undefined);
   }
 
   /** @internal Goes on in the namespaces that it `covers`, from these places. A follow that is already there is kept. */
-  seek(covers: (ns: string) => boolean, places: Map<string, Place>): void {
+  seek(
+    covers: (ns: string) => boolean,
+    places: Map<string, Place>,
+    leeways: Map<string, Leeway>,
+    resumed: Resumed | undefined,
+  ): void {
     const printed = (ns: string, place: Place | undefined) => place && printPlace(ns, place);
     for (const [ns, part] of this.parts) {
       if (this.plan.follow && covers(ns) && printed(ns, places.get(ns)) === printed(ns, this.places.get(ns)))
         continue;
       this.stop(part);
       this.parts.delete(ns);
+      this.starts.delete(ns);
     }
-    [this.covers, this.places] = [
-      covers,
-      new Map([...this.places].filter(([ns]) => !covers(ns)).concat([...places])),
-    ];
-    for (const ns of this.listed.keys()) this.open(ns);
+    this.places = new Map([...places].filter(([ns]) => covers(ns)));
+    [this.covers, this.leeways, this.resumed, this.met] = [covers, leeways, resumed, 0];
+    const loss = this.catalog.loss(this.places.get(this.catalog.ns));
+    if (loss) this.report(loss, false);
+    this.meetListed();
+    for (const [ns, place] of this.places) if (this.catalog.covers(ns, place)) this.open(ns);
   }
 
   /** @internal All that has come. */
   take(): AppBatch | undefined {
-    if (this.failure) throw this.failure;
-    const [pages, cursors] = [[] as Entry[][], new Map(this.starts)];
+    if (this.isClosed) return undefined;
+    if ((this.failure ??= this.catalog.failure)) throw this.failure;
+    this.meetListed();
+    const [pages, moved] = [[] as Entry[][], new Map(this.starts)];
     this.starts.clear();
     for (
       let feed, bytes = 0;
-      bytes < BATCH.bytes && cursors.size < BATCH.namespaces && (feed = this.rota.next());
+      bytes < BATCH.bytes && moved.size < BATCH.namespaces && (feed = this.rota.next());
     ) {
       const [{ ns }, part] = [feed, this.parts.get(feed.ns)];
       if (part?.feed !== feed || !part.hasStarted) continue;
       try {
         const batch = feed.next();
         if (batch) {
+          // A feed from `earliest` may move until its first entry.
+          const floor = batch.entries[0]!.seq;
+          if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
+            throw new ReadError("trimmed", ns, { floor });
           pages.push(batch.entries);
           bytes += batch.page.bytes;
-          this.places.set(ns, feed.place);
-          cursors.set(ns, printPlace(ns, feed.place));
+          moved.set(ns, feed.place);
+          part.leeway = undefined;
           this.rota.wake(feed);
         } else if (feed.isDone) {
           this.stop(part);
@@ -165,54 +190,67 @@ export class AppReader implements AsyncIterable<AppBatch> {
         this.failed(ns, part, error as Error);
       }
     }
-    if (cursors.size > 0) return { entries: pages.flat(), cursors };
-    return this.failure && this.take();
+    if (moved.size === 0 && !this.tellsAtOnce) return this.failure && this.take();
+    for (const [ns, place] of moved) this.places.set(ns, place);
+    const told = [...moved.keys(), ...(this.untold ?? [])];
+    this.untold?.clear();
+    this.tellsAtOnce = false;
+    return {
+      entries: pages.flat(),
+      cursors: new Map(told.map((ns) => [ns, printPlace(ns, this.places.get(ns)!)])),
+    };
   }
 
-  private async list(catalog: Reader, sizeAtStart: number): Promise<void> {
-    try {
-      for await (const entries of catalog.batches()) {
-        for (const entry of entries) {
-          const ns = listedBy(entry);
-          if (ns === undefined || this.listed.has(ns)) continue;
-          this.listed.set(ns, entry.seq <= sizeAtStart ? this.plan.from : ofLater(this.plan.from));
-          this.open(ns);
-        }
+  /** Gives each newly listed namespace a place, and only then moves the catalog's. */
+  private meetListed(): void {
+    const { catalog, places, untold } = this;
+    for (const ns of catalog.listed.slice(this.met).filter(this.covers)) {
+      if (!places.has(ns) || (ns === catalog.ns && places.get(ns)!.isAhead)) {
+        places.set(ns, bare(0));
+        untold?.add(ns);
       }
-    } catch (error) {
-      this.failure = error as Error;
+      this.open(ns);
     }
-    this.catalog = undefined;
-    this.rota.wake();
+    this.met = catalog.listed.length;
+    const mark = catalog.nextMark(places.get(catalog.ns));
+    if (untold && mark) {
+      places.set(catalog.ns, mark);
+      untold.add(catalog.ns);
+    }
   }
 
   private open(ns: string): void {
-    if (!this.covers(ns) || this.parts.has(ns)) return;
-    const part = { failures: 0 };
+    if (this.parts.has(ns)) return;
+    const part = { failures: 0, leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns) };
+    this.leeways.delete(ns);
     this.parts.set(ns, part);
-    this.start(ns, part);
+    void this.start(ns, part);
   }
 
-  private start(ns: string, part: Part): void {
-    const { access, follow, timeoutMs } = this.plan;
-    const [place, start] = [this.places.get(ns), this.listed.get(ns)!];
-    const from = place ?? (start === "earliest" && !part.isTrimmed ? { seq: 0, root: undefined } : start);
-    const floor = place && !place.isAhead ? { era: place.era!, size: place.seq } : undefined;
-    const span = { from, floor, to: Infinity, follow, wait: false, timeoutMs };
-    const feed = new Feed(this.session.queries, ns, access, span, this.rota);
-    this.running.add(Object.assign(part, { feed, hasStarted: false }));
-    feed.start().then(
-      () => {
-        if (part.feed !== feed) return;
-        if (from === "last" || from === "next") {
-          this.places.set(ns, feed.place);
-          this.starts.set(ns, printPlace(ns, feed.place));
-        }
-        Object.assign(part, { hasStarted: true, failures: 0 });
-        this.rota.wake(feed);
-      },
-      (error: Error) => part.feed === feed && this.failed(ns, part, error),
-    );
+  private async start(ns: string, part: Part): Promise<void> {
+    const [{ looks, plan }, { leeway }, place] = [this, part, this.places.get(ns)!];
+    this.running.add(part);
+    try {
+      let start = after(place);
+      if (leeway?.asOf !== undefined)
+        start = { from: bare(await looks.seqAsOf(plan.from, ns, leeway.asOf)), floor: undefined };
+      else if (leeway && part.seeksFloor) start = { from: "earliest", floor: undefined };
+      else await looks.checkNotRewound(ns, place, this.resumed);
+      if (!this.running.has(part)) return;
+      const span = { ...start, to: Infinity, follow: plan.follow, wait: false, timeoutMs: looks.timeoutMs };
+      const feed = new Feed(looks.session.queries, ns, looks.access, span, this.rota);
+      Object.assign(part, { feed, hasStarted: false });
+      await feed.start();
+      if (!this.running.has(part)) return;
+      const { seq } = feed.place;
+      if (start.from === "earliest" && seq > leeway!.older)
+        throw new ReadError("trimmed", ns, { floor: seq + 1 });
+      if (seq !== place.seq) this.starts.set(ns, feed.place);
+      Object.assign(part, { hasStarted: true, failures: 0 });
+      this.rota.wake(feed);
+    } catch (error) {
+      if (this.running.has(part)) this.failed(ns, part, error as Error);
+    }
   }
 
   private stop(part: Part): void {
@@ -227,23 +265,22 @@ export class AppReader implements AsyncIterable<AppBatch> {
     this.rota.wake();
     if (!(error instanceof ReadError) || error.code === "stopped") return void (this.failure = error);
     if (error.code === "deleted") return;
-    if (
-      error.code === "trimmed" &&
-      !this.places.has(ns) &&
-      this.listed.get(ns) === "earliest" &&
-      !part.isTrimmed
-    )
-      return this.start(ns, Object.assign(part, { isTrimmed: true }));
+    if (error.code === "trimmed" && part.leeway && error.floor! - 1 <= part.leeway.older && !part.seeksFloor)
+      return void this.start(ns, Object.assign(part, { seeksFloor: true }));
     const goesOn = this.plan.follow && CAN_PASS.includes(error.code);
     if (goesOn) {
       const waitMs = Math.min(RETRY_MS.first * 2 ** part.failures++, RETRY_MS.longest);
-      part.timer = setTimeout(() => this.start(ns, part), waitMs);
+      part.timer = setTimeout(() => void this.start(ns, part), waitMs);
       this.running.add(part);
     }
+    // One that is listed and not created yet is no failure.
+    if (error.code !== "no_namespace" && (!goesOn || part.failures === REPORTED_TRY))
+      this.report(error, goesOn);
+  }
+
+  private report(error: ReadError, goesOn: boolean): void {
     try {
-      // A namespace that is listed and not created yet will all be new.
-      if (error.code === "no_namespace") this.listed.set(ns, ofLater(this.listed.get(ns)!));
-      else if (!goesOn || part.failures === REPORTED_TRY) this.plan.onError(error);
+      this.plan.onError(error, goesOn);
     } catch (thrown) {
       this.failure = thrown as Error;
     }

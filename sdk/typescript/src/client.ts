@@ -1,6 +1,8 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
-import { AppReader, ofLater, type Plan } from "./app-reader.js";
+import { Catalog, type Source } from "./app-catalog.js";
+import { AppReader } from "./app-reader.js";
+import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
@@ -13,7 +15,9 @@ import { type Action, type Change, FirstPolicy, type Grants, type Invitation } f
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
-import { GroupLog, type Lag } from "./group/log.js";
+import { GroupLog } from "./group/log.js";
+import { begin, type Lag, lagOf, seek } from "./group/places.js";
+import { persist } from "./group/tries.js";
 import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
 import type { Draft, Lane } from "./lane.js";
@@ -86,7 +90,7 @@ export interface ReadOptions extends AccessOptions {
 }
 
 export interface AppOptions extends Pick<ReadOptions, "key" | "timeoutMs" | "follow" | "resume"> {
-  /** Where a namespace with no place starts. `last` and `next` hold only for those that are listed now, and only without `resume`. */
+  /** Where the first read, with no `resume`, starts in each namespace. All of a later namespace is new. */
   from?: "earliest" | "last" | "next";
   /** Is told of each namespace that cannot be read. The default is `console.warn`. If it throws, the loop does. */
   onError?: (error: ReadError) => void;
@@ -284,8 +288,7 @@ export class Client {
     const given = parseCursor(resume, "the cursor");
     const places = kept ? parseCursor(new TextDecoder().decode(kept), keptIn!.name) : given;
     // A recovery's cursor is the way on from a saved one that has diverged.
-    for (const [id, place] of given)
-      if (place.era! > (places.get(id)?.era ?? Infinity)) places.set(id, place);
+    for (const [id, place] of given) if (place.era! > (places.get(id)?.era ?? -1)) places.set(id, place);
     const start = typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
     const spans = new Map<string, Span>();
     for (const id of [ns].flat().map((ns) => this.id(ns))) {
@@ -304,14 +307,11 @@ export class Client {
 
   /** Reads every namespace that an app's catalog lists, in batches. A follow takes up later ones too. */
   async readApp(app: string, options: AppOptions = {}): Promise<AppReader> {
-    const [places, { from = "earliest" }] = [parseCursor(options.resume ?? "", "the cursor"), options];
-    const reader = await this.appReader(
-      { ns: this.id(app), isApp: true },
-      options,
-      places.size > 0 ? ofLater(from) : from,
+    const places = parseCursor(options.resume ?? "", "the cursor");
+    const from = places.size > 0 ? "earliest" : options.from;
+    return this.appReader({ ns: this.id(app), isApp: true }, { ...options, from }, (reader) =>
+      reader.begin(places),
     );
-    reader.seek(() => true, places);
-    return reader;
   }
 
   /** Joins a group of workers, which share what it reads. `group` is a name, or the ID of another key's group. */
@@ -319,25 +319,26 @@ export class Client {
     const { follow = false, leaseMs = LEASE_MS.usual, places } = options;
     if (!(LEASE_MS.least <= leaseMs && leaseMs <= LEASE_MS.most))
       throw new RangeError("a lease is from 1 second to 1 hour, in milliseconds");
-    const log = this.groupLog(group, options);
-    const reader = await this.appReader(log.source, options, "earliest");
-    try {
-      await log.create();
-    } catch (error) {
-      reader.close();
-      throw error;
-    }
-    return new Worker(log, reader, { follow, leaseMs: Math.round(leaseMs), places });
+    const [log, source] = this.groupLog(group, options);
+    const patience = { follow, timeoutMs: this.timeout({}) };
+    const reader = await persist(patience, () =>
+      this.appReader(source, { ...options, from: "earliest" }, ({ catalog }) =>
+        begin(log, catalog, this.looks(options)),
+      ),
+    );
+    return new Worker(log, reader, { ...patience, leaseMs: Math.round(leaseMs), places });
   }
 
-  /** Compares a group's places with its namespaces' heads. */
-  lag(group: string, options: GroupOptions): Promise<Lag> {
-    return this.groupLog(group, options).lag();
+  /** Compares a group's places with its namespaces' logs. */
+  async lag(group: string, options: GroupOptions): Promise<Lag> {
+    const [log, source] = this.groupLog(group, options);
+    return lagOf(log, await Catalog.open(this, source, { key: options.key }), this.looks(options));
   }
 
   /** Moves a group to a cursor's places, as it must after a trim or a recovery has passed one. Every worker claims anew. */
-  seek(group: string, cursor: string, options: GroupOptions): Promise<void> {
-    return this.groupLog(group, options).seek(cursor);
+  async seek(group: string, cursor: string, options: GroupOptions): Promise<void> {
+    const [[log, source], places] = [this.groupLog(group, options), parseCursor(cursor, "the cursor")];
+    return seek(log, await Catalog.open(this, source, { key: options.key }), this.looks(options), places);
   }
 
   /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
@@ -389,29 +390,35 @@ export class Client {
     this.session.close();
   }
 
-  private groupLog(group: string, options: GroupOptions): GroupLog {
-    const ns = this.id("app" in options ? options.app : options.ns);
-    return new GroupLog(this, group, { ns, isApp: "app" in options }, this.signer(options));
+  private groupLog(group: string, options: GroupOptions): [GroupLog, Source] {
+    const source = { ns: this.id("app" in options ? options.app : options.ns), isApp: "app" in options };
+    return [new GroupLog(this, group, source, this.signer(options)), source];
+  }
+
+  private looks(options: AccessOptions): Looks {
+    return new Looks(this.session, this.access(options), this.timeout(options));
   }
 
   private async appReader(
-    { ns, isApp }: GroupLog["source"],
+    source: Source,
     options: AppOptions,
-    from: Plan["from"],
+    prepare: (reader: AppReader) => Promise<void>,
   ): Promise<AppReader> {
-    const { key, timeoutMs, follow = false } = options;
-    const { lastSeq: size } = await this.head(ns, options);
-    if (size === 0) throw new ReadError("no_namespace", ns);
-    const onError = (error: ReadError) => {
+    const { from = "earliest", follow = false } = options;
+    const onError = (error: ReadError, goesOn: boolean) => {
       // With no others to go on with, that is the end.
-      if (!isApp) throw error;
+      if (!source.isApp && !goesOn) throw error;
       (options.onError ?? console.warn)(error);
     };
-    const plan = { from, follow, onError, access: this.access(options), timeoutMs: this.timeout(options) };
-    const source = isApp
-      ? { catalog: await this.read(ns, { key, timeoutMs, follow, from: "earliest" }), size }
-      : ns;
-    return new AppReader(this.session, plan, source);
+    const catalog = await Catalog.open(this, source, options);
+    const reader = new AppReader(this.looks(options), { from, follow, onError }, catalog);
+    try {
+      await prepare(reader);
+    } catch (error) {
+      reader.close();
+      throw error;
+    }
+    return reader;
   }
 
   private async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {

@@ -21,7 +21,7 @@ export type { Settings } from "./format/settings.js";
 export type { Change, Decree, Grants, NodeInfo, Owners, Rate, Role, Write } from "./format/types.js";
 export type { Signer } from "./format/write.js";
 export { type Claim, shareOf } from "./group/ledger.js";
-export type { Lag } from "./group/log.js";
+export type { Lag } from "./group/places.js";
 export type { Worker, WorkerBatch } from "./group/worker.js";
 export { invite, Key, type Terms, token } from "./key.js";
 export type { Status } from "./link.js";

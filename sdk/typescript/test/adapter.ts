@@ -109,9 +109,10 @@ const ops: Record<string, (call: Call) => unknown> = {
     const written = await client.write(ns, Buffer.from(data, "hex"), { key });
     return { receipt: hex((await client.receipt(written, { key }))!) };
   },
-  async read_app({ ns, key, follow, resume }: Call) {
-    batches = (await client.readApp(ns, { key, follow, resume, onError }))[Symbol.asyncIterator]();
-    return {};
+  async read_app({ ns, key, follow, resume, start }: Call) {
+    const reader = await client.readApp(ns, { key, follow, resume, from: start as "last" | "next", onError });
+    batches = reader[Symbol.asyncIterator]();
+    return { cursor: reader.cursor() };
   },
   async join({ ns: app, group, key, follow, lease_ms: leaseMs, places }: Call) {
     const worker = await client.join(group, {
@@ -136,11 +137,20 @@ const ops: Record<string, (call: Call) => unknown> = {
     return { entries, cursors: [...cursors.values()], claim, failed: failed.splice(0) };
   },
   leave: async () => (await batches.return!(), {}),
-  lag: async ({ ns: app, group, key }: Call) => ({ lag: (await client.lag(group, { app, key })).total }),
-  seek: async ({ ns: app, group, key, places }: Call) => (
-    await client.seek(group, places!.join("\n"), { app, key }),
-    {}
-  ),
+  async lag({ ns: app, group, key }: Call) {
+    const { total, behind } = await client.lag(group, { app, key });
+    const failed = [...behind.keys()].filter((ns) => behind.get(ns) instanceof Error);
+    return { lag: total, failed: failed.length > 0 ? failed : undefined };
+  },
+  async seek({ ns: app, group, key, places }: Call) {
+    try {
+      await client.seek(group, places!.join("\n"), { app, key });
+      return {};
+    } catch (error) {
+      if (error instanceof RangeError || error instanceof TypeError) return { error: "refused" };
+      throw error;
+    }
+  },
   async take({ ns, count }: Call) {
     const { reader, entries } = readers.get(ns)!;
     const taken = [];

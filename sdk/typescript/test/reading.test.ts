@@ -163,6 +163,16 @@ test("a cursor that is saved from a shorter list keeps the other namespaces' pla
   assert.deepEqual(await book(lots), ["second"]);
 });
 
+test("`resume` holds for a namespace that the saved cursor lacks", async (t) => {
+  const bus = await client(t, { store: memoryStore() });
+  const [old, taken] = await Promise.all(["a", "b"].map((name) => bus.create(`${t.name} ${name}`)));
+  await (await bus.read(old!, { savedAs: "ledger" })).save();
+  const resume = `${taken}:${saved(await bus.write(taken!, "booked"))}`;
+  saved(await bus.write(taken!, "owed"));
+  for (const from of [undefined, "next"] as const)
+    assert.deepEqual(await texts(bus.read([old!, taken!], { savedAs: "ledger", resume, from })), ["owed"]);
+});
+
 test("readers that save under one name at once keep each other's places", async (t) => {
   const store = memoryStore();
   const bus = await client(t, { store });

@@ -2,58 +2,17 @@
 //!
 //! It depends only on the entries and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
 
-use super::{Claim, Shares};
-use keelway_format::{Action, Era, NsId, Seq, Time};
+use super::{Claim, Shares, record::Record};
+use crate::app_reader::Resumed;
+use keelway_format::{Era, NsId, Seq, Time};
 use keelway_protocol::Cursor;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// This many cursors fit one payload.
-pub(super) const PLACES_PER_RECORD: usize = 4096;
+/// This many cursors fit one payload, and so do as many starts with their sizes.
+pub(super) const PLACES_PER_RECORD: usize = 2048;
 /// A fence has its era above this many bits.
 const SEQ_BITS: u32 = 40;
-
-/// The payload of a group's entry. Any other payload is passed over.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "op", rename_all = "snake_case")]
-pub(super) enum Record {
-    /// Ends the worker's last claim. It gets those of the shares that nobody else holds.
-    Claim {
-        worker: String,
-        lease_ms: u32,
-        shares: Shares,
-    },
-    /// Renews the lease and saves places, if the claim still stands. It is `done` if nobody need wait for its shares.
-    Save {
-        worker: String,
-        fence: u64,
-        places: Vec<Cursor>,
-        done: bool,
-    },
-    Leave {
-        worker: String,
-    },
-    /// Sets places, and ends every claim.
-    Seek {
-        places: Vec<Cursor>,
-    },
-    /// One of the `parts` that together are the ledger after entry `at`.
-    Snapshot {
-        at: Seq,
-        part: usize,
-        parts: usize,
-        workers: BTreeMap<String, Member>,
-        done_at: Vec<Seq>,
-        era: Era,
-        places: Vec<Cursor>,
-    },
-}
-
-impl Record {
-    pub fn action(&self) -> Action {
-        Action::data(serde_json::to_vec(self).expect("a record is JSON"))
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Member {
@@ -76,32 +35,52 @@ pub(super) struct Ledger {
     pub seq: Seq,
     /// That of the last `Resume`.
     pub era: Era,
+    /// That one's time, or 0 if the log had no record before it.
+    resumed_at: u64,
+    /// The last claim of a worker that had none.
+    pub last_join: Seq,
+    /// Whether the last worker to claim keeps its own places, of which these are then only copies.
+    pub has_own_places: bool,
     workers: BTreeMap<String, Member>,
-    /// For each share, the last entry that called it done.
+    /// For each share, the entry as of which it was last called done.
     done_at: [Seq; Shares::COUNT as usize],
     places: BTreeMap<NsId, Cursor>,
+    /// For each start that may still move past a trim, the last entry from before the group.
+    older: BTreeMap<NsId, Seq>,
 }
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self { seq: 0, era: 0, workers: BTreeMap::new(), done_at: [0; _], places: BTreeMap::new() }
+        let (seq, era, resumed_at, last_join, has_own_places, workers, places, older) = Default::default();
+        Self { seq, era, resumed_at, last_join, has_own_places, workers, done_at: [0; _], places, older }
     }
 }
 
 impl Ledger {
     pub fn take(&mut self, seq: Seq, time: Time, record: Option<Record>) {
         self.seq = seq;
-        self.workers.retain(|_, member| member.until > time.0);
+        self.drop_workers(|_, member| member.until <= time.0);
         match record {
-            Some(Record::Claim { worker, lease_ms, shares }) => {
-                self.workers.remove(&worker);
+            Some(Record::Begin { places, sizes }) => {
+                for start in places {
+                    self.places.entry(start.ns).or_insert_with(|| {
+                        self.older.extend(sizes.get(&start.ns.to_string()).map(|size| (start.ns, *size)));
+                        start
+                    });
+                }
+            }
+            Some(Record::Claim { worker, lease_ms, shares, own_places }) => {
+                if self.workers.remove(&worker).is_none() {
+                    self.last_join = seq;
+                }
+                self.has_own_places = own_places;
                 let (shares, fence) = (self.unheld(shares), (u64::from(self.era) << SEQ_BITS) + seq);
                 self.workers.insert(
                     worker,
                     Member { fence, shares, lease_ms, until: time.plus_ms(lease_ms.into()).0 },
                 );
             }
-            Some(Record::Save { worker, fence, places, done }) => {
+            Some(Record::Save { worker, fence, places, done, as_of }) => {
                 let Some(member) = self.workers.get_mut(&worker).filter(|member| member.fence == fence)
                 else {
                     return;
@@ -110,15 +89,15 @@ impl Ledger {
                 let shares = member.shares;
                 self.set_places(places.into_iter().filter(|cursor| shares.covers(cursor.ns)));
                 // Those that it owes to a newcomer are for that one to finish, from its own places.
-                let due = self.due(&worker);
+                let (due, at) = (self.due(&worker), if as_of > 0 { as_of } else { seq });
                 shares
                     .iter()
                     .filter(|share| done && due.iter().any(|kept| kept == *share))
-                    .for_each(|share| self.done_at[usize::from(share)] = seq);
+                    .for_each(|share| self.done_at[usize::from(share)] = at);
             }
-            Some(Record::Leave { worker }) => drop(self.workers.remove(&worker)),
+            Some(Record::Leave { worker }) => self.drop_workers(|one, _| *one == worker),
             Some(Record::Seek { places }) => {
-                self.workers.clear();
+                self.drop_workers(|_, _| true);
                 self.set_places(places);
             }
             Some(Record::Snapshot { .. }) | None => {}
@@ -126,7 +105,35 @@ impl Ledger {
     }
 
     fn set_places(&mut self, places: impl IntoIterator<Item = Cursor>) {
-        self.places.extend(places.into_iter().map(|cursor| (cursor.ns, cursor)));
+        for cursor in places {
+            self.places.insert(cursor.ns, cursor);
+            self.older.remove(&cursor.ns);
+        }
+    }
+
+    /// One that goes may have failed with a first batch in hand, so no start moves after that.
+    fn drop_workers(&mut self, goes: impl Fn(&String, &mut Member) -> bool) {
+        if self.workers.extract_if(.., goes).count() > 0 {
+            self.older.clear();
+        }
+    }
+
+    /// Takes a `Resume`. A new group has one as its second entry, and has lost nothing.
+    pub fn resume(&mut self, seq: Seq, time: Time, era: Era) {
+        if era > self.era {
+            (self.era, self.resumed_at) = (era, if seq > 2 { time.0 } else { 0 });
+            self.older.clear();
+        }
+    }
+
+    /// The recovery that may have taken commits with it. Places that are kept elsewhere did not go back.
+    pub fn doubted(&self) -> Resumed {
+        let may_have_lost = self.resumed_at > 0 && !self.has_own_places;
+        if may_have_lost { Resumed { era: self.era, time: self.resumed_at } } else { Resumed::default() }
+    }
+
+    pub fn older(&self) -> &BTreeMap<NsId, Seq> {
+        &self.older
     }
 
     fn unheld(&self, shares: Shares) -> Shares {
@@ -160,9 +167,9 @@ impl Ledger {
         self.workers.keys().next().is_some_and(|first| first == worker)
     }
 
-    /// Whether every share has been called done after entry `seq`.
+    /// Whether every share has been called done as of entry `seq`.
     pub fn is_done_since(&self, seq: Seq) -> bool {
-        self.done_at.iter().all(|at| *at > seq)
+        self.done_at.iter().all(|at| *at >= seq)
     }
 
     /// What a worker should hold now. Each keeps its shares up to an even part, and they fill up from the free ones
@@ -184,7 +191,19 @@ impl Ledger {
         let part = |part| {
             let (workers, done_at) = (self.workers.clone(), self.done_at.into());
             let places = places.by_ref().take(PLACES_PER_RECORD).collect();
-            Record::Snapshot { at: self.seq, part, parts, workers, done_at, era: self.era, places }
+            let Self { seq: at, era, resumed_at, last_join, has_own_places: own_places, .. } = *self;
+            Record::Snapshot {
+                at,
+                part,
+                parts,
+                workers,
+                done_at,
+                era,
+                resumed_at,
+                last_join,
+                own_places,
+                places,
+            }
         };
         (0..parts).map(part).collect()
     }
@@ -193,12 +212,26 @@ impl Ledger {
     pub fn restore<'a>(seq: Seq, records: impl Iterator<Item = &'a Record>) -> Option<Self> {
         let (mut ledger, mut found) = (Self { seq, ..Self::default() }, std::collections::BTreeSet::new());
         for record in records {
-            let Record::Snapshot { at, part, parts, workers, done_at, era, places } = record else {
+            let Record::Snapshot {
+                at,
+                part,
+                parts,
+                workers,
+                done_at,
+                era,
+                resumed_at,
+                last_join,
+                own_places,
+                places,
+            } = record
+            else {
                 continue;
             };
             if *at == seq && found.insert(*part) {
                 (ledger.workers, ledger.done_at, ledger.era) =
                     (workers.clone(), done_at[..].try_into().ok()?, *era);
+                (ledger.resumed_at, ledger.last_join, ledger.has_own_places) =
+                    (*resumed_at, *last_join, *own_places);
                 ledger.set_places(places.iter().copied());
                 if found.len() == *parts {
                     return Some(ledger);
@@ -217,21 +250,52 @@ mod tests {
     fn cursor(number: u16, seq: Seq) -> Cursor {
         let mut ns = NsId::default();
         ns.0[30..].copy_from_slice(&number.to_be_bytes());
-        Cursor { ns, seq, root: None, era: 0 }
+        Cursor::bare(ns, seq, 0)
     }
 
     fn claim(ledger: &mut Ledger, worker: &str, shares: Shares, time: u64) -> Claim {
         ledger.take(
             ledger.seq + 1,
             Time(time),
-            Some(Record::Claim { worker: worker.into(), lease_ms: 100, shares }),
+            Some(Record::Claim { worker: worker.into(), lease_ms: 100, shares, own_places: false }),
         );
         ledger.claim(worker).unwrap()
     }
 
     fn save(ledger: &mut Ledger, worker: &str, claim: Claim, places: Vec<Cursor>, time: u64) {
-        let record = Record::Save { worker: worker.into(), fence: claim.fence, places, done: false };
+        let record =
+            Record::Save { worker: worker.into(), fence: claim.fence, places, done: false, as_of: 0 };
         ledger.take(ledger.seq + 1, Time(time), Some(record));
+    }
+
+    #[test]
+    fn the_vectors_add_up_to_their_states() {
+        use serde_json::{Value, json};
+        let cases: Vec<Value> =
+            serde_json::from_str(include_str!("../../../../vectors/groups.json")).unwrap();
+        for case in cases {
+            let mut ledger = Ledger::default();
+            for (seq, entry) in (1..).zip(case["entries"].as_array().unwrap()) {
+                let time = Time(entry["time"].as_u64().unwrap());
+                if let Some(era) = entry["resume"].as_u64() {
+                    ledger.resume(seq, time, era as Era);
+                }
+                ledger.take(
+                    seq,
+                    time,
+                    entry["payload"].as_str().and_then(|text| Record::parse(text.as_bytes())),
+                );
+            }
+            let state = json!({
+                "fences": BTreeMap::from_iter(ledger.workers.iter().map(|(worker, member)| (worker, member.fence))),
+                "places": Vec::from_iter(ledger.places()),
+                "older": ledger.older,
+                "last_join": ledger.last_join,
+                "done_at": ledger.done_at[1],
+                "doubted_era": ledger.doubted().era,
+            });
+            assert_eq!(state, case["state"], "{}", case["name"]);
+        }
     }
 
     #[test]
@@ -286,7 +350,7 @@ mod tests {
             let sent = |record: &Record| {
                 let payload = serde_json::to_vec(record).unwrap();
                 assert!(payload.len() <= keelway_format::limits::PAYLOAD_BYTES);
-                serde_json::from_slice(&payload).unwrap()
+                Record::parse(&payload).unwrap()
             };
             let parts: Vec<Record> = ledger.snapshot().iter().map(sent).collect();
             assert_eq!(Ledger::restore(2, parts.iter().rev()), Some(ledger));
@@ -301,9 +365,13 @@ mod tests {
     fn a_worker_does_not_call_done_the_shares_that_it_owes_a_newcomer() {
         let mut ledger = Ledger::default();
         for (seq, worker, shares) in [(1, "a", Shares::ALL), (2, "b", Shares::NONE)] {
-            ledger.take(seq, Time(0), Some(Record::Claim { worker: worker.into(), lease_ms: 1000, shares }));
+            ledger.take(
+                seq,
+                Time(0),
+                Some(Record::Claim { worker: worker.into(), lease_ms: 1000, shares, own_places: false }),
+            );
         }
-        let save = Record::Save { worker: "a".into(), fence: 1, places: Vec::new(), done: true };
+        let save = Record::Save { worker: "a".into(), fence: 1, places: Vec::new(), done: true, as_of: 0 };
         ledger.take(3, Time(0), Some(save));
         assert_eq!(ledger.done_at.iter().filter(|at| **at == 3).count(), 32);
     }

@@ -4,23 +4,26 @@
 //! works out from that log alone who holds what. A claim's number is its fence: every later claim has a higher one.
 
 mod ledger;
+mod log;
+mod places;
+mod record;
 mod seat;
 mod shares;
+mod tries;
 
+pub use places::Lag;
 pub use shares::Shares;
+pub use tries::Tries;
 
-use crate::app_reader::{AppReader, Turn};
+use crate::app_reader::{AppReader, Catalog, Leeway, Turn};
 use crate::client::Client;
-use futures::{StreamExt, stream};
-use keelway_format::{Action, NsId, SecretKey, Seq};
-use keelway_protocol::{Access, Cursor, Draft, Outcome, Read, ReadError};
-use ledger::Record;
-use seat::{Ask, Log, Seat};
+use keelway_format::{Action, NotYet, NsId, SecretKey};
+use keelway_protocol::{Access, Cursor, Doubt, Draft, Outcome, Read, ReadError, Start};
+use log::Log;
+use record::Record;
+use seat::{Ask, Seat};
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{mpsc, oneshot};
-
-/// How many heads are asked for at once, for a lag.
-const HEADS_IN_FLIGHT: usize = 1024;
+use tokio::sync::{mpsc, oneshot, watch};
 
 /// A group, and how one worker takes part in it.
 #[derive(Clone, Debug)]
@@ -38,6 +41,8 @@ pub struct Group {
     pub lease: Duration,
     /// Whether the caller keeps the places, in the transaction that deals with each batch. Otherwise the group does.
     pub own_places: bool,
+    /// Is told of each failure that does not end the worker. The default is a `tracing` warning.
+    pub on_trouble: fn(&GroupError),
 }
 
 impl Group {
@@ -47,7 +52,8 @@ impl Group {
 
     pub fn of_app(name: impl Into<String>, catalog: NsId, key: &SecretKey) -> Self {
         let (name, key, lease) = (name.into(), Arc::new(key.clone()), Self::DEFAULT_LEASE);
-        Self { name, source: catalog, is_app: true, key, follow: false, lease, own_places: false }
+        let on_trouble = |trouble: &GroupError| tracing::warn!(%trouble, "a worker goes on");
+        Self { name, source: catalog, is_app: true, key, follow: false, lease, own_places: false, on_trouble }
     }
 
     pub fn of_namespace(name: impl Into<String>, ns: NsId, key: &SecretKey) -> Self {
@@ -74,6 +80,36 @@ impl Group {
 
     fn read(&self, ns: NsId) -> Read {
         Read { access: Access::Key(self.key.clone()), ..Read::new(ns) }
+    }
+
+    fn draft(&self, client: &Client, record: &Record) -> Draft {
+        Draft::shared(self.id(client), self.key.clone(), record.action())
+    }
+
+    /// Opens the source and the log. A new group begins: it stores where it starts in each namespace.
+    /// All of it is safe to repeat, also if an earlier try's writes still land.
+    async fn open(&self, client: &Client) -> Result<(Log, AppReader), GroupError> {
+        let read = Read { from: Start::Earliest, follow: self.follow, ..self.read(self.source) };
+        let catalog = Catalog::open(client, &read, self.is_app).await?;
+        self.create(client).await?;
+        let log = Log::open(client, self.read(self.id(client)).follow()).await?;
+        if log.ledger.place(self.source).is_none() {
+            let new = catalog.listed().iter().copied().filter(|ns| log.ledger.place(*ns).is_none()).collect();
+            let mut starts = client.starts(&read, new, catalog.time).await?;
+            starts.extend(catalog.next_mark(None)?.map(|mark| (mark, Leeway::Older(0))));
+            // The source's place says that the group has begun.
+            starts.sort_by_key(|(start, _)| start.ns == self.source);
+            for starts in starts.chunks(ledger::PLACES_PER_RECORD) {
+                let size = |(start, leeway): &(Cursor, Leeway)| match leeway {
+                    Leeway::Older(size) if *size > start.seq => Some((start.ns.to_string(), *size)),
+                    _ => None,
+                };
+                let places = starts.iter().map(|(start, _)| *start).collect();
+                let record = Record::Begin { places, sizes: starts.iter().filter_map(size).collect() };
+                client.send(self.draft(client, &record)).await.saved()?;
+            }
+        }
+        Ok((log, AppReader::new(client, read, catalog)))
     }
 
     async fn create(&self, client: &Client) -> Result<(), GroupError> {
@@ -117,6 +153,29 @@ pub enum GroupError {
     Trimmed,
     #[error("{0}")]
     Usage(&'static str),
+    #[error("cannot move the group in namespace {ns}: {why}")]
+    Place { ns: NsId, why: String },
+}
+
+impl GroupError {
+    /// Waits for the next try, if this can pass by itself and there is one.
+    async fn wait_out(self, group: &Group, tries: &mut Tries) -> Result<(), Self> {
+        use NotYet::*;
+        let can_pass = match self {
+            Self::Read(ReadError::Timeout(doubt)) | Self::Write(Outcome::Unknown(doubt)) => {
+                doubt != Doubt::Stopped
+            }
+            Self::Write(Outcome::NotYet(why)) => {
+                matches!(why, OverQuota | OverRate { .. } | DiskFull | Blocked)
+            }
+            Self::Write(Outcome::Refused(why)) => matches!(why, keelway_format::Refusal::Expired { .. }),
+            _ => false,
+        };
+        let Some(pause) = tries.next_pause(Duration::ZERO).filter(|_| can_pass) else { return Err(self) };
+        (group.on_trouble)(&self);
+        tokio::time::sleep(pause).await;
+        Ok(())
+    }
 }
 
 impl From<Outcome> for GroupError {
@@ -133,12 +192,18 @@ pub struct Worker {
     asks: mpsc::UnboundedSender<Ask>,
     turns: mpsc::UnboundedReceiver<Result<Turn, GroupError>>,
     has_asked: bool,
+    held: watch::Receiver<Option<Claim>>,
 }
 
 impl Worker {
     /// The namespace that holds the group's claims and places.
     pub fn group(&self) -> NsId {
         self.group
+    }
+
+    /// Whether a claim still stands, as far as the worker has heard. A batch under one that has ended can be dropped.
+    pub fn holds(&self, claim: Claim) -> bool {
+        *self.held.borrow() == Some(claim)
     }
 
     /// Commits the last batch, and waits for the next turn. An error ends the worker.
@@ -173,6 +238,19 @@ impl Worker {
         }
     }
 
+    /// Commits the last batch and leaves. Unlike a follow's [`Worker::commit`], it does not wait out an outage.
+    pub async fn finish(mut self) -> Result<(), GroupError> {
+        if !self.has_asked {
+            drop(self.asks.send(Ask::Commit(oneshot::channel().0)));
+        }
+        drop(self.asks);
+        let mut result = Ok(());
+        while let Some(turn) = self.turns.recv().await {
+            result = result.and(turn.map(drop));
+        }
+        result
+    }
+
     /// As dropping it, but waits until the others can take its shares.
     pub async fn leave(mut self) {
         drop(self.asks);
@@ -180,62 +258,25 @@ impl Worker {
     }
 }
 
-/// How far a group is behind.
-#[derive(Clone, Debug)]
-pub struct Lag {
-    /// The workers whose leases run, by their IDs.
-    pub workers: Vec<(String, Claim)>,
-    /// Each namespace's last committed entry, and its last entry.
-    pub namespaces: Vec<(NsId, Seq, Result<Seq, ReadError>)>,
-}
-
 impl Client {
-    /// Joins a group, which is created if need be.
+    /// Joins a group, which is created if need be. A follow waits out an outage, once it has reached a node.
     pub async fn join(&self, group: Group) -> Result<Worker, GroupError> {
-        let read = Read {
-            from: keelway_protocol::Start::Earliest,
-            follow: group.follow,
-            ..group.read(group.source)
-        };
-        let reader = if group.is_app {
-            AppReader::of_app(self, read).await?
-        } else if self.head(group.source, read.access.clone()).await?.item.size > 0 {
-            AppReader::of_one(self, read)
-        } else {
-            return Err(ReadError::NotFound.into());
-        };
-        group.create(self).await?;
-        let log = Log::open(self, group.read(group.id(self)).follow()).await?;
-        let ((asks, asked), (gives, turns)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let worker = Worker { group: group.id(self), asks, turns, has_asked: false };
-        tokio::spawn(Seat::new(self.clone(), group, log, reader, gives).run(asked));
-        Ok(worker)
-    }
-
-    /// Compares a group's places with its namespaces' heads. Workers that keep their own places copy them to the
-    /// group three times in a lease.
-    pub async fn lag(&self, group: &Group) -> Result<Lag, GroupError> {
-        let log = Log::open(self, group.read(group.id(self))).await?;
-        let source = group.read(group.source);
-        let mut listed = if group.is_app { self.listed(source.clone()).await? } else { vec![group.source] };
-        listed.sort_unstable();
-        let heads = stream::iter(listed).map(|ns| {
-            let (place, access) =
-                (log.ledger.place(ns).map_or(0, |cursor| cursor.seq), source.access.clone());
-            async move { (ns, place, self.head(ns, access).await.map(|head| head.item.size)) }
-        });
-        let mut namespaces: Vec<_> = heads.buffered(HEADS_IN_FLIGHT).collect().await;
-        namespaces.retain(|(.., last)| !matches!(last, Err(ReadError::Deleted { .. })));
-        Ok(Lag { workers: log.ledger.claims_at(log.time), namespaces })
-    }
-
-    /// Moves a group's places, as it must after a trim or a recovery has passed one. Every worker claims anew.
-    pub async fn seek(&self, group: &Group, places: &[Cursor]) -> Result<(), GroupError> {
-        group.create(self).await?;
-        for places in places.chunks(ledger::PLACES_PER_RECORD) {
-            let record = Record::Seek { places: places.into() };
-            self.send(Draft::shared(group.id(self), group.key.clone(), record.action())).await.saved()?;
+        let mut tries = Tries::new(group.follow, self.timeout);
+        let mut opened = group.open(self).await;
+        if let Err(GroupError::Read(ReadError::Timeout(Doubt::Unreachable))) = opened {
+            tries.end();
         }
-        Ok(())
+        let (log, reader) = loop {
+            match opened {
+                Ok(both) => break both,
+                Err(error) => error.wait_out(&group, &mut tries).await?,
+            }
+            opened = group.open(self).await;
+        };
+        let ((asks, asked), (gives, turns)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (id, seat) = (group.id(self), Seat::new(self.clone(), group, log, reader, asked, gives));
+        let worker = Worker { group: id, asks, turns, has_asked: false, held: seat.held() };
+        tokio::spawn(seat.run());
+        Ok(worker)
     }
 }

@@ -3,110 +3,26 @@
 //! It writes one record at a time and reads it back before it goes on, so the ledger alone says what it holds.
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
-use super::ledger::{Ledger, PLACES_PER_RECORD, Record};
-use super::{Claim, Group, GroupError, Shares};
-use crate::app_reader::{AppBatch, AppReader, Turn};
-use crate::{client::Client, reader::Reader};
-use keelway_format::{Change, Entry, Hash, NsId, Refusal, Seq, Time};
-use keelway_protocol::{Batch, Cursor, Doubt, Draft, Outcome, Read, ReadError, Start, resumption};
+use super::{Claim, Group, GroupError, Shares, Tries};
+use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record};
+use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
+use crate::client::Client;
+use keelway_format::{Change, Hash, NsId, Refusal, Seq};
+use keelway_protocol::{Batch, Cursor, Doubt, Outcome, ReadError};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 const RENEWALS_PER_LEASE: u32 = 3;
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
-/// The log is cut back to a snapshot once it is this large and twice as large as that, and at most once in so many leases.
-const SNAPSHOT_AFTER_BYTES: usize = 1 << 20;
+/// The log is cut back to a snapshot at most once in so many leases.
 const LEASES_PER_SNAPSHOT: u32 = 6;
-/// About what an entry takes beside its payload, and a place within one.
-const ENTRY_BYTES: usize = 200;
-const PLACE_BYTES: usize = 140;
 
 pub(super) enum Ask {
     Next,
     Resume(Vec<Cursor>),
     Commit(oneshot::Sender<()>),
-}
-
-/// A group's ledger, and the read that feeds it.
-pub(super) struct Log {
-    pub ledger: Ledger,
-    /// The latest log time that it has seen.
-    pub time: Time,
-    reader: Reader,
-    bytes_since_snapshot: usize,
-}
-
-fn record_of(entry: &Entry) -> Option<Record> {
-    serde_json::from_slice(entry.write.payload()?).ok()
-}
-
-impl Log {
-    /// Reads up to the present head.
-    pub async fn open(client: &Client, read: Read) -> Result<Self, GroupError> {
-        let mut last_floor = None;
-        loop {
-            let mut reader = client.read(read.clone().start(Start::Earliest)).await?;
-            // A read's head can be older than the trim that moved its start, but not twice for one floor.
-            let is_new_floor = last_floor.replace(reader.cursor().seq) != last_floor;
-            match Self::read_kept(reader).await {
-                Err(GroupError::Trimmed) if is_new_floor => {}
-                Err(GroupError::Read(ReadError::Trimmed { .. })) => {}
-                opened => return opened,
-            }
-        }
-    }
-
-    async fn read_kept(mut reader: Reader) -> Result<Self, GroupError> {
-        let (trimmed, size) = (reader.cursor().seq, reader.head().item.size);
-        let mut log = Self {
-            ledger: Ledger::default(),
-            time: reader.head().item.time,
-            reader,
-            bytes_since_snapshot: 0,
-        };
-        if trimmed > 0 {
-            // The snapshot lies between the floor and the trim that set it.
-            let (mut early, trim) =
-                (Vec::new(), keelway_format::Action::change(Change::Trim { floor: trimmed + 1 }));
-            let mut is_whole = trimmed >= size;
-            while !is_whole {
-                let entries = log.next_batch().await?.entries;
-                is_whole = entries.iter().any(|entry| entry.seq >= size || entry.write.body.action == trim);
-                early.extend(entries);
-            }
-            let records = Vec::from_iter(early.iter().filter_map(record_of));
-            log.ledger = Ledger::restore(trimmed, records.iter()).ok_or(GroupError::Trimmed)?;
-            log.take(&early);
-        }
-        while log.ledger.seq < size {
-            let batch = log.next_batch().await?;
-            log.take(&batch.entries);
-        }
-        Ok(log)
-    }
-
-    async fn next_batch(&mut self) -> Result<Batch, ReadError> {
-        self.reader.next_batch().await.unwrap_or(Err(ReadError::Stopped))
-    }
-
-    fn take(&mut self, entries: &[Entry]) {
-        for entry in entries {
-            let record = record_of(entry);
-            self.bytes_since_snapshot = match record {
-                Some(Record::Snapshot { .. }) => 0,
-                _ => {
-                    self.bytes_since_snapshot
-                        + ENTRY_BYTES
-                        + entry.write.payload().map_or(0, |bytes| bytes.len())
-                }
-            };
-            self.ledger.era = resumption(entry).map_or(self.ledger.era, |(era, _)| era);
-            self.time = self.time.max(entry.time);
-            self.ledger.take(entry.seq, entry.time, record);
-        }
-    }
 }
 
 /// How far the worker has come with a claim.
@@ -126,7 +42,9 @@ pub(super) struct Seat {
     worker: String,
     log: Log,
     reader: AppReader,
+    asks: mpsc::UnboundedReceiver<Ask>,
     gives: mpsc::UnboundedSender<Result<Turn, GroupError>>,
+    held: watch::Sender<Option<Claim>>,
     /// The claim that `reader` is set for.
     serving: Option<(Claim, Stage)>,
     /// Whether the caller waits for a turn. It then has no batch in hand.
@@ -137,6 +55,10 @@ pub(super) struct Seat {
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
     joined: Option<Seq>,
+    /// Its last claim's.
+    claimed_at: Seq,
+    /// How many of the catalog's namespaces it knows the group to have places in.
+    placed: usize,
     renew_at: Instant,
     snapshot_at: Instant,
 }
@@ -147,6 +69,7 @@ impl Seat {
         group: Group,
         log: Log,
         reader: AppReader,
+        asks: mpsc::UnboundedReceiver<Ask>,
         gives: mpsc::UnboundedSender<Result<Turn, GroupError>>,
     ) -> Self {
         Self {
@@ -156,56 +79,73 @@ impl Seat {
             worker: format!("w{:.15}", Hash(crate::entropy())),
             log,
             reader,
+            asks,
             gives,
+            held: watch::Sender::new(None),
             serving: None,
             is_wanted: false,
             in_hand: Vec::new(),
             unsaved: BTreeMap::new(),
             joined: None,
+            claimed_at: 0,
+            placed: 0,
             renew_at: Instant::now(),
             snapshot_at: Instant::now(),
         }
     }
 
-    pub async fn run(mut self, mut asks: mpsc::UnboundedReceiver<Ask>) {
-        let result = self.serve(&mut asks).await;
-        // If these are not saved, its lease runs out instead.
+    /// The claim that the log last showed it to have.
+    pub fn held(&self) -> watch::Receiver<Option<Claim>> {
+        self.held.subscribe()
+    }
+
+    pub async fn run(mut self) {
+        let mut result = self.serve().await;
+        // The caller may have finished its batch while a record was on its way.
+        while let Ok(ask) = self.asks.try_recv() {
+            if let Ask::Next | Ask::Commit(_) = ask {
+                self.take_back();
+            }
+        }
+        // A record whose fate is unknown must be the last.
         if !matches!(result, Err(GroupError::Write(_))) && self.log.ledger.claim(&self.worker).is_some() {
             self.group.follow = false;
-            if self.unsaved.is_empty() || self.save().await.is_ok() {
+            let saved = if self.unsaved.is_empty() { Ok(()) } else { self.save().await };
+            if saved.is_ok() {
+                // If this is not saved, its lease runs out instead.
                 let _ = self.post(&Record::Leave { worker: self.worker.clone() }).await;
             }
+            result = result.and(saved);
         }
         result.err().into_iter().for_each(|error| drop(self.gives.send(Err(error))));
     }
 
-    async fn serve(&mut self, asks: &mut mpsc::UnboundedReceiver<Ask>) -> Result<(), GroupError> {
-        while !asks.is_closed() {
+    async fn serve(&mut self) -> Result<(), GroupError> {
+        while !self.asks.is_closed() {
             let (ledger, claim) = (&self.log.ledger, self.log.ledger.claim(&self.worker));
+            self.held.send_replace(claim);
             let stage = self.serving.filter(|(served, _)| Some(*served) == claim).map(|(_, stage)| stage);
             let due = ledger.due(&self.worker);
             let is_over = !self.group.follow && self.joined.is_some_and(|at| ledger.is_done_since(at));
-            match (claim.filter(|claim| claim.shares == due), stage) {
+            // A newcomer waits for all that there was when it came, which earlier reads may end before.
+            let is_outdated = !self.group.follow && self.claimed_at < ledger.last_join;
+            match (claim.filter(|claim| claim.shares == due && !is_outdated), stage) {
                 (_, Some(_)) if Instant::now() >= self.renew_at => self.save().await?,
-                _ if !self.is_wanted => self.wait(asks, stage).await?,
+                _ if !self.is_wanted => self.wait(stage).await?,
                 _ if is_over => break,
                 (None, _) => self.claim(due).await?,
                 (Some(claim), None | Some(Stage::Claimed)) => self.take_up(claim),
-                _ => self.wait(asks, stage).await?,
+                _ => self.wait(stage).await?,
             }
         }
         Ok(())
     }
 
     /// Waits for one event. A worker that was frozen past its renewal hands out nothing before it has renewed.
-    async fn wait(
-        &mut self,
-        asks: &mut mpsc::UnboundedReceiver<Ask>,
-        stage: Option<Stage>,
-    ) -> Result<(), GroupError> {
+    async fn wait(&mut self, stage: Option<Stage>) -> Result<(), GroupError> {
         tokio::select! {
             biased;
-            ask = asks.recv() => match ask {
+            ask = self.asks.recv() => match ask {
                 Some(Ask::Next) => {
                     self.commit().await?;
                     self.is_wanted = true;
@@ -225,7 +165,9 @@ impl Seat {
                     self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
                 }
                 // With no others to go on with, that is the worker's end.
-                Some(Turn::Failed(_, error)) if !self.group.is_app => return Err(error.into()),
+                Some(Turn::Failed(_, error)) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
+                    return Err(error.into());
+                }
                 Some(turn) => self.give(turn),
                 None => {
                     self.serving = self.serving.map(|(claim, _)| (claim, Stage::Done));
@@ -244,7 +186,13 @@ impl Seat {
     async fn hear(&mut self, batch: Result<Batch, ReadError>) -> Result<(), GroupError> {
         match batch {
             Err(ReadError::Trimmed { .. }) => {
-                self.log = Log::open(&self.client, self.group.read(self.ns).follow()).await?
+                let mut tries = self.tries();
+                self.log = loop {
+                    match Log::open(&self.client, self.group.read(self.ns).follow()).await {
+                        Ok(log) => break log,
+                        Err(error) => self.pause(&mut tries, error).await?,
+                    }
+                };
             }
             batch => self.log.take(&batch?.entries),
         }
@@ -256,9 +204,10 @@ impl Seat {
             return self.save().await;
         }
         let lease_ms = self.group.lease.as_millis() as u32;
-        let seq = self.post(&Record::Claim { worker: self.worker.clone(), lease_ms, shares }).await?;
-        self.joined.get_or_insert(seq);
-        Ok(())
+        let (worker, own_places) = (self.worker.clone(), self.group.own_places);
+        self.claimed_at = self.post(&Record::Claim { worker, lease_ms, shares, own_places }).await?;
+        self.joined.get_or_insert(self.claimed_at);
+        Ok(self.reader.catalog.read_on(&self.client).await?)
     }
 
     fn take_up(&mut self, claim: Claim) {
@@ -274,27 +223,43 @@ impl Seat {
     fn resume(&mut self, places: Vec<Cursor>) {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             *stage = Stage::Reading;
-            self.reader.seek(claim.shares, places);
-            let differing =
-                self.reader.cursors().filter(|cursor| self.log.ledger.place(cursor.ns) != Some(*cursor));
+            let ledger = &self.log.ledger;
+            // A caller's own places are only those that batches have moved.
+            let starts = ledger.places().filter(|place| place.root.is_none() || place.is_ahead());
+            // A bare number among them was put there by hand, since the group's copy was made.
+            let places = places.into_iter().map(|place| match ledger.place(place.ns) {
+                Some(copy) if place.root.is_none() && place.era == 0 => Cursor { era: copy.era, ..place },
+                _ => place,
+            });
+            let leeways = ledger.older().iter().map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
+            self.reader.seek(claim.shares, starts.chain(places), leeways, ledger.doubted());
+            let differing = self.reader.cursors().filter(|cursor| ledger.place(cursor.ns) != Some(*cursor));
             self.unsaved = differing.map(|cursor| (cursor.ns, cursor)).collect();
         }
     }
 
-    async fn commit(&mut self) -> Result<(), GroupError> {
+    fn take_back(&mut self) {
         self.unsaved.extend(self.in_hand.drain(..).map(|cursor| (cursor.ns, cursor)));
+    }
+
+    async fn commit(&mut self) -> Result<(), GroupError> {
+        self.take_back();
         if self.group.own_places || self.unsaved.is_empty() { Ok(()) } else { self.save().await }
     }
 
     /// Renews the lease, with the places that have moved.
     async fn save(&mut self) -> Result<(), GroupError> {
-        let Some((Claim { fence, .. }, stage)) = self.serving else { return Ok(()) };
+        let Some((Claim { fence, shares }, stage)) = self.serving else { return Ok(()) };
+        if shares.covers(self.group.source) {
+            self.move_mark().await?;
+        }
+        let as_of = if self.group.follow { 0 } else { self.claimed_at };
         let mut unsaved = std::mem::take(&mut self.unsaved).into_values();
         loop {
             let places = unsaved.by_ref().take(PLACES_PER_RECORD).collect();
             let is_last = unsaved.len() == 0;
             let done = is_last && (self.group.follow || stage == Stage::Done);
-            self.post(&Record::Save { worker: self.worker.clone(), fence, places, done }).await?;
+            self.post(&Record::Save { worker: self.worker.clone(), fence, places, done, as_of }).await?;
             if is_last {
                 self.shorten_log();
                 return Ok(());
@@ -302,53 +267,97 @@ impl Seat {
         }
     }
 
+    /// Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide.
+    async fn move_mark(&mut self) -> Result<(), GroupError> {
+        let (catalog, ledger) = (&self.reader.catalog, &self.log.ledger);
+        let Ok(Some(mark)) = catalog.next_mark(ledger.place(self.group.source)) else { return Ok(()) };
+        let new = catalog.listed()[self.placed..].iter().filter(|ns| ledger.place(**ns).is_none());
+        let starts = Vec::from_iter(new.map(|ns| Cursor::bare(*ns, 0, 0)));
+        self.placed = catalog.listed().len();
+        for places in starts.chunks(PLACES_PER_RECORD) {
+            self.post(&Record::Begin { places: places.into(), sizes: BTreeMap::new() }).await?;
+        }
+        self.unsaved.insert(mark.ns, mark);
+        Ok(())
+    }
+
     /// It runs beside the worker. If any of it fails, the log only stays longer.
     fn shorten_log(&mut self) {
         let ledger = &self.log.ledger;
-        let is_long = self.log.bytes_since_snapshot
-            >= SNAPSHOT_AFTER_BYTES.max(2 * PLACE_BYTES * ledger.places().len());
-        if !(is_long && ledger.is_first(&self.worker) && Instant::now() >= self.snapshot_at) {
+        if !(self.log.is_long_for(&self.worker) && Instant::now() >= self.snapshot_at) {
             return;
         }
         self.snapshot_at = Instant::now() + LEASES_PER_SNAPSHOT * self.group.lease;
-        let (client, ns, key, parts, floor) =
-            (self.client.clone(), self.ns, self.group.key.clone(), ledger.snapshot(), ledger.seq + 1);
+        let (client, ns, group, parts, floor) =
+            (self.client.clone(), self.ns, self.group.clone(), ledger.snapshot(), ledger.seq + 1);
         // Whoever waits for the worker to leave waits for this too.
         let gives = self.gives.clone();
         tokio::spawn(async move {
             let _gives = gives;
-            for part in parts {
-                client.send(Draft::shared(ns, key.clone(), part.action())).await.saved()?;
+            let policy = client.policy(ns, group.read(ns).access).await?;
+            let mut actions = policy.entries.iter().map(|entry| &entry.write.body.action);
+            let owners = actions.rfind(|action| matches!(action.kind(), "create" | "set_owners" | "recover"));
+            if !owners.is_some_and(|owners| owners.keys().contains(&group.key.public())) {
+                (group.on_trouble)(&GroupError::Usage(
+                    "the group's log is long, and only a worker whose key owns the group can trim it",
+                ));
+                return Ok(());
             }
-            client.change(ns, &key, Change::Trim { floor }).await.saved()
+            for part in parts {
+                client.send(group.draft(&client, &part)).await.saved()?;
+            }
+            client.change(ns, &group.key, Change::Trim { floor }).await.saved()?;
+            Ok::<_, GroupError>(())
         });
     }
 
-    /// Saves a record, and reads the log up to it. A follow waits out any outage.
-    async fn post(&mut self, record: &Record) -> Result<Seq, GroupError> {
-        let pause = self.group.lease / RENEWALS_PER_LEASE;
-        let (seq, sent_at) = loop {
+    fn tries(&self) -> Tries {
+        Tries::new(self.group.follow, self.client.timeout)
+    }
+
+    /// Waits for the next try, or fails. A worker that has been told to stop gets one more.
+    async fn pause(&mut self, tries: &mut Tries, error: GroupError) -> Result<(), GroupError> {
+        error.wait_out(&self.group, tries).await?;
+        if self.asks.is_closed() {
+            tries.end();
+        }
+        Ok(())
+    }
+
+    /// Sends the same bytes until they have a verdict, since a second copy could land after later records.
+    /// Returns their number, and when they were first sent.
+    async fn write(&mut self, record: &Record) -> Result<(Seq, Instant), GroupError> {
+        let mut tries = self.tries();
+        loop {
             let sent_at = Instant::now();
-            match self
-                .client
-                .send(Draft::shared(self.ns, self.group.key.clone(), record.action()))
-                .await
-                .outcome
-            {
-                Outcome::Saved(seq) => break (seq, sent_at),
-                Outcome::Refused(Refusal::Expired { .. }) => {}
-                Outcome::Unknown(doubt)
-                    if self.group.follow && doubt != Doubt::Stopped && !self.gives.is_closed() =>
-                {
-                    tokio::time::sleep_until(sent_at + pause).await
+            let written = self.client.send(self.group.draft(&self.client, record)).await;
+            let mut outcome = written.outcome;
+            loop {
+                match outcome {
+                    Outcome::Saved(seq) => return Ok((seq, sent_at)),
+                    Outcome::Refused(Refusal::Expired { .. }) => break,
+                    other => self.pause(&mut tries, other.into()).await?,
                 }
-                other => return Err(other.into()),
+                let Some(write) = &written.write else { break };
+                outcome = self.client.submit(write.clone()).await.outcome;
             }
-        };
+        }
+    }
+
+    /// Saves a record, and reads the log up to it.
+    async fn post(&mut self, record: &Record) -> Result<Seq, GroupError> {
+        let (seq, sent_at) = self.write(record).await?;
         while self.log.ledger.seq < seq {
-            let batch = self.log.next_batch().await;
+            let mut tries = self.tries();
+            let batch = loop {
+                match tokio::time::timeout(self.client.timeout, self.log.next_batch()).await {
+                    Ok(batch) => break batch,
+                    Err(_) => self.pause(&mut tries, ReadError::Timeout(Doubt::NoAnswer).into()).await?,
+                }
+            };
             self.hear(batch).await?;
         }
+        let pause = self.group.lease / RENEWALS_PER_LEASE;
         // On a slow link there must still be time for work between two renewals.
         self.renew_at = (sent_at + pause).max(Instant::now() + pause / 4);
         // Only an entry shows that a lease has ended.

@@ -2,8 +2,11 @@
 
 use crate::{exit::Exit, files, print};
 use anyhow::{Context as _, Result, ensure};
-use keelway_client::{AppBatch, AppReader, Claim, Client, Cursor, Read, Reader, Start, Turn, Worker};
+use keelway_client::{
+    AppBatch, AppReader, Claim, Client, Cursor, ParseCursorError, Read, Reader, Start, Turn, Worker,
+};
 use keelway_format::{Entry, NsId, json::EntryJson};
+use std::collections::HashMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -44,26 +47,23 @@ pub struct Feed {
     file: Option<PlaceFile>,
     /// The places that the last batch moved.
     moved: Vec<Cursor>,
-    failures: Vec<Exit>,
+    failures: HashMap<NsId, Exit>,
 }
 
 impl Feed {
     pub async fn open(client: &Client, mut read: Read, is_app: bool, path: Option<PathBuf>) -> Result<Self> {
         let text = path.as_deref().map(files::read_text_if_there).transpose()?.flatten().unwrap_or_default();
         let shown = path.as_deref().unwrap_or(Path::new("")).display();
-        let parse = |text: &str| text.parse::<Cursor>().with_context(|| format!("in {shown}"));
         let origin = if is_app {
-            // An earlier run has begun, though it may have saved no place.
+            // For an app with no namespace, 0.5.0 saved a blank line.
             if !text.is_empty() && matches!(read.from, Start::Last | Start::Next) {
                 read.from = Start::Earliest;
             }
-            // A last line with no end was cut short by a crash.
-            let lines =
-                text.split_inclusive('\n').filter(|line| line.ends_with('\n') && !line.trim().is_empty());
-            Origin::App(client.read_app(read, lines.map(parse).collect::<Result<Vec<_>>>()?).await?.into())
+            let places = places_in(&text).with_context(|| format!("in {shown}"))?;
+            Origin::App(client.read_app(read, places).await?.into())
         } else {
             if !text.trim().is_empty() {
-                let cursor = parse(&text)?;
+                let cursor: Cursor = text.parse().with_context(|| format!("in {shown}"))?;
                 ensure!(
                     cursor.ns == read.ns,
                     "{shown} is a place in namespace {}: use another file",
@@ -78,114 +78,126 @@ impl Feed {
             }
             Origin::One(reader.into())
         };
-        let file = path.map(|path| PlaceFile { path, lines: None });
-        Ok(Self { origin, file, moved: Vec::new(), failures: Vec::new() })
+        let file = path.map(|path| PlaceFile { path, spare_lines: 0 });
+        Ok(Self { origin, file, moved: Vec::new(), failures: HashMap::new() })
     }
 
     pub fn of_group(worker: Worker) -> Self {
-        Self { origin: Origin::Group(worker), file: None, moved: Vec::new(), failures: Vec::new() }
+        Self { origin: Origin::Group(worker), file: None, moved: Vec::new(), failures: HashMap::new() }
     }
 
-    /// Saves the place after the last batch, and waits for the next.
+    /// Saves the place after the last batch, and waits for the next that has entries.
     pub async fn next(&mut self) -> Result<Option<AppBatch>> {
-        self.next_with(async |_| unreachable!("only a worker that keeps its own places is asked for them"))
-            .await
-    }
-
-    /// As [`Feed::next`]. `places` gives those of a worker that keeps its own.
-    pub async fn next_with(
-        &mut self,
-        places: impl AsyncFn(Claim) -> Result<Vec<Cursor>>,
-    ) -> Result<Option<AppBatch>> {
-        self.save()?;
-        loop {
-            let turn = match &mut self.origin {
-                Origin::One(reader) => {
-                    let batch = reader.next_batch().await.transpose()?;
-                    return Ok(batch.map(|batch| AppBatch { entries: batch.entries, ..AppBatch::default() }));
-                }
-                Origin::App(reader) => reader.next().await.transpose()?,
-                Origin::Group(worker) => worker.next().await.transpose()?,
-            };
-            match (turn, &mut self.origin) {
-                (None, _) => return Ok(None),
-                (Some(Turn::Entries(batch)), _) => {
-                    self.moved.clone_from(&batch.cursors);
-                    if !batch.entries.is_empty() {
-                        return Ok(Some(batch));
-                    }
-                    self.save()?;
-                }
-                (Some(Turn::Failed(ns, error)), _) => {
-                    print::note(format_args!("error: namespace {ns}: {error}"));
-                    self.failures.push((&error).into());
-                }
-                (Some(Turn::Claimed(claim)), Origin::Group(worker)) => worker.resume(places(claim).await?),
-                (Some(Turn::Claimed(_)), _) => unreachable!("only a worker claims"),
+        while let Some(turn) = self.turn().await? {
+            if let Turn::Entries(batch) = turn
+                && !batch.entries.is_empty()
+            {
+                return Ok(Some(batch));
             }
         }
+        Ok(None)
+    }
+
+    /// As [`Feed::next`], for any turn. A failed namespace has been reported. Nothing is lost if the future is dropped.
+    pub async fn turn(&mut self) -> Result<Option<Turn>> {
+        self.save()?;
+        let turn = match &mut self.origin {
+            Origin::One(reader) => {
+                let batch = reader.next_batch().await.transpose()?;
+                batch.map(|batch| Turn::Entries(AppBatch { entries: batch.entries, ..AppBatch::default() }))
+            }
+            Origin::App(reader) => reader.next().await.transpose()?,
+            Origin::Group(worker) => worker.next().await.transpose()?,
+        };
+        match &turn {
+            Some(Turn::Entries(batch)) => self.moved.clone_from(&batch.cursors),
+            Some(Turn::Failed(ns, error)) => {
+                print::note(format_args!("error: namespace {ns}: {error}"));
+                self.failures.insert(*ns, error.into());
+            }
+            _ => {}
+        }
+        Ok(turn)
+    }
+
+    /// Answers a worker's [`Turn::Claimed`].
+    pub fn resume(&mut self, places: Vec<Cursor>) {
+        if let Origin::Group(worker) = &mut self.origin {
+            worker.resume(places);
+        }
+    }
+
+    pub fn holds(&self, claim: Claim) -> bool {
+        matches!(&self.origin, Origin::Group(worker) if worker.holds(claim))
     }
 
     fn save(&mut self) -> Result<()> {
         match (&mut self.file, &mut self.origin) {
             (Some(file), Origin::One(reader)) => file.replace(std::iter::once(reader.cursor())),
-            (Some(file), Origin::App(reader)) => match file.lines {
-                Some(lines) if lines < 2 * reader.cursors().len() + SPARE_LINES => {
-                    file.append(self.moved.drain(..))
-                }
-                _ => file.replace(reader.cursors()),
+            (Some(file), Origin::App(reader)) => match file.spare_lines {
+                1.. => file.append(self.moved.drain(..)),
+                0 => file.replace(reader.cursors()),
             },
             _ => Ok(()),
         }
     }
 
-    /// Saves the place after the last batch, and asks for no other.
-    pub async fn commit(&mut self) -> Result<()> {
-        if let Origin::Group(worker) = &mut self.origin {
-            worker.commit().await?;
-        }
-        self.save()
-    }
-
-    /// Ends without saving the place after the last batch.
-    pub async fn abandon(self) {
+    /// Saves the place after the last batch, unless `drained` says that dealing with it failed.
+    pub async fn end(self, drained: Result<()>) -> Result<Exit> {
+        let Err(error) = drained else { return self.finish().await };
         if let Origin::Group(worker) = self.origin {
             worker.leave().await;
         }
+        Err(error)
     }
 
-    /// Ends once every batch is dealt with, and fails if any namespace could not be read.
-    pub async fn finish(mut self) -> Result<Exit> {
-        if let (Some(file), Origin::App(reader)) = (&mut self.file, &self.origin) {
-            file.replace(reader.cursors())?;
+    /// Saves the place after the last batch, and fails if any namespace could not be read.
+    pub async fn finish(self) -> Result<Exit> {
+        match (self.file, self.origin) {
+            (Some(mut file), Origin::One(mut reader)) => file.replace(std::iter::once(reader.cursor()))?,
+            (Some(mut file), Origin::App(reader)) => file.replace(reader.cursors())?,
+            (_, Origin::Group(worker)) => worker.finish().await?,
+            (None, _) => {}
         }
-        let failures = std::mem::take(&mut self.failures);
-        self.abandon().await;
-        match failures.iter().max() {
+        match self.failures.values().max() {
             Some(exit) => {
-                Err(exit.because(format_args!("{} of the namespaces could not be read", failures.len())))
+                Err(exit.because(format_args!("{} of the namespaces could not be read", self.failures.len())))
             }
             None => Ok(Exit::Done),
         }
     }
 }
 
+/// The cursors in an app's file. A last line with no end may have been cut short by a crash, unless it has its root.
+fn places_in(text: &str) -> Result<Vec<Cursor>, ParseCursorError> {
+    let (whole, last) = text.trim_start_matches('\u{feff}').rsplit_once(['\n', '\r']).unwrap_or(("", text));
+    let last = last[..last.find('~').unwrap_or(last.len())]
+        .parse()
+        .ok()
+        .filter(|cursor: &Cursor| cursor.root.is_some());
+    whole
+        .split(['\n', '\r'])
+        .filter(|line| !line.trim().is_empty())
+        .map(str::parse)
+        .chain(last.map(Ok))
+        .collect()
+}
+
 /// A cursor on each line. A later line replaces an earlier one of the same namespace.
 struct PlaceFile {
     path: PathBuf,
-    /// None until this run has written it afresh.
-    lines: Option<usize>,
+    /// How many may be added before it is written afresh.
+    spare_lines: usize,
 }
 
 impl PlaceFile {
     fn replace(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {
-        self.lines = Some(cursors.len());
-        // An empty file would mean that no run has begun.
-        files::replace(&self.path, if cursors.len() == 0 { "\n".into() } else { Self::text(cursors) })
+        self.spare_lines = cursors.len() + SPARE_LINES;
+        files::replace(&self.path, Self::text(cursors))
     }
 
     fn append(&mut self, cursors: impl ExactSizeIterator<Item = Cursor>) -> Result<()> {
-        self.lines = self.lines.map(|lines| lines + cursors.len());
+        self.spare_lines = self.spare_lines.saturating_sub(cursors.len());
         let appended = std::fs::File::options().append(true).open(&self.path).and_then(|mut file| {
             file.write_all(Self::text(cursors).as_bytes())?;
             file.sync_data()

@@ -1,8 +1,12 @@
 //! Reading a whole app, alone and in a group. `examples/settle` has the tests that need PostgreSQL.
 
+use crate::relay::relayed;
 use crate::shell::{Shell, text};
+use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::{Decline, NotYet};
 use serde_json::Value;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 /// An app of `count` lots with no data.
@@ -75,6 +79,113 @@ fn an_apps_places_are_kept_in_a_file_whose_last_line_may_be_torn() {
     let mut got = shell.data(pipe);
     got.sort();
     assert_eq!((got, shell.ok(pipe)), (vec!["one".into(), "two".into()], String::new()));
+}
+
+#[test]
+fn an_apps_places_outlast_a_change_of_line_ends() {
+    let shell = with_lots(3);
+    let pipe = "keelway pipe --app house --cursor places --exec cat";
+    shell.ok(pipe);
+    // As 0.5.0 saved them, without the catalog's line.
+    for edit in ["cat", "tr '\\n' '\\r'", "sed 's/$/\\r/'"] {
+        shell.ok(&format!("text=$(grep -v ahead places | {edit}); printf %s \"$text\" > places"));
+        assert_eq!(shell.ok(pipe), "", "{edit}");
+    }
+    shell.ok("echo > places");
+    assert_eq!(whole(&shell.json_lines(0, &format!("{pipe} --from next"))), 3);
+}
+
+#[test]
+fn a_lot_that_is_down_when_a_follow_begins_starts_where_it_was_then() {
+    let shell = with_lots(1);
+    let lot = text(&shell.json(0, "keelway ns show lot1")["ns"]);
+    for (from, first) in [("next", "new"), ("last", "old")] {
+        // The catalog's head, whose time counts, is then later than these.
+        shell.ok(
+            "rm -f places; seq 9 | keelway write lot1 --lines; keelway write lot1 old; keelway write house x",
+        );
+        let is_down = AtomicBool::new(true);
+        let meddle = |request: &Request| match request {
+            Request::Query { tag, ns, .. } if ns.to_string() == lot && is_down.load(SeqCst) => {
+                Some(Reply::Declined { tag: *tag, why: Decline::Unavailable })
+            }
+            _ => None,
+        };
+        relayed(&shell, meddle, |flags| {
+            let follower = shell.start(&format!(
+                "keelway pipe --app house --from {from} --follow --cursor places --exec cat --timeout 5s {flags}"
+            ));
+            shell.ok("until [ -e places ]; do ((SECONDS < 60)); sleep 0.1; done; keelway write lot1 new");
+            is_down.store(false, SeqCst);
+            assert_eq!(follower.next().unwrap()["data"], first);
+        });
+    }
+}
+
+fn is_save(request: &Request) -> bool {
+    let is_save = |payload: &[u8]| payload.starts_with(br#"{"op":"save""#);
+    matches!(request, Request::Write { write, .. } if write.payload().is_some_and(|payload| is_save(payload)))
+}
+
+#[test]
+fn a_following_worker_sends_the_same_commit_until_the_quota_has_room() {
+    let (shell, mut commits) = (with_lots(1), Vec::new());
+    let meddle = |request: &Request| match request {
+        Request::Write { tag, write } if is_save(request) => {
+            commits.push(write.body.id);
+            (commits.len() < 4)
+                .then_some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::OverQuota) })
+        }
+        _ => None,
+    };
+    relayed(&shell, meddle, |flags| {
+        let worker =
+            shell.start(&format!("keelway pipe lot1 --group g --follow --lease 1h --exec cat {flags}"));
+        assert_eq!(worker.next().unwrap()["seq"], 1);
+        shell.ok("keelway write lot1 bid");
+        assert_eq!(worker.next().unwrap()["seq"], 2);
+    });
+    assert_eq!(commits[..4], [commits[0]; 4]);
+}
+
+#[test]
+fn a_worker_that_is_stopped_during_a_renewal_commits_its_finished_batch() {
+    let shell = with_lots(1);
+    let meddle = |request: &Request| {
+        if is_save(request) && shell.path("pid").exists() && !shell.path("go").exists() {
+            shell.ok("touch go; sleep 1; kill $(cat pid); sleep 0.5");
+        }
+        None
+    };
+    let command = "echo $PPID > new; mv new pid; until [ -e go ]; do sleep 0.05; done; cat";
+    let pipe = "keelway pipe lot1 --group g --lease 30s --exec";
+    let ran = relayed(&shell, meddle, |flags| {
+        shell.exits(143, &format!("{pipe} '{command}' --follow {flags}; exit $?"))
+    });
+    assert_eq!((ran.stdout.lines().count(), shell.ok(&format!("{pipe} cat"))), (1, String::new()));
+}
+
+#[test]
+fn a_following_worker_of_one_namespace_outlasts_a_failure_that_can_pass() {
+    let shell = with_lots(1);
+    let (lot, mut has_joined) = (text(&shell.json(0, "keelway ns show lot1")["ns"]), false);
+    let is_reported = || std::fs::read_to_string(shell.path("said")).unwrap().contains("private");
+    let meddle = |request: &Request| {
+        has_joined |= matches!(request, Request::Write { .. });
+        match request {
+            Request::Query { tag, ns, query: Query::Follow, .. }
+                if has_joined && ns.to_string() == lot && !is_reported() =>
+            {
+                Some(Reply::Declined { tag: *tag, why: Decline::NotReader })
+            }
+            _ => None,
+        }
+    };
+    relayed(&shell, meddle, |flags| {
+        let worker = shell.start(&format!("keelway pipe lot1 --group g --follow --exec cat {flags} 2> said"));
+        assert_eq!(worker.next().unwrap()["seq"], 1);
+    });
+    assert!(is_reported());
 }
 
 #[test]
@@ -161,24 +272,56 @@ fn a_long_group_is_cut_back_to_a_snapshot_that_keeps_its_places() {
     shell.fails(5, pipe, "use a new group");
 }
 
-#[test]
-fn a_webhook_gets_a_batch_again_until_it_takes_it() {
-    use axum::http::StatusCode;
-    let shell = with_lots(1);
+/// A webhook's URL, and the bodies that it has been sent. `status` is given their count and the last.
+fn webhook(status: fn(usize, &str) -> u16) -> (String, Arc<Mutex<Vec<String>>>, tokio::runtime::Runtime) {
     let (runtime, bodies) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(Mutex::new(Vec::new())));
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let pipe = format!("keelway pipe lot1 --group g --to http://{}/", listener.local_addr().unwrap());
-    let seen = bodies.clone();
+    let (url, seen) = (format!("http://{}/", listener.local_addr().unwrap()), bodies.clone());
     let answer = async move |body: String| {
         let mut seen = seen.lock().unwrap();
-        seen.push(body);
-        (StatusCode::from_u16([302, 400, 503, 429, 204][seen.len() - 1]).unwrap(), [("location", "/")])
+        seen.push(body.clone());
+        (axum::http::StatusCode::from_u16(status(seen.len(), &body)).unwrap(), [("location", "/")])
     };
     runtime.spawn(
         axum::serve(listener, axum::Router::new().route("/", axum::routing::post(answer))).into_future(),
     );
+    (url, bodies, runtime)
+}
+
+#[test]
+fn a_webhook_gets_a_batch_again_until_it_takes_it() {
+    let (shell, (url, bodies, _server)) =
+        (with_lots(1), webhook(|count, _| [302, 400, 503, 429, 204][count - 1]));
+    let pipe = format!("keelway pipe lot1 --group g --to {url}");
     shell.fails(1, &pipe, "302");
     shell.fails(1, &pipe, "400");
     shell.ok(&format!("{pipe}; {pipe}"));
     assert_eq!(*bodies.lock().unwrap(), vec![shell.ok("keelway read --app house --json") + "\n"; 5]);
+}
+
+#[test]
+fn a_batch_is_split_until_the_webhook_takes_its_size() {
+    let (shell, (url, bodies, _server)) =
+        (with_lots(1), webhook(|_, body| if body.len() > 2000 { 413 } else { 200 }));
+    let pipe = format!("keelway pipe lot1 --group g --to {url}");
+    shell.ok(&format!("seq 100 | keelway write lot1 --lines; {pipe}"));
+    let taken: String = bodies.lock().unwrap().drain(..).filter(|body| body.len() <= 2000).collect();
+    assert_eq!(taken, shell.ok("keelway read --app house --json") + "\n");
+    shell.ok("seq 1000 | keelway write lot1");
+    shell.fails(1, &pipe, "413");
+}
+
+#[test]
+fn a_seek_ends_the_tries_of_a_batch_that_the_webhook_cannot_take() {
+    let (shell, (url, bodies, _server)) =
+        (with_lots(1), webhook(|_, body| if body.contains("poison") { 500 } else { 200 }));
+    let lot = text(&shell.json(0, "keelway ns show lot1")["ns"]);
+    shell.ok("keelway write lot1 poison");
+    let _worker = shell.start(&format!("keelway pipe --app house --group g --follow --to {url}"));
+    while !bodies.lock().unwrap().concat().contains("poison") {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    shell.ok(&format!("keelway pipe --app house --group g --seek {lot}:2; keelway write lot1 later"));
+    await_lag(&shell, ".lag == 0");
+    assert!(bodies.lock().unwrap().last().unwrap().contains("later"));
 }

@@ -52,3 +52,13 @@ fn a_command_is_never_empty_and_gets_its_whole_batch_though_the_pipe_is_stopped(
     }
     assert_eq!(shell.ok(&pipe("echo again")), "");
 }
+
+#[test]
+fn only_a_second_signal_to_the_pipes_process_group_reaches_its_command() {
+    let shell = with_bids();
+    let pipe = |command: &str| format!("setsid -w keelway pipe bids --from last --exec '{command}'; exit $?");
+    assert_eq!(shell.exits(143, &pipe("kill -TERM -$PPID; echo finished")).stdout, "finished\n");
+    let endless =
+        "trap \"echo stopped; exit\" TERM; for n in $(seq 200); do kill -TERM -$PPID; sleep 0.3; done";
+    assert_eq!(shell.exits(143, &pipe(endless)).stdout, "stopped\n");
+}

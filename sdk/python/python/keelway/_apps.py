@@ -33,7 +33,7 @@ class Batch:
 
     entries: list[Entry]
     cursors: dict[str, str]
-    """By namespace, the places that they have moved."""
+    """By namespace, the places that are new or have moved."""
     claim: Claim
     """The claim under which a worker got them. Outside a group it has fence 0 and no shares."""
 
@@ -49,12 +49,21 @@ class Batches:
 
     @property
     def cursor(self) -> str:
-        """For `read_app`'s `resume`, with a line for each namespace that has a place."""
+        """For `read_app`'s `resume`, with a line for each namespace and for the catalog."""
         return "\n".join(self._turns.cursors())
 
     def _own_places(self, claim: tuple[int, list[int]]) -> Iterable[str] | Awaitable[Iterable[str]]:
         assert self._places, "only a worker that keeps its own places is asked for them"
         return self._places(Claim(*claim))
+
+    def _report(self, error: ReadError) -> None:
+        """After an interrupt the error comes again."""
+        try:
+            self._on_error(error)
+        except Exception:
+            next(self._turns)
+            raise
+        next(self._turns)
 
     def __iter__(self) -> Self:
         return self
@@ -62,9 +71,11 @@ class Batches:
     def __next__(self) -> Batch:
         while (turn := self._turns.next().wait()) is not None:
             if isinstance(turn, ReadError):
-                self._on_error(turn)
+                self._report(turn)
             elif len(turn) == 3:
-                return _batch(*turn)
+                batch = _batch(*turn)
+                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
+                    return batch
             elif isinstance(places := self._own_places(turn), Iterable):
                 self._turns.resume(list(places))
             else:
@@ -77,9 +88,11 @@ class Batches:
     async def __anext__(self) -> Batch:
         while (turn := await finish(self._turns.next())) is not None:
             if isinstance(turn, ReadError):
-                self._on_error(turn)
+                self._report(turn)
             elif len(turn) == 3:
-                return _batch(*turn)
+                batch = _batch(*turn)
+                for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
+                    return batch
             else:
                 places = self._own_places(turn)
                 self._turns.resume(list(await places if isinstance(places, Awaitable) else places))

@@ -3,13 +3,13 @@
  * and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
  */
 
-import { jsonOf } from "../app-reader.js";
-import type { Entry } from "../format/page.js";
-import { CURSOR_LINE } from "../reader.js";
+import type { Resumed } from "../app-starts.js";
+import type { Place } from "../feed.js";
+import { parseCursor } from "../reader.js";
+import { type GroupRecord, type Member, SHARES } from "./record.js";
 
-const SHARES = 64;
 /** This many cursors fit one payload. */
-const PLACES_PER_RECORD = 4096;
+const PLACES_PER_RECORD = 2048;
 /** A fence is its entry's number, plus this for each era. */
 const FENCES_PER_ERA = 2 ** 40;
 
@@ -20,76 +20,11 @@ export interface Claim {
   shares: number[];
 }
 
-interface Member extends Claim {
-  lease_ms: number;
-  /** The log time at which its lease ends. */
-  until: number;
-}
-
-export type GroupRecord =
-  | { op: "claim"; worker: string; lease_ms: number; shares: number[] }
-  | { op: "save"; worker: string; fence: number; places: string[]; done: boolean }
-  | { op: "leave"; worker: string }
-  | { op: "seek"; places: string[] }
-  | {
-      op: "snapshot";
-      at: number;
-      part: number;
-      parts: number;
-      workers: Record<string, Member>;
-      done_at: number[];
-      era: number;
-      places: string[];
-    };
-
-type Check = (value: unknown) => boolean;
-const isText: Check = (value) => typeof value === "string";
-const isBelow =
-  (limit: number): Check =>
-  (value) =>
-    Number.isInteger(value) && 0 <= Number(value) && Number(value) < limit;
-const isWhole = isBelow(2 ** 53);
-const listOf =
-  (check: Check): Check =>
-  (value) =>
-    Array.isArray(value) && value.every(check);
-const arePlaces = listOf((value) => typeof value === "string" && CURSOR_LINE.test(value));
-const FIELDS = new Map<unknown, Record<string, Check>>([
-  ["claim", { worker: isText, lease_ms: isBelow(2 ** 32), shares: listOf(isBelow(SHARES)) }],
-  [
-    "save",
-    { worker: isText, fence: isWhole, places: arePlaces, done: (value) => typeof value === "boolean" },
-  ],
-  ["leave", { worker: isText }],
-  ["seek", { places: arePlaces }],
-  [
-    "snapshot",
-    {
-      at: isWhole,
-      part: isWhole,
-      parts: isWhole,
-      workers: Boolean,
-      done_at: listOf(isWhole),
-      era: isWhole,
-      places: arePlaces,
-    },
-  ],
-]);
-
-/** Any other payload is passed over. */
-export function recordOf(entry: Entry): GroupRecord | undefined {
-  const json = jsonOf(entry) as Record<string, unknown> | null | undefined;
-  const fields = FIELDS.get(json?.op);
-  return fields && Object.entries(fields).every(([name, check]) => check(json![name]))
-    ? (json as GroupRecord)
-    : undefined;
-}
-
 /** The share that a namespace is in. A cursor serves as well. */
 export const shareOf = (ns: string): number => parseInt(ns.slice(62, 64), 16) % SHARES;
 
 /** At least one list, each of which fits a record. */
-export function inRecords(places: string[]): string[][] {
+export function inRecords<T>(places: T[]): T[][] {
   const length = Math.floor(places.length / PLACES_PER_RECORD) + 1;
   return Array.from({ length }, (_, at) =>
     places.slice(at * PLACES_PER_RECORD, (at + 1) * PLACES_PER_RECORD),
@@ -101,9 +36,17 @@ export class Ledger {
   seq = 0;
   /** That of the last `resume`. */
   era = 0;
+  /** That one's time, or 0 if the log had no record before it. */
+  private resumedAt = 0;
+  /** The last claim of a worker that had none. */
+  lastJoin = 0;
+  /** Whether the last worker to claim keeps its own places, of which these are then only copies. */
+  hasOwnPlaces = false;
   workers = new Map<string, Member>();
   readonly places = new Map<string, string>();
-  /** For each share, the last entry that called it done. */
+  /** For each start that may still move past a trim, the last entry from before the group. */
+  readonly older = new Map<string, number>();
+  /** For each share, the entry as of which it was last called done. */
   doneAt = Array<number>(SHARES).fill(0);
 
   /** The ledger after entry `seq`, if these records hold its whole snapshot. */
@@ -114,6 +57,9 @@ export class Ledger {
       Object.assign(ledger, {
         seq,
         era: record.era,
+        resumedAt: record.resumed_at ?? 0,
+        lastJoin: record.last_join ?? 0,
+        hasOwnPlaces: record.own_places ?? false,
         doneAt: record.done_at,
         workers: new Map(Object.entries(record.workers)),
       });
@@ -123,12 +69,36 @@ export class Ledger {
     return undefined;
   }
 
+  /** The recovery that may have taken commits with it. Places that are kept elsewhere did not go back. */
+  get doubted(): Resumed | undefined {
+    return this.resumedAt > 0 && !this.hasOwnPlaces ? { era: this.era, time: this.resumedAt } : undefined;
+  }
+
+  place(ns: string): Place | undefined {
+    return parseCursor(this.places.get(ns) ?? "", "the group").get(ns);
+  }
+
+  /** Takes a `resume`. A new group has one as its second entry, and has lost nothing. */
+  resume(seq: number, time: number, era: number): void {
+    if (era <= this.era) return;
+    [this.era, this.resumedAt] = [era, seq > 2 ? time : 0];
+    this.older.clear();
+  }
+
   take(seq: number, time: number, record: GroupRecord | undefined): void {
     this.seq = seq;
-    for (const [worker, { until }] of this.workers) if (until <= time) this.workers.delete(worker);
-    if (record?.op === "claim") {
+    for (const [worker, { until }] of this.workers) if (until <= time) this.drop(worker);
+    if (record?.op === "begin") {
+      for (const cursor of record.places) {
+        const ns = cursor.slice(0, 64);
+        if (this.places.has(ns)) continue;
+        this.places.set(ns, cursor);
+        if (ns in record.sizes) this.older.set(ns, record.sizes[ns]!);
+      }
+    } else if (record?.op === "claim") {
       const { worker, lease_ms } = record;
-      this.workers.delete(worker);
+      if (!this.workers.delete(worker)) this.lastJoin = seq;
+      this.hasOwnPlaces = record.own_places ?? false;
       const shares = this.unheld().filter((share) => record.shares.includes(share));
       this.workers.set(worker, {
         fence: this.era * FENCES_PER_ERA + seq,
@@ -143,11 +113,11 @@ export class Ledger {
       this.setPlaces(record.places.filter((cursor) => member.shares.includes(shareOf(cursor))));
       // Those that it owes to a newcomer are for that one to finish, from its own places.
       const kept = this.due(record.worker).filter((share) => member.shares.includes(share));
-      if (record.done) for (const share of kept) this.doneAt[share] = seq;
+      if (record.done) for (const share of kept) this.doneAt[share] = record.as_of || seq;
     } else if (record?.op === "leave") {
-      this.workers.delete(record.worker);
+      this.drop(record.worker);
     } else if (record?.op === "seek") {
-      this.workers.clear();
+      for (const worker of this.workers.keys()) this.drop(worker);
       this.setPlaces(record.places);
     }
   }
@@ -168,13 +138,29 @@ export class Ledger {
 
   snapshot(): GroupRecord[] {
     const workers = Object.fromEntries(this.workers);
-    const state = structuredClone({ at: this.seq, workers, done_at: this.doneAt, era: this.era });
+    const state = structuredClone({
+      at: this.seq,
+      workers,
+      done_at: this.doneAt,
+      era: this.era,
+      resumed_at: this.resumedAt,
+      last_join: this.lastJoin,
+      own_places: this.hasOwnPlaces,
+    });
     const lists = inRecords([...this.places.values()].sort());
     return lists.map((places, part) => ({ op: "snapshot", ...state, part, parts: lists.length, places }));
   }
 
   private setPlaces(cursors: string[]): void {
-    for (const cursor of cursors) this.places.set(cursor.slice(0, 64), cursor);
+    for (const cursor of cursors) {
+      this.places.set(cursor.slice(0, 64), cursor);
+      this.older.delete(cursor.slice(0, 64));
+    }
+  }
+
+  /** One that goes may have failed with a first batch in hand, so no start moves after that. */
+  private drop(worker: string): void {
+    if (this.workers.delete(worker)) this.older.clear();
   }
 
   private unheld(): number[] {

@@ -1,35 +1,23 @@
 /** A group's namespace: reading it into a ledger, writing records, and keeping it short. */
 
-import { listedBy } from "../app-reader.js";
+import type { Source } from "../app-catalog.js";
 import type { Client } from "../client.js";
+import { toBytes } from "../format/codec.js";
 import type { Entry } from "../format/page.js";
 import type { Signer } from "../format/write.js";
 import { ReadError, saved, type Written } from "../outcome.js";
 import { parseCursor, type Reader } from "../reader.js";
-import { type Claim, type GroupRecord, inRecords, Ledger, recordOf } from "./ledger.js";
-import { printPlace } from "../feed.js";
-import { toBytes } from "../format/codec.js";
-import pLimit from "p-limit";
+import { Ledger } from "./ledger.js";
+import { type GroupRecord, parseRecord } from "./record.js";
+import { type Patience, persist } from "./tries.js";
 
 const NAME_BYTES = 128;
 /** The log is cut back to a snapshot once it is this large, and twice as large as that. */
 const SNAPSHOT_AFTER_BYTES = 1 << 20;
 /** About what an entry takes beside its payload, and a place within one. */
 const BYTES = { entry: 200, place: 140 };
-/** How many heads are asked for at once, for a lag. */
-const HEADS_IN_FLIGHT = 1024;
 
-/** How far a group is behind. */
-export interface Lag {
-  /** The namespace that holds the group's claims and places. */
-  group: string;
-  /** The entries that the group has yet to commit. */
-  total: number;
-  /** The same for each namespace that has any, or why it cannot be read. */
-  behind: Map<string, number | ReadError>;
-  /** The workers whose leases run, by their IDs. */
-  workers: Map<string, Claim>;
-}
+const recordOf = (entry: Entry): GroupRecord | undefined => parseRecord(entry.data);
 
 export class GroupLog {
   readonly ns: string;
@@ -44,7 +32,7 @@ export class GroupLog {
   constructor(
     private readonly client: Client,
     private readonly name: string,
-    readonly source: { ns: string; isApp: boolean },
+    source: Source,
     private readonly key: Signer,
   ) {
     if (!name || toBytes(name).length > NAME_BYTES) throw new RangeError("a group's name has 1 to 128 bytes");
@@ -54,9 +42,12 @@ export class GroupLog {
       : client.namespace(this.prefix + name, key.public);
   }
 
-  get isLong(): boolean {
+  /** Whether this worker should cut it back. The first may lack the right, so the others do when it has doubled. */
+  isLongFor(worker: string): boolean {
+    const times = [...this.ledger.workers.keys()].sort()[0] === worker ? 1 : 2;
     return (
-      this.bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, 2 * BYTES.place * this.ledger.places.size)
+      this.bytesSinceSnapshot >=
+      times * Math.max(SNAPSHOT_AFTER_BYTES, 2 * BYTES.place * this.ledger.places.size)
     );
   }
 
@@ -73,6 +64,20 @@ export class GroupLog {
 
   write(record: GroupRecord): Promise<Written> {
     return this.client.write(this.ns, JSON.stringify(record), { key: this.key });
+  }
+
+  /**
+   * Sends the same bytes until they have a verdict, since a second copy could land after later records.
+   * `check` may end the tries.
+   */
+  writeOnce(record: GroupRecord, patience: Patience, check: () => void): Promise<number> {
+    let open: Uint8Array | undefined;
+    return persist(patience, async () => {
+      const written = await (open ? this.client.submit(open) : this.write(record));
+      open = written.outcome === "refused" ? undefined : (written.write ?? open);
+      if (written.outcome !== "saved") check();
+      return saved(written);
+    });
   }
 
   /** Reads to the present head or, given `heard`, until it is closed. */
@@ -108,42 +113,15 @@ export class GroupLog {
   }
 
   async shorten(): Promise<void> {
+    const owners = (await this.client.policy(this.ns, { key: this.key })).flatMap(({ write: { action } }) => {
+      const named = action.kind === "create" ? action.policy : action.kind === "change" && action.change;
+      return named && "owners" in named ? [named.owners] : [];
+    });
+    if (!owners.at(-1)?.keys.includes(this.key.public))
+      return console.warn("the group's log is long, and only a worker whose key owns the group can trim it");
     const floor = this.ledger.seq + 1;
     for (const part of this.ledger.snapshot()) saved(await this.write(part));
     saved(await this.client.change(this.ns, { kind: "trim", floor }, { key: this.key }));
-  }
-
-  async seek(cursor: string): Promise<void> {
-    const all = [...parseCursor(cursor, "the cursor")].map(([ns, place]) => printPlace(ns, place));
-    await this.create();
-    for (const places of inRecords(all)) saved(await this.write({ op: "seek", places }));
-  }
-
-  async lag(): Promise<Lag> {
-    const { client, key, source } = this;
-    await this.read();
-    const listed = new Set(source.isApp ? [] : [source.ns]);
-    for await (const entry of source.isApp ? await client.read(source.ns, { key, from: "earliest" }) : []) {
-      const ns = listedBy(entry);
-      if (ns) listed.add(ns);
-    }
-    const lag: Lag = { group: this.ns, total: 0, behind: new Map(), workers: new Map() };
-    for (const [worker, { fence, shares, until }] of this.ledger.workers)
-      if (until > this.time) lag.workers.set(worker, { fence, shares });
-    const measure = async (ns: string) => {
-      try {
-        const count =
-          (await client.head(ns, { key })).lastSeq - parseInt(this.ledger.places.get(ns)?.slice(65) ?? "0");
-        if (count > 0) lag.behind.set(ns, count);
-        lag.total += Math.max(0, count);
-      } catch (error) {
-        if (!(error instanceof ReadError)) throw error;
-        if (error.code !== "deleted") lag.behind.set(ns, error);
-      }
-    };
-    const inTurn = pLimit(HEADS_IN_FLIGHT);
-    await Promise.all([...listed].map((ns) => inTurn(measure, ns)));
-    return lag;
   }
 
   /** Returns false if the log has no snapshot for its floor. */
@@ -154,6 +132,7 @@ export class GroupLog {
     heard?: () => void,
   ): Promise<boolean> {
     let early: Entry[] | undefined = trimmed > 0 ? [] : undefined;
+    if (!early) [this.ledger, this.bytesSinceSnapshot] = [new Ledger(), 0];
     for await (let entries of reader.batches()) {
       if (early) {
         // The snapshot lies between the floor and the trim that set it.
@@ -176,7 +155,8 @@ export class GroupLog {
       record?.op === "snapshot" ? 0 : this.bytesSinceSnapshot + BYTES.entry + entry.data.length;
     if (entry.kind === "resume") {
       const { action } = entry.write;
-      if (action.kind === "change" && action.change.kind === "resume") this.ledger.era = action.change.era;
+      if (action.kind === "change" && action.change.kind === "resume")
+        this.ledger.resume(entry.seq, entry.time, action.change.era);
     }
     this.time = Math.max(this.time, entry.time);
     this.ledger.take(entry.seq, entry.time, record);

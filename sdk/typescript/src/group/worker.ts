@@ -5,11 +5,15 @@
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { AppBatch, AppReader } from "../app-reader.js";
+import { bare, isError } from "../app-starts.js";
+import { settledBy } from "../clock.js";
 import { printPlace } from "../feed.js";
-import { saved } from "../outcome.js";
+import { ReadError } from "../outcome.js";
 import { parseCursor } from "../reader.js";
-import { type Claim, type GroupRecord, inRecords, shareOf } from "./ledger.js";
+import { type Claim, inRecords, shareOf } from "./ledger.js";
 import type { GroupLog } from "./log.js";
+import type { GroupRecord } from "./record.js";
+import { type Patience, persist } from "./tries.js";
 
 const RENEWALS_PER_LEASE = 3;
 const LEAST_PAUSE_MS = 50;
@@ -25,12 +29,16 @@ export type OwnPlaces = (claim: Claim) => Iterable<string> | Promise<Iterable<st
 
 export class Worker implements AsyncIterable<WorkerBatch> {
   private readonly worker = `w${bytesToHex(randomBytes(8)).slice(1)}`;
-  /** The claim that the reader is set for, and whether its reads have all ended. */
-  private serving: { claim: Claim; isDone: boolean } | undefined;
+  /** The claim that the reader is set for, its entry, and whether its reads have all ended. */
+  private serving: { claim: Claim; at: number; isDone: boolean } | undefined;
   /** The places that are committed, and not in the log yet. */
   private readonly unsaved = new Map<string, string>();
   /** Its first claim's entry. */
   private joined = Infinity;
+  /** Its last claim's. */
+  private claimedAt = 0;
+  /** How many of the catalog's namespaces it knows the group to have places in. */
+  private placed = 0;
   /** By `performance.now()`. */
   private renewAt = 0;
   private snapshotAt = 0;
@@ -40,13 +48,14 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private hasHeard = false;
   private heard = () => {};
   private failure: Error | undefined;
-  private isClosed = false;
+  /** A record whose fate is unknown must be the last. */
+  private hasGivenUp = false;
 
   /** @internal */
   constructor(
     private readonly log: GroupLog,
     private readonly reader: AppReader,
-    private readonly options: { follow: boolean; leaseMs: number; places: OwnPlaces | undefined },
+    private readonly options: Patience & { leaseMs: number; places: OwnPlaces | undefined },
   ) {}
 
   /** The namespace that holds the group's claims and places. */
@@ -56,7 +65,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
 
   /** Asking for the next batch commits the last. Leaving the loop does not, and leaves the group. */
   async *[Symbol.asyncIterator](): AsyncGenerator<WorkerBatch, void> {
-    this.log.read(() => ((this.hasHeard = true), this.wake())).catch((error: Error) => this.wake(error));
+    const heard = () => ((this.hasHeard = true), this.wake());
+    persist(this.options, () => this.log.read(heard)).catch((error: Error) => this.wake(error));
     try {
       for (let batch; (batch = await this.next());) {
         const cursors = [...batch.cursors];
@@ -71,7 +81,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
 
   /** Ends the loop when it next asks for a batch, or at once if it waits for one. */
   close(): void {
-    this.isClosed = true;
+    this.options.isStopping = true;
     this.reader.close();
   }
 
@@ -82,16 +92,18 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   }
 
   private async next(): Promise<WorkerBatch | undefined> {
-    while (!this.isClosed) {
-      if (this.failure) throw this.failure;
+    while (!this.options.isStopping) {
+      this.throwIfFailed();
       const { ledger } = this.log;
       const [member, due] = [ledger.workers.get(this.worker), ledger.due(this.worker)];
       const serving = member?.fence === this.serving?.claim.fence ? this.serving : undefined;
+      // A newcomer waits for all that there was when it came, which earlier reads may end before.
+      const isOutdated = !this.options.follow && this.claimedAt < ledger.lastJoin;
       if (!this.hasHeard) await this.reader.rota.sleep();
       // A worker that was frozen past its renewal hands out nothing before it has renewed.
       else if (serving && performance.now() >= this.renewAt) await this.save();
-      else if (!this.options.follow && ledger.doneAt.every((at) => at > this.joined)) break;
-      else if (!member || String(member.shares) !== String(due)) await this.claim(due);
+      else if (!this.options.follow && ledger.doneAt.every((at) => at >= this.joined)) break;
+      else if (!member || isOutdated || String(member.shares) !== String(due)) await this.claim(due);
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
         const batch = this.reader.take();
@@ -105,74 +117,109 @@ export class Worker implements AsyncIterable<WorkerBatch> {
 
   private async claim(shares: number[]): Promise<void> {
     if (this.unsaved.size > 0) return this.save();
-    const seq = await this.post({ op: "claim", worker: this.worker, lease_ms: this.options.leaseMs, shares });
-    this.joined = Math.min(this.joined, seq);
+    const { worker, options } = this;
+    const own_places = options.places !== undefined;
+    this.claimedAt = await this.inTurn(() =>
+      this.post({ op: "claim", worker, lease_ms: options.leaseMs, shares, own_places }),
+    );
+    this.joined = Math.min(this.joined, this.claimedAt);
+    if (!options.follow) await this.reader.catalog.readOn();
   }
 
   private async takeUp(claim: Claim): Promise<void> {
     this.unsaved.clear();
-    this.serving = { claim, isDone: false };
+    this.serving = { claim, at: this.claimedAt, isDone: false };
     const [own, shares] = [claim.shares.length > 0 && this.options.places, new Set(claim.shares)];
     const covers = (ns: string) => shares.has(shareOf(ns));
-    const cursors = own ? await own(claim) : this.log.ledger.places.values();
-    const places = parseCursor([...cursors].join("\n"), "the places");
-    this.reader.seek(covers, places);
-    for (const [ns, place] of places) {
+    const given = own && parseCursor([...(await own(claim))].join("\n"), "the places");
+    if (this.options.isStopping) return;
+    const { ledger } = this.log;
+    const copies = parseCursor([...ledger.places.values()].join("\n"), "the group");
+    const places = given || copies;
+    for (const [ns, copy] of copies) {
+      const place = places.get(ns);
+      // A caller's own places are only those that batches have moved.
+      if (!place && copy.root === undefined) places.set(ns, copy);
+      // A bare number among them was put there by hand, since the group's copy was made.
+      if (place && place.root === undefined && !place.era) places.set(ns, { ...place, era: copy.era });
+    }
+    const leeways = new Map(Array.from(ledger.older, ([ns, older]) => [ns, { older }]));
+    this.reader.seek(covers, places, leeways, ledger.doubted);
+    for (const [ns, place] of this.reader.places) {
       const cursor = printPlace(ns, place);
-      if (covers(ns) && cursor !== this.log.ledger.places.get(ns)) this.unsaved.set(ns, cursor);
+      if (cursor !== ledger.places.get(ns)) this.unsaved.set(ns, cursor);
     }
   }
 
   /** Renews the lease, with the places that have moved. */
-  private async save(): Promise<void> {
+  private save(): Promise<void> {
+    return this.inTurn(() => this.saveNow());
+  }
+
+  /** Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide. */
+  private async nextMark(): Promise<string[]> {
+    const [{ catalog }, { ledger }] = [this.reader, this.log];
+    const mark = catalog.nextMark(ledger.place(catalog.ns));
+    if (!mark) return [];
+    const lacking = catalog.listed.slice(this.placed).filter((ns) => !ledger.places.has(ns));
+    this.placed = catalog.listed.length;
+    for (const places of inRecords(lacking.map((ns) => printPlace(ns, bare(0)))))
+      if (places.length > 0) await this.post({ op: "begin", places, sizes: {} });
+    return [printPlace(catalog.ns, mark)];
+  }
+
+  private async saveNow(): Promise<void> {
     const { worker, serving, log } = this;
     if (!serving) return;
-    const lists = inRecords([...this.unsaved.values()]);
-    const isDone = this.options.follow || serving.isDone;
+    const [{ fence, shares }, { follow }] = [serving.claim, this.options];
+    const [cursors, isDone, as_of] = [
+      [...this.unsaved.values()],
+      follow || serving.isDone,
+      follow ? 0 : serving.at,
+    ];
     this.unsaved.clear();
-    await Promise.all(
-      lists.map((places) =>
-        this.post({
-          op: "save",
-          worker,
-          fence: serving.claim.fence,
-          places,
-          done: isDone && places === lists.at(-1),
-        }),
-      ),
-    );
-    if (
-      log.isLong &&
-      [...log.ledger.workers.keys()].sort()[0] === worker &&
-      performance.now() >= this.snapshotAt
-    ) {
+    if (shares.includes(shareOf(this.reader.catalog.ns))) cursors.push(...(await this.nextMark()));
+    const lists = inRecords(cursors);
+    for (const places of lists)
+      await this.post({ op: "save", worker, fence, places, done: isDone && places === lists.at(-1), as_of });
+    if (log.isLongFor(worker) && performance.now() >= this.snapshotAt) {
       this.snapshotAt = performance.now() + LEASES_PER_SNAPSHOT * this.options.leaseMs;
       // If any of it fails, the log only stays longer.
       this.shortening = log.shorten().catch(() => undefined);
     }
   }
 
-  /** Saves a record after those before it, and waits until the ledger has it. */
-  private post(record: GroupRecord): Promise<number> {
-    const posted = this.posting.then(() => this.postNow(record));
+  /** Runs work that posts records, after all that was asked for before it. */
+  private inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const posted = this.posting.then(work);
     this.posting = posted.catch(() => undefined);
     return posted;
   }
 
-  private async postNow(record: GroupRecord): Promise<number> {
+  private throwIfFailed(): void {
+    if (this.failure) throw this.failure;
+  }
+
+  /** Saves a record, and waits until the ledger has it. */
+  private async post(record: GroupRecord): Promise<number> {
     clearTimeout(this.timer);
+    if (this.hasGivenUp) this.throwIfFailed();
     const [sentAt, pauseMs] = [performance.now(), this.options.leaseMs / RENEWALS_PER_LEASE];
-    const written = await this.log.write(record);
-    // A follow waits out any outage.
-    const waits = written.outcome === "unknown" && this.options.follow && !this.isClosed && !this.failure;
-    if (waits)
-      await new Promise((resolve) => setTimeout(resolve, Math.max(0, sentAt + pauseMs - performance.now())));
-    if (waits || (written.outcome === "refused" && written.reason === "expired")) return this.postNow(record);
-    const seq = saved(written);
-    while (this.log.ledger.seq < seq) {
-      if (this.failure) throw this.failure;
-      await new Promise<void>((resolve) => (this.heard = resolve));
-    }
+    const seq = await this.log
+      .writeOnce(record, this.options, () => this.throwIfFailed())
+      .catch((error: Error) => {
+        this.hasGivenUp = true;
+        this.wake(error);
+        throw error;
+      });
+    await persist(this.options, async () => {
+      while (this.log.ledger.seq < seq) {
+        this.throwIfFailed();
+        const heard = new Promise<true>((resolve) => (this.heard = () => resolve(true)));
+        if (!(await settledBy(heard, performance.now() + this.options.timeoutMs)))
+          throw new ReadError("timeout", this.log.ns);
+      }
+    });
     // On a slow link there must still be time for work between two renewals. Only an entry shows that a lease has ended.
     const others = [...this.log.ledger.workers].filter(([other]) => other !== this.worker);
     const ends = others.map(([, { until }]) => Math.max(0, until - this.log.time) + LEAST_PAUSE_MS);
@@ -187,10 +234,15 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     this.close();
     this.options.follow = false;
     try {
-      if (this.unsaved.size > 0) await this.save();
-      if (this.log.ledger.workers.has(this.worker)) await this.post({ op: "leave", worker: this.worker });
-    } catch {
-      // Its lease runs out instead.
+      await this.inTurn(async () => {
+        if (this.unsaved.size > 0) await this.saveNow();
+        if (this.log.ledger.workers.has(this.worker)) await this.post({ op: "leave", worker: this.worker });
+      });
+    } catch (error) {
+      if (!isError(error, "stopped"))
+        console.warn(
+          `a worker may not have left its group, so its lease must run out: ${(error as Error).message}`,
+        );
     }
     clearTimeout(this.timer);
     await this.shortening;

@@ -42,7 +42,7 @@ struct Behind {
 
 impl LagJson {
     pub async fn of(context: &Context, group: &Group) -> Result<Self> {
-        let Lag { workers, namespaces } = context.client()?.lag(group).await?;
+        let Lag { workers, namespaces, total } = context.client()?.lag(group).await?;
         let mut behind = Vec::new();
         for (ns, seq, last) in &namespaces {
             let (lag, error) =
@@ -64,7 +64,7 @@ impl LagJson {
         });
         Ok(Self {
             group: group.id(context.client()?).to_string(),
-            lag: behind.iter().filter_map(|one| one.lag).sum(),
+            lag: total,
             namespaces: namespaces.len(),
             workers: workers.collect(),
             behind,

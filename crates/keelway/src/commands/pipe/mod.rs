@@ -1,5 +1,6 @@
 //! `keelway pipe`: feeds batches to a command, a webhook or PostgreSQL, and moves on once each is taken.
 
+mod booking;
 mod lag;
 mod postgres;
 mod webhook;
@@ -8,14 +9,14 @@ pub use lag::LagJson;
 
 use super::feed::{Feed, Line};
 use super::read::Source;
-use crate::{context::Context, exit::Exit, print::Out, signals};
+use crate::{context::Context, exit::Exit, print, print::Out, signals};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{AppBatch, Cursor, Group};
+use keelway_client::{AppBatch, Cursor, Group, Tries};
 use keelway_format::Seq;
-use postgres::Postgres;
+use postgres::Database;
 use rustix::fs::{MemfdFlags, memfd_create};
-use std::time::Duration;
 use std::{fs::File, os::unix::fs::FileExt, process::ExitStatus};
+use std::{sync::atomic::Ordering, time::Duration};
 use tokio_util::sync::CancellationToken;
 use webhook::Webhook;
 
@@ -50,7 +51,6 @@ pub struct Args {
 enum Sink {
     Command(String),
     Webhook(Webhook),
-    Postgres(Postgres),
 }
 
 impl Args {
@@ -65,7 +65,7 @@ impl Args {
             _ => {}
         }
         let last: Option<Seq> = self.to.as_ref().and_then(|to| to.parse().ok());
-        let sink = match (&self.exec, self.to.as_deref().filter(|_| last.is_none()), &group) {
+        let mut sink = match (&self.exec, self.to.as_deref().filter(|_| last.is_none()), &group) {
             (.., Some(_)) if last.is_some() => {
                 bail!(Exit::Usage.because("a group has no last entry: leave out --to"))
             }
@@ -74,8 +74,9 @@ impl Args {
                 Sink::Webhook(Webhook::new(url, context.global.timeout, self.source.follow)?)
             }
             (None, Some(url), Some(group)) => {
-                let id = group.id(context.client()?);
-                Sink::Postgres(Postgres::open(url, &self.table, id, context.global.timeout).await?)
+                let client = context.client()?;
+                let database = Database::new(url, &self.table, group.id(client), context.global.timeout)?;
+                return booking::run(client, group.clone(), database).await;
             }
             (None, Some(_), None) => {
                 bail!(Exit::Usage.because("PostgreSQL keeps a group's places: add --group NAME"))
@@ -83,19 +84,11 @@ impl Args {
             _ => bail!(Exit::Usage.because("give either --exec CMD or --to URL")),
         };
         let mut feed = match group {
-            Some(group) => {
-                let group = Group { own_places: matches!(sink, Sink::Postgres(_)), ..group };
-                Feed::of_group(context.client()?.join(group).await?)
-            }
+            Some(group) => Feed::of_group(context.client()?.join(group).await?),
             None => self.source.open(context, last).await?,
         };
-        match sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some()).await {
-            Ok(()) => feed.finish().await,
-            Err(error) => {
-                feed.abandon().await;
-                Err(error)
-            }
-        }
+        let drained = sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some()).await;
+        feed.end(drained).await
     }
 
     fn group(&self, context: &Context) -> Result<Option<Group>> {
@@ -105,20 +98,17 @@ impl Args {
             is_app,
             follow,
             lease,
+            on_trouble: |trouble| print::note(format_args!("warning: {trouble}")),
             ..Group::of_app(name, self.source.ns(context)?, &context.signer()?.key)
         }))
     }
 }
 
 impl Sink {
-    async fn drain(&self, feed: &mut Feed, stop: &CancellationToken, with_ns: bool) -> Result<()> {
-        let places = async |claim| match self {
-            Self::Postgres(database) => database.take_up(claim).await,
-            _ => unreachable!("the others' places are in the group"),
-        };
-        while let Some(batch) = stop.run_until_cancelled(feed.next_with(places)).await.transpose()?.flatten()
-        {
-            self.take(&batch, with_ns, stop).await.with_context(|| {
+    async fn drain(&mut self, feed: &mut Feed, stop: &CancellationToken, with_ns: bool) -> Result<()> {
+        while let Some(batch) = stop.run_until_cancelled(feed.next()).await.transpose()?.flatten() {
+            let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
+            self.take(&batch, with_ns, stop, is_owed).await.with_context(|| {
                 let (first, last) = (batch.entries[0].seq, batch.entries[batch.entries.len() - 1].seq);
                 let entries = if with_ns {
                     format!("{} entries", batch.entries.len())
@@ -128,10 +118,16 @@ impl Sink {
                 format!("the place has not moved past {entries}")
             })?;
         }
-        feed.commit().await
+        Ok(())
     }
 
-    async fn take(&self, batch: &AppBatch, with_ns: bool, stop: &CancellationToken) -> Result<()> {
+    async fn take(
+        &mut self,
+        batch: &AppBatch,
+        with_ns: bool,
+        stop: &CancellationToken,
+        is_owed: impl Fn() -> bool,
+    ) -> Result<()> {
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
             Self::Command(command) => {
@@ -141,10 +137,23 @@ impl Sink {
                 ensure!(status.success(), "the command ended with {status}");
                 Ok(())
             }
-            Self::Webhook(webhook) => webhook.post(fence, Line::all(&batch.entries, true).into(), stop).await,
-            Self::Postgres(database) => database.book(batch).await,
+            Self::Webhook(webhook) => {
+                webhook.post(fence, Line::all(&batch.entries, true).into(), stop, is_owed).await
+            }
         }
     }
+}
+
+/// Says what stands in a sink's way, and waits for the next try. It fails if there is none.
+async fn pause(
+    tries: &mut Tries,
+    trouble: anyhow::Error,
+    asked: Duration,
+    stop: &CancellationToken,
+) -> Result<()> {
+    let Some(pause) = tries.next_pause(asked).filter(|_| !stop.is_cancelled()) else { return Err(trouble) };
+    print::note(format_args!("{trouble}. Trying again in {:.1} s.", pause.as_secs_f64()));
+    stop.run_until_cancelled(tokio::time::sleep(pause)).await.ok_or(trouble)
 }
 
 /// The input is a file in memory, which is whole before the command starts. A pipe would end in mid-line if this
@@ -154,7 +163,12 @@ async fn run(command: &str, fence: Option<u64>, input: &[u8]) -> std::io::Result
     lines.write_all_at(input, 0)?;
     let mut shell = tokio::process::Command::new("sh");
     shell.args(["-c", command]).envs(fence.map(|fence| ("KEELWAY_FENCE", fence.to_string())));
-    shell.stdin(lines).status().await
+    // A terminal sends Ctrl-C to a whole process group.
+    let mut child = shell.stdin(lines).process_group(0).spawn()?;
+    signals::COMMAND.store(child.id().map_or(0, u32::cast_signed), Ordering::SeqCst);
+    let status = child.wait().await;
+    signals::COMMAND.store(0, Ordering::SeqCst);
+    status
 }
 
 /// The shell takes an empty command for one that has succeeded.

@@ -1,126 +1,245 @@
-//! Books each entry in PostgreSQL exactly once.
+//! One connection to PostgreSQL, which books each entry exactly once.
 //!
-//! One statement checks the worker's fence, adds a batch's rows and moves its places. No transaction stays open
-//! between two messages, so a worker that freezes holds no lock against the one that takes over.
+//! One statement checks the worker's fence and places, adds a batch's rows and moves the places. No transaction stays
+//! open between two messages, so a worker that freezes holds no lock against the one that takes over. No statement is
+//! prepared under a name, which behind a pooler could be another pipe's.
 
-use crate::{exit::Exit, print};
-use anyhow::{Context as _, Result, anyhow};
+use crate::exit::Exit;
+use anyhow::{Context as _, Result, anyhow, ensure};
 use keelway_client::{AppBatch, Claim, Cursor};
 use keelway_format::{Entry, NsId};
-use std::time::Duration;
-use tokio_postgres::config::SslMode;
-use tokio_postgres::{Client, Config, NoTls, Statement};
+use std::{collections::HashMap, error::Error as _, io, time::Duration};
+use tokio::task::JoinSet;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-/// The lock lets workers start at the same time. `ENTRIES` stands for the table's name.
-const TABLES: &str = r#"
-    select pg_advisory_xact_lock(hashtext('keelway_tables'));
-    create table if not exists keelway_fences (grp text, share smallint, fence bigint not null, primary key (grp, share));
-    create table if not exists keelway_places (grp text collate "C", ns text collate "C", cursor text not null, primary key (grp, ns));
-    create table if not exists ENTRIES (
-        ns text collate "C", seq bigint, time timestamptz not null, kind text not null, signer text, data text, bytes bytea,
-        primary key (ns, seq))"#;
+const FENCES: &str = "grp text, share smallint, fence bigint not null, primary key (grp, share)";
+const PLACES: &str =
+    r#"grp text collate "C", ns text collate "C", cursor text not null, primary key (grp, ns)"#;
+const ENTRIES: &str = r#"
+    ns text collate "C", seq bigint, time timestamptz not null, kind text not null, signer text, data text, bytes bytea,
+    primary key (ns, seq)"#;
 
 const RAISE_FENCES: &str = "
-    insert into keelway_fences select $1, unnest($2::smallint[]), $3
+    insert into keelway_fences select $1, unnest($2), $3
     on conflict (grp, share) do update set fence = greatest(keelway_fences.fence, excluded.fence)";
 
-const BOOK: &str = "
+const HELD: &str = "
     with held as (
-        select count(*) = cardinality($2::smallint[]) as is_whole from (
+        select count(*) = cardinality($2) and not exists (
+            select from unnest($4, $5) known (ns, cursor) where known.cursor is distinct from
+                (select cursor from keelway_places stored where grp = $1 and stored.ns = known.ns)
+        ) as is_whole from (
             select from keelway_fences where grp = $1 and share = any($2) and fence = $3 order by share for share) shares
-    ), booked as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
-        select unnest($4::text[]), unnest($5::bigint[]), to_timestamp(0) + unnest($6::bigint[]) * interval '1 ms',
-            unnest($7::text[]), unnest($8::text[]), unnest($9::text[]), unnest($10::bytea[])
-        from held where is_whole
-    )
-    insert into keelway_places select $1, left(cursor, 64), cursor from held, unnest($11::text[]) cursor where is_whole
-    on conflict (grp, ns) do update set cursor = excluded.cursor";
+    )";
 
-pub struct Postgres {
-    client: Client,
+/// `ENTRIES` stands for the table's name.
+const BOOK: &str = "
+    , booked as (
+        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
+        select unnest($6), unnest($7), to_timestamp(0) + unnest($8) * interval '1 ms',
+            unnest($9), unnest($10), unnest($11), unnest($12)
+        from held where is_whole
+    ), moved as (
+        insert into keelway_places select $1, left(cursor, 64), cursor from held, unnest($13) cursor where is_whole
+        on conflict (grp, ns) do update set cursor = excluded.cursor
+    )";
+
+type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
+
+/// A failure after which a new connection and a new claim may go on.
+#[derive(Debug, thiserror::Error)]
+#[error("PostgreSQL: {0}")]
+pub struct Passing(String);
+
+pub struct Database {
+    config: Config,
+    /// Quoted.
+    table: String,
     group: String,
-    book: Statement,
+    pub timeout: Duration,
 }
 
-impl Postgres {
-    pub async fn open(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
-        let config: Config = url.parse().map_err(|why| {
-            Exit::Usage.because(format_args!("--to: {:#}", anyhow::Error::new::<tokio_postgres::Error>(why)))
-        })?;
-        let connected = tokio::time::timeout(timeout, connect(&config)).await;
-        let client =
-            connected.unwrap_or_else(|late| Err(late.into())).context("cannot connect to PostgreSQL")?;
-        let quoted =
-            Vec::from_iter(table.split('.').map(|name| format!("\"{}\"", name.replace('"', "\"\""))))
-                .join(".");
-        client.batch_execute(&TABLES.replace("ENTRIES", &quoted)).await.map_err(failed)?;
-        let book = client.prepare(&BOOK.replace("ENTRIES", &quoted)).await.map_err(failed)?;
-        Ok(Self { client, group: group.to_string(), book })
+impl Database {
+    pub fn new(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
+        let config = url
+            .parse()
+            .map_err(|why: Error| Exit::Usage.because(format_args!("--to: {:#}", anyhow!(why))))?;
+        let parts = Vec::from_iter(table.split('.').map(|name| format!("\"{}\"", name.replace('"', "\"\""))));
+        Ok(Self { config, table: parts.join("."), group: group.to_string(), timeout })
+    }
+
+    /// Over TLS the server's certificate is always checked, so TLS is used only if the URL requires it.
+    pub async fn connect(&self) -> Result<Session<'_>> {
+        let mut task = JoinSet::new();
+        let client = if self.config.get_ssl_mode() == SslMode::Require {
+            let (tls, _) = MakeRustlsConnect::with_native_certs()
+                .map_err(|why| anyhow!("no root certificates: {why:?}"))?;
+            let (client, connection) = self.answer(self.config.connect(tls)).await?;
+            task.spawn(connection);
+            client
+        } else {
+            let (client, connection) = self.answer(self.config.connect(NoTls)).await?;
+            task.spawn(connection);
+            client
+        };
+        let (known, last_moved, characters) = Default::default();
+        let mut session = Session { database: self, client, _task: task, known, last_moved, characters };
+        session.prepare().await?;
+        Ok(session)
+    }
+
+    async fn answer<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T> {
+        let answer = tokio::time::timeout(self.timeout, call).await;
+        answer.map_err(|_| Passing("no answer came in time".into()))?.map_err(|error| {
+            let (can_pass, why) = (can_pass(&error), format!("{:#}", anyhow!(error)));
+            if can_pass { Passing(why).into() } else { anyhow!("PostgreSQL: {why}") }
+        })
+    }
+}
+
+/// A lost connection, a conflict, a shortage, a shutdown, a lock's time-out or a standby. A wrong password, a missing
+/// right and a bad certificate do not pass, and neither does 08P01, by which a pooler refuses a login.
+fn can_pass(error: &Error) -> bool {
+    match error.code().map(SqlState::code) {
+        Some(code) => ["080", "40", "53", "57", "55P03", "25006"].iter().any(|class| code.starts_with(class)),
+        None => {
+            let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
+            error.is_closed() || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
+        }
+    }
+}
+
+pub struct Session<'a> {
+    database: &'a Database,
+    client: Client,
+    /// Dropping it closes the socket, also if the server is silent.
+    _task: JoinSet<Result<(), Error>>,
+    /// The stored cursors by namespace, as this session has read or written them.
+    known: HashMap<String, String>,
+    /// A namespace of the last batch. A restore that undoes any batch undoes that one.
+    last_moved: Option<String>,
+    /// Whether the database's encoding has each character that has been met. None if it takes all text.
+    characters: Option<HashMap<char, bool>>,
+}
+
+impl Session<'_> {
+    async fn query(&self, statement: &str, values: Values<'_>) -> Result<Vec<Row>> {
+        self.database.answer(self.client.query_typed(statement, values)).await
+    }
+
+    async fn is(&self, question: &str, values: Values<'_>) -> Result<bool> {
+        Ok(self.database.answer(self.client.query_typed_one(question, values)).await?.try_get(0)?)
+    }
+
+    async fn prepare(&mut self) -> Result<()> {
+        let tables =
+            [("keelway_fences", FENCES), ("keelway_places", PLACES), (&self.database.table, ENTRIES)];
+        for (table, columns) in tables {
+            // `if not exists` alone would need the right to create it. The lock lets workers start at the same time.
+            if self.is("select to_regclass($1) is null", &[(&table, Type::TEXT)]).await? {
+                let create = format!(
+                    "select pg_advisory_xact_lock(hashtext('keelway_tables')); create table if not exists {table} ({columns})"
+                );
+                self.database.answer(self.client.batch_execute(&create)).await?;
+            }
+        }
+        let is_narrow =
+            self.is("select current_setting('server_encoding') not in ('UTF8', 'SQL_ASCII')", &[]);
+        self.characters = is_narrow.await?.then(HashMap::new);
+        Ok(())
     }
 
     /// Shuts out the earlier holders of these shares, and only then reads how far they have come.
-    pub async fn take_up(&self, claim: Claim) -> Result<Vec<Cursor>> {
-        let (shares, fence) = columns(claim);
-        self.client.execute(RAISE_FENCES, &[&self.group, &shares, &fence]).await.map_err(failed)?;
-        let rows =
-            self.client.query("select cursor from keelway_places where grp = $1", &[&self.group]).await;
-        rows.map_err(failed)?
-            .iter()
-            .map(|row| row.try_get::<_, &str>(0)?.parse().context("in keelway_places"))
-            .collect()
+    pub async fn take_up(&mut self, claim: Claim) -> Result<Vec<Cursor>> {
+        let (group, (shares, fence)) = (&self.database.group, columns(claim));
+        self.query(RAISE_FENCES, &[(group, Type::TEXT), (&shares, Type::INT2_ARRAY), (&fence, Type::INT8)])
+            .await?;
+        let rows = self
+            .query("select ns, cursor from keelway_places where grp = $1", &[(group, Type::TEXT)])
+            .await?;
+        self.known = rows.iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect::<Result<_>>()?;
+        self.last_moved = None;
+        self.known.values().map(|cursor| cursor.parse().context("in keelway_places")).collect()
     }
 
-    pub async fn book(&self, AppBatch { entries, cursors, claim }: &AppBatch) -> Result<()> {
+    /// Fails if the database has gone back, or another worker has taken over.
+    pub async fn check(&self, claim: Claim) -> Result<()> {
+        self.if_held(claim, &[], "", &[]).await
+    }
+
+    /// Runs `work` only if the claim's fences stand, and these cursors' namespaces are where this session left them.
+    async fn if_held(&self, claim: Claim, cursors: &[Cursor], work: &str, more: Values<'_>) -> Result<()> {
+        let (shares, fence) = columns(claim);
+        let namespaces =
+            Vec::from_iter(cursors.iter().map(|cursor| cursor.ns.to_string()).chain(self.last_moved.clone()));
+        let known = Vec::from_iter(namespaces.iter().map(|ns| self.known.get(ns)));
+        let values: Values = &[
+            (&self.database.group, Type::TEXT),
+            (&shares, Type::INT2_ARRAY),
+            (&fence, Type::INT8),
+            (&namespaces, Type::TEXT_ARRAY),
+            (&known, Type::TEXT_ARRAY),
+        ];
+        let is_held =
+            self.is(&format!("{HELD}{work} select is_whole from held"), &[values, more].concat()).await?;
+        ensure!(is_held, Passing("another worker has taken over, or the stored places were changed".into()));
+        Ok(())
+    }
+
+    pub async fn book(&mut self, AppBatch { entries, cursors, claim }: &AppBatch) -> Result<()> {
         fn column<'a, T>(entries: &'a [Entry], value: impl Fn(&'a Entry) -> T) -> Vec<T> {
             entries.iter().map(value).collect()
         }
-        /// PostgreSQL's text cannot hold a zero byte.
-        fn text(entry: &Entry) -> Option<&str> {
-            str::from_utf8(entry.write.payload()?).ok().filter(|text| !text.contains('\0'))
+        let (mut texts, mut others) = (Vec::new(), Vec::new());
+        for payload in column(entries, |entry| entry.write.payload().map(|bytes| &bytes[..])) {
+            let text = self.as_text(payload).await?;
+            texts.push(text);
+            others.push(payload.filter(|_| text.is_none()));
         }
-        let (shares, fence) = columns(claim.expect("it is a worker's batch"));
-        let values: [&(dyn tokio_postgres::types::ToSql + Sync); _] = [
-            &self.group,
-            &shares,
-            &fence,
-            &column(entries, |entry| entry.write.body.ns.to_string()),
-            &column(entries, |entry| entry.seq as i64),
-            &column(entries, |entry| entry.time.0 as i64),
-            &column(entries, |entry| entry.write.body.action.kind()),
-            &column(entries, |entry| entry.write.signatures().next().map(|(key, _)| key.to_string())),
-            &column(entries, text),
-            &column(entries, |entry| {
-                entry.write.payload().map(|bytes| &bytes[..]).filter(|_| text(entry).is_none())
-            }),
-            &Vec::from_iter(cursors.iter().map(Cursor::to_string)),
+        let signer = |entry: &Entry| entry.write.signatures().next().map(|(key, _)| key.to_string());
+        let values: Values = &[
+            (&column(entries, |entry| entry.write.body.ns.to_string()), Type::TEXT_ARRAY),
+            (&column(entries, |entry| entry.seq as i64), Type::INT8_ARRAY),
+            (&column(entries, |entry| entry.time.0 as i64), Type::INT8_ARRAY),
+            (&column(entries, |entry| entry.write.body.action.kind()), Type::TEXT_ARRAY),
+            (&column(entries, signer), Type::TEXT_ARRAY),
+            (&texts, Type::TEXT_ARRAY),
+            (&others, Type::BYTEA_ARRAY),
+            (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
         ];
-        if self.client.execute(&self.book, &values).await.map_err(failed)? == 0 {
-            print::note("Another worker has taken over, so this batch is left to it.");
-        }
+        let work = BOOK.replace("ENTRIES", &self.database.table);
+        self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await?;
+        self.known.extend(cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())));
+        self.last_moved = cursors.first().map(|cursor| cursor.ns.to_string());
         Ok(())
     }
-}
 
-/// Over TLS the server's certificate is always checked, so TLS is used only if the URL requires it.
-async fn connect(config: &Config) -> Result<Client> {
-    if config.get_ssl_mode() == SslMode::Require {
-        let (tls, _) =
-            MakeRustlsConnect::with_native_certs().map_err(|why| anyhow!("no root certificates: {why:?}"))?;
-        let (client, connection) = config.connect(tls).await?;
-        tokio::spawn(connection);
-        return Ok(client);
+    /// A payload, if the database can hold it as text. None can hold a zero byte.
+    async fn as_text<'a>(&mut self, payload: Option<&'a [u8]>) -> Result<Option<&'a str>> {
+        let text = payload.and_then(|bytes| str::from_utf8(bytes).ok()).filter(|text| !text.contains('\0'));
+        let Some(characters) = &mut self.characters else { return Ok(text) };
+        for character in text.unwrap_or_default().chars().filter(|character| !character.is_ascii()) {
+            let ask = async {
+                match self.client.query_typed("select $1", &[(&character.to_string(), Type::TEXT)]).await {
+                    Err(error) if error.code() == Some(&SqlState::UNTRANSLATABLE_CHARACTER) => Ok(false),
+                    rows => Ok(rows?.iter().all(|row| row.try_get(0).ok() == Some(character.to_string()))),
+                }
+            };
+            let fits = match characters.get(&character) {
+                Some(fits) => *fits,
+                None => self.database.answer(ask).await?,
+            };
+            characters.insert(character, fits);
+            if !fits {
+                return Ok(None);
+            }
+        }
+        Ok(text)
     }
-    let (client, connection) = config.connect(NoTls).await?;
-    tokio::spawn(connection);
-    Ok(client)
 }
 
 fn columns(claim: Claim) -> (Vec<i16>, i64) {
     (claim.shares.iter().map(i16::from).collect(), claim.fence as i64)
-}
-
-fn failed(error: tokio_postgres::Error) -> anyhow::Error {
-    anyhow!("PostgreSQL: {:#}", anyhow!(error))
 }

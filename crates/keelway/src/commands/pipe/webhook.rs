@@ -1,20 +1,25 @@
 //! Posts each batch to a URL, until it answers with 2xx.
 
-use crate::{exit::Exit, print};
+use crate::exit::Exit;
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
+use keelway_client::Tries;
 use reqwest::{StatusCode, Url, header, redirect};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
-/// The wait before another try doubles from the first of these up to the second.
-const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
+/// Only a single line makes a longer body. It is within the usual servers' limit.
+const BODY_BYTES: usize = 1_000_000;
+/// A longer `Retry-After` counts as this.
+const LONGEST_ASKED: Duration = Duration::from_secs(60);
 
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
-    /// For how long a batch is tried again. A follow has no limit.
-    patience: Option<Duration>,
+    timeout: Duration,
+    follow: bool,
+    /// It halves whenever the webhook finds a body too large.
+    body_bytes: usize,
 }
 
 impl Webhook {
@@ -24,33 +29,61 @@ impl Webhook {
         )?;
         // After a redirect the request would be a GET, whose success says nothing of the batch.
         let http = reqwest::Client::builder().timeout(timeout).redirect(redirect::Policy::none()).build()?;
-        Ok(Self { http, url, patience: (!follow).then_some(timeout) })
+        Ok(Self { http, url, timeout, follow, body_bytes: BODY_BYTES })
     }
 
-    pub async fn post(&self, fence: Option<u64>, lines: Bytes, stop: &CancellationToken) -> Result<()> {
-        let (began, mut wait) = (Instant::now(), RETRY.0);
-        loop {
+    /// Posts all the lines in order, or as many as it gets through while the batch `is_owed`.
+    pub async fn post(
+        &mut self,
+        fence: Option<u64>,
+        mut lines: Bytes,
+        stop: &CancellationToken,
+        is_owed: impl Fn() -> bool,
+    ) -> Result<()> {
+        let mut tries = Tries::new(self.follow, self.timeout);
+        while !lines.is_empty() && is_owed() {
+            let body = lines.slice(..first_lines(&lines, self.body_bytes));
             let mut request =
                 self.http.post(self.url.clone()).header(header::CONTENT_TYPE, "application/x-ndjson");
             if let Some(fence) = fence {
                 request = request.header("keelway-fence", fence);
             }
-            let trouble = match request.body(lines.clone()).send().await.map(|answer| answer.status()) {
-                Ok(status) if status.is_success() => return Ok(()),
-                Ok(status) => {
-                    let is_busy =
-                        matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
-                    let trouble = anyhow!("the webhook answered {status}");
-                    ensure!(status.is_server_error() || is_busy, trouble);
-                    trouble
+            let answer = match request.body(body.clone()).send().await {
+                Ok(answer) => answer,
+                Err(error) => {
+                    // A URL may hold a secret.
+                    let trouble = anyhow!("the webhook did not answer: {:#}", anyhow!(error.without_url()));
+                    super::pause(&mut tries, trouble, Duration::ZERO, stop).await?;
+                    continue;
                 }
-                // A URL may hold a secret.
-                Err(error) => anyhow!("the webhook did not answer: {:#}", anyhow!(error.without_url())),
             };
-            ensure!(self.patience.is_none_or(|patience| began.elapsed() + wait < patience), trouble);
-            print::note(format_args!("{trouble}. Trying again in {}.", humantime::format_duration(wait)));
-            stop.run_until_cancelled(tokio::time::sleep(wait)).await.ok_or(trouble)?;
-            wait = (2 * wait).min(RETRY.1);
+            let status = answer.status();
+            if status.is_success() {
+                (lines, tries) = (lines.slice(body.len()..), Tries::new(self.follow, self.timeout));
+            } else if status == StatusCode::PAYLOAD_TOO_LARGE && first_lines(&body, 0) < body.len() {
+                self.body_bytes = body.len() / 2;
+            } else {
+                let is_busy = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+                let trouble = anyhow!("the webhook answered {status}");
+                ensure!(status.is_server_error() || is_busy, trouble);
+                let seconds = answer
+                    .headers()
+                    .get(header::RETRY_AFTER)
+                    .and_then(|value| value.to_str().ok()?.parse().ok());
+                let asked = Duration::from_secs(seconds.unwrap_or(0)).min(LONGEST_ASKED);
+                super::pause(&mut tries, trouble, asked, stop).await?;
+            }
         }
+        Ok(())
     }
+}
+
+/// The length of as many whole lines as fit, and at least one.
+fn first_lines(lines: &[u8], most_bytes: usize) -> usize {
+    let is_end = |byte: &u8| *byte == b'\n';
+    let end = lines[..most_bytes.min(lines.len())]
+        .iter()
+        .rposition(is_end)
+        .or_else(|| lines.iter().position(is_end));
+    end.map_or(lines.len(), |end| end + 1)
 }

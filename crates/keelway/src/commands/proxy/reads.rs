@@ -118,7 +118,9 @@ pub fn too_old(version: Version) -> Option<Response> {
         .then(|| (StatusCode::HTTP_VERSION_NOT_SUPPORTED, axum::Json(why)).into_response())
 }
 
-/// Streams entries, one a line. A read that fails midway breaks off its answer.
+/// Streams entries, one a line.
+///
+/// A read that fails midway breaks off its answer. A call from that place then says why.
 #[utoipa::path(get, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Reading),
     responses((status = 200, description = "An entry on each line.", body = Entry, content_type = "application/x-ndjson"), Failures))]
 pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Answer<Response> {
@@ -126,6 +128,7 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
         return Ok(refusal);
     }
     let mut read = read_of(ns, &call)?;
+    call.client.check_start(&read).await?;
     let mut reader = call.client.read(read.clone()).await?;
     if !read.follow {
         read.to = Some(reader.head().item.size.min(read.to.unwrap_or(u64::MAX)));

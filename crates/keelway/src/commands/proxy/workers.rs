@@ -32,6 +32,15 @@ struct Seat {
     _place: tokio::sync::OwnedSemaphorePermit,
 }
 
+/// A call counts when it ends, also if its caller has given it up.
+struct Called<'a>(&'a mut Instant);
+
+impl Drop for Called<'_> {
+    fn drop(&mut self) {
+        *self.0 = Instant::now();
+    }
+}
+
 impl Workers {
     fn all(&self) -> MutexGuard<'_, HashMap<String, Arc<tokio::sync::Mutex<Option<Seat>>>>> {
         self.0.lock().expect("no holder panics")
@@ -94,17 +103,17 @@ pub struct Joined {
     worker: String,
 }
 
-/// Starts a worker in a group, which is created if need be.
+/// Starts a worker in a group, which is created if need be. With `follow` the call waits out an outage.
 #[utoipa::path(post, path = "/v1/workers", tag = "groups", params(As), request_body = Joining,
     responses((status = 200, description = "The worker.", body = Joined), Failures))]
 pub async fn join(call: Call, Body(joining): Body<Joining>) -> Answer<Json<Joined>> {
     let (place, lease) =
         (call.proxy.budget.large_read()?, Duration::from_millis(joining.lease_ms.unwrap_or(LEASE_MS)));
     let (follow, own_places) = (joining.follow == Some(true), joining.own_places == Some(true));
-    let worker = call
-        .client
-        .join(Group { follow, lease, own_places, ..group(&call, &joining.group, &joining.app, &joining.ns)? })
-        .await?;
+    let group =
+        Group { follow, lease, own_places, ..group(&call, &joining.group, &joining.app, &joining.ns)? };
+    let joined = call.proxy.stop.run_until_cancelled(call.client.join(group)).await;
+    let worker = joined.ok_or_else(|| Exit::Unknown.because("the proxy is stopping"))??;
     let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), _place: place };
     let id = hex::encode(rand::random::<[u8; 8]>());
     call.proxy.workers.all().insert(id.clone(), Arc::new(Some(seat).into()));
@@ -171,6 +180,7 @@ pub async fn next_turn(
     let seat = proxy.workers.all().get(&id).cloned().ok_or_else(gone)?;
     let mut seat = seat.lock().await;
     let seat = seat.as_mut().ok_or_else(gone)?;
+    let _called = Called(&mut seat.called_at);
     if progress.done == Some(seat.turns) {
         if let Some(keelway_client::Turn::Claimed(_)) = seat.in_hand {
             seat.worker.resume(progress.places.ok_or_else(|| usage("that turn was a claim: give `places`"))?);
@@ -189,7 +199,6 @@ pub async fn next_turn(
                 );
             }
         }
-        seat.called_at = Instant::now();
         proxy.json(&Turn {
             turn: seat.turns,
             ..seat.in_hand.as_ref().map_or(Turn { kind, ..Turn::default() }, Turn::of)

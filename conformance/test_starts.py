@@ -1,0 +1,212 @@
+"""Each entry after a consumer's start is given, or its loss is reported."""
+
+import json
+from collections.abc import Callable
+
+import pytest
+
+from rig import ALICE, Client, Connect, Json, Network
+from test_apps import LONG_LEASE_MS, batches, create_lots
+
+EITHER = pytest.mark.parametrize("in_group", [False, True], ids=["alone", "group"])
+Run = tuple[list[str], list[str]]
+
+
+def job(client: Client, house: str, in_group: bool = True) -> Callable[[], Run]:
+    """Each call goes on from the last, and gives the entries and the namespaces that failed."""
+    places: list[str] = []
+
+    def run() -> Run:
+        if in_group:
+            client.call("join", house, group="g", lease_ms=LONG_LEASE_MS)
+        else:
+            places.append(client.call("read_app", house, resume="\n".join(places))["cursor"])
+        taken = batches(client)
+        places.extend(taken["cursors"])
+        return taken["entries"], sorted(taken["failed"])
+
+    return run
+
+
+def bid(client: Client, lot: str) -> str:
+    return f"{lot}:{client.write(lot, b'bid')['seq']}"
+
+
+def trim(network: Network, ns: str) -> int:
+    """Keeps only the trim's own entry, and returns its number."""
+    below = network.cli("write", ns, "dropped")[0]["seq"] + 1
+    network.cli("ns", "trim", ns, "--below", str(below))
+    return int(below)
+
+
+@EITHER
+def test_only_a_trim_from_before_the_start_is_passed_over(
+    network: Network, connect: Connect, in_group: bool
+) -> None:
+    [old], client = create_lots(network, "old"), connect()
+    run, kept = job(client, client.create("house"), in_group), trim(network, old)
+    assert run() == ([f"{old}:{kept}"], [])
+    trimmed, whole = create_lots(network, "trimmed", "whole")
+    trim(network, trimmed)
+    assert run() == ([f"{whole}:1"], [trimmed])
+
+
+@EITHER
+def test_a_first_run_passes_over_older_entries_that_are_dropped_as_it_starts(
+    network: Network, connect: Connect, in_group: bool
+) -> None:
+    [older, newer], client = create_lots(network, "older", "newer"), connect()
+    house = client.create("house")
+    client.call("grant", house, keys=[ALICE.public], roles=["reader"])
+    if in_group:
+        client.call("join", house, ALICE, group="g", lease_ms=LONG_LEASE_MS, follow=True)
+    else:
+        client.call("read_app", house, ALICE, follow=True)
+    network.cli("ns", "trim", older, "--below", "2")
+    trim(network, newer)
+    for lot in newer, older:
+        client.call("grant", lot, keys=[ALICE.public], roles=["reader"])
+    taken = batches(client, 2)
+    assert taken["entries"] == [f"{older}:2", f"{older}:3"]
+    while newer not in taken["failed"]:
+        owed, taken = bid(client, older), batches(client, 1)
+        assert taken["entries"] == [owed]
+
+
+def test_a_trim_past_a_first_batch_that_failed_is_reported(network: Network, connect: Connect) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house = client.create("house")
+    client.call("join", house, group="g", lease_ms=LONG_LEASE_MS)
+    assert batches(client, 1)["entries"] == [f"{lot}:1"]
+    client.send(op="leave")
+    run, kept = job(client, house), trim(network, lot)
+    assert run() == ([], [lot])
+    assert client.call("lag", house, group="g") == {"lag": kept, "failed": [lot]}
+    for wrong in f"{lot}:{kept - 2}", f"{lot}:{kept + 1}", f"{client.create('unlisted')}:1":
+        assert client.call("seek", house, group="g", places=[wrong]) == {"error": "refused"}
+    assert client.call("seek", house, group="g", places=[f"{lot}:{kept - 1}"]) == {}
+    assert run() == ([f"{lot}:{kept}"], [])
+
+
+def test_the_lag_counts_nothing_that_was_trimmed_before_the_start(network: Network, connect: Connect) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house, kept = client.create("house"), trim(network, lot)
+    client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=[])
+    assert client.call("lag", house, group="g") == {"lag": 1}
+    assert batches(client)["entries"] == [f"{lot}:{kept}"]
+
+
+def test_a_seek_is_refused_if_the_workers_keep_the_places(network: Network, connect: Connect) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house = client.create("house")
+    client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=[])
+    batches(client)
+    assert client.call("seek", house, group="g", places=[f"{lot}:0"]) == {"error": "refused"}
+    assert client.call("lag", house, group="g") == {"lag": 0}
+
+
+def test_next_is_fixed_when_the_call_returns(network: Network, connect: Connect) -> None:
+    [*_, public, private], client = create_lots(network, *range(100)), connect()
+    house = client.create("house")
+    for ns in house, public:
+        network.cli("ns", "set", ns, "--public")
+    client.call("read_app", house, ALICE, start="next", follow=True)
+    owed = [bid(client, public), bid(client, private), f"{private}:3"]
+    network.cli("ns", "set", private, "--public")
+    assert batches(client, 3)["entries"] == sorted(owed)
+
+
+def test_the_cursor_of_an_app_with_no_lot_keeps_its_start(network: Network, connect: Connect) -> None:
+    client = connect()
+    house = client.create("house")
+    cursor = client.call("read_app", house, start="next")["cursor"]
+    [lot] = create_lots(network, 1)
+    client.call("read_app", house, start="next", resume=cursor)
+    assert batches(client)["entries"] == [f"{lot}:1"]
+
+
+@EITHER
+def test_a_trim_of_the_catalog_hides_no_lot(network: Network, connect: Connect, in_group: bool) -> None:
+    client = connect()
+    house = client.create("house")
+    run = job(client, house, in_group)
+    assert run() == ([], [])
+    [lot] = create_lots(network, "seen")
+    assert run() == ([f"{lot}:1"], [])
+    network.cli("ns", "trim", house, "--below", "3")
+    assert ([bid(client, lot)], []) == run()
+    create_lots(network, "unseen")
+    kept = trim(network, house)
+    for _ in range(2):
+        assert ([bid(client, lot)], [house]) == run()
+    if in_group:
+        assert client.call("lag", house, group="g") == {"lag": 0, "failed": [house]}
+        client.call("seek", house, group="g", places=[f"{house}:{kept - 1}"])
+        assert run() == ([], [])
+
+
+@EITHER
+def test_a_catalog_that_comes_to_list_itself_is_read_whole(connect: Connect, in_group: bool) -> None:
+    client = connect()
+    house = client.create("house")
+    run = job(client, house, in_group)
+    assert run() == ([], [])
+    client.write(house, json.dumps({"ns": house}).encode())
+    assert run() == ([f"{house}:1", f"{house}:2"], [])
+    assert run() == ([], [])
+
+
+def test_a_recovery_of_the_catalog_hides_no_loss(network: Network, connect: Connect) -> None:
+    [old], client = create_lots(network, "old"), connect()
+    house = client.create("house")
+    backup, lost = network.back_up(house, old), create_lots(network, *range(3))
+    run = job(client, house, in_group=False)
+    assert len(run()[0]) == 4
+    network.recover(backup)
+    network.cli("ns", "resume", house, "--app")
+    [new] = create_lots(network, "new")
+    trim(network, new)
+    assert run() == ([f"{old}:2"], sorted([*lost, new]))
+
+
+def test_a_group_that_is_recovered_with_its_lot_waits_for_a_seek(network: Network, connect: Connect) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house = client.create("house")
+    run = job(client, house)
+    run()
+    group = network.cli("pipe", "--app", house, "--group", "g", "--lag")[0]["group"]
+    backup = network.back_up(house, lot, group)
+    assert ([bid(client, lot), bid(client, lot)], []) == run()
+    network.recover(backup)
+    network.cli("ns", "resume", house, "--app")
+    network.cli("ns", "resume", group)
+    [new] = create_lots(network, "new")
+    assert run() == ([f"{new}:1", f"{new}:2"], [lot])
+    assert client.call("lag", house, group="g") == {"lag": 1, "failed": [lot]}
+    # A bare number is one of the present era.
+    owed = bid(client, lot)
+    assert client.call("seek", house, group="g", places=[f"{lot}:2"]) == {}
+    assert run() == ([owed], [])
+
+
+def test_places_that_0_5_0_stored_go_on(network: Network, connect: Connect) -> None:
+    [lot, unread], client = create_lots(network, 1, 2), connect()
+    house = client.create("house")
+    client.call("open", lot)
+    place, group = client.take(lot)["cursor"], client.create(f"group/app/{house}/g")
+    records: list[Json] = [
+        {"op": "claim", "worker": "w1", "lease_ms": LONG_LEASE_MS, "shares": list(range(64))},
+        {"op": "save", "worker": "w1", "fence": 2, "places": [place], "done": True},
+        {"op": "leave", "worker": "w1"},
+        {"op": "snapshot", "at": 4, "part": 0, "parts": 1, "workers": {}, "done_at": [3] * 64, "era": 0},
+    ]
+    records[-1]["places"] = [place]
+    for record in records:
+        client.write(group, json.dumps(record).encode())
+    network.cli("ns", "trim", group, "--below", "5")
+    owed = sorted([bid(client, lot), f"{unread}:{trim(network, unread)}"])
+    assert client.call("lag", house, group="g") == {"lag": 2}
+    assert job(client, house)() == (owed, [])
+    client.call("read_app", house, start="next", resume=place)
+    taken = batches(client)
+    assert (taken["entries"], taken["failed"]) == (owed, [])

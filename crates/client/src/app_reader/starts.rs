@@ -1,0 +1,144 @@
+//! Where a consumer starts in each namespace, and whether it can go on from a place.
+//!
+//! A consumer begins once, and then gets a place in every namespace that is listed. So a missing place has one
+//! meaning: the namespace came later, and all of it is owed.
+
+use crate::client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use keelway_format::{Certified, Entry, Era, Head, NsId, Seq, Time};
+use keelway_protocol::{Access, Answer, Cursor, Question, Read, ReadError, Recovery, Start, written_in};
+
+/// How many namespaces are looked at at once.
+pub(crate) const LOOKS_IN_FLIGHT: usize = 1024;
+/// The size of a namespace that did not answer. It is the largest number that JavaScript holds exactly.
+pub(crate) const ANY_SIZE: Seq = (1 << 53) - 1;
+
+/// How far a start may still move before its first entry is given.
+#[derive(Clone, Copy)]
+pub(crate) enum Leeway {
+    /// Past trimmed entries up to this one, which are older than the consumer. A log that ages steadily needs that.
+    Older(Seq),
+    /// To where `Last` or `Next` was at this time, when the namespace did not answer.
+    AsOf(Time),
+}
+
+/// The `Resume` of a group's own log, which may have lost commits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Resumed {
+    pub era: Era,
+    pub time: u64,
+}
+
+impl Client {
+    /// Where `read.from` is now in each of these. `now` is a log time from just before.
+    pub(crate) async fn starts(
+        &self,
+        read: &Read,
+        namespaces: Vec<NsId>,
+        now: Time,
+    ) -> Result<Vec<(Cursor, Leeway)>, ReadError> {
+        let starts = stream::iter(namespaces).map(|ns| async move {
+            let leeway = match self.start_of(Read { ns, ..read.clone() }).await {
+                Ok((cursor, size)) => return Ok((cursor, Leeway::Older(size))),
+                Err(ReadError::Stopped) => return Err(ReadError::Stopped),
+                Err(ReadError::Timeout(_)) if read.from == Start::Earliest => Leeway::Older(ANY_SIZE),
+                Err(ReadError::Timeout(_)) => Leeway::AsOf(now),
+                // One that does not exist yet will all be new, and its read reports any other trouble.
+                Err(_) => Leeway::Older(0),
+            };
+            Ok((Cursor::bare(ns, 0, 0), leeway))
+        });
+        starts.buffer_unordered(LOOKS_IN_FLIGHT).try_collect().await
+    }
+
+    /// The start, and the namespace's size.
+    async fn start_of(&self, read: Read) -> Result<(Cursor, Seq), ReadError> {
+        let (ns, mut trimmed) = (read.ns, 0);
+        let mut head = match read.from {
+            Start::Earliest => self.look(&read, Start::At(1)).await.map(|(head, _)| head),
+            _ => self.head(ns, read.access.clone()).await,
+        };
+        if let Err(ReadError::Trimmed { floor }) = head {
+            (trimmed, head) = (floor.saturating_sub(1), self.head(ns, read.access.clone()).await);
+        }
+        if let Err(ReadError::NotReader | ReadError::Frozen { .. }) = head
+            && let Answer::Head(any) = self.ask(ns, Access::Public, Question::AnyHead).await?
+        {
+            head = Ok(any);
+        }
+        let head = head?;
+        let (Head { size, root, .. }, era) = (head.item, head.certificate.statement.era());
+        let cursor = match read.from {
+            Start::Next if size > 0 => Cursor { root: Some(root), ..Cursor::bare(ns, size, era) },
+            Start::Last => Cursor::bare(ns, size.saturating_sub(1), era),
+            _ => Cursor::bare(ns, trimmed.min(size), era),
+        };
+        Ok((cursor, size))
+    }
+
+    /// A head, and the first entry from a fixed start. A start that is trimmed or has diverged shows only with that.
+    pub(crate) async fn look(
+        &self,
+        read: &Read,
+        from: Start,
+    ) -> Result<(Certified<Head>, Option<Entry>), ReadError> {
+        let first = match from {
+            Start::At(seq) => seq,
+            Start::After(cursor) => cursor.seq.saturating_add(1),
+            Start::Earliest | Start::Last | Start::Next => unreachable!("the start is fixed"),
+        };
+        let one = Read { access: read.access.clone(), timeout: read.timeout, ..Read::new(read.ns) };
+        let mut reader = self.read(one.start(from).to(first)).await?;
+        let batch = reader.next_batch().await.transpose()?;
+        Ok((reader.head().clone(), batch.and_then(|batch| batch.entries.into_iter().next())))
+    }
+
+    /// Fails if a trim or a recovery has passed a read's start, without waiting for new entries.
+    #[doc(hidden)]
+    pub async fn check_start(&self, read: &Read) -> Result<(), ReadError> {
+        if let Start::At(_) | Start::After(_) = read.from {
+            self.look(read, read.from).await?;
+        }
+        Ok(())
+    }
+
+    /// How many entries a namespace had at a time. Trimmed ones count as that old.
+    pub(super) async fn size_at(&self, read: &Read, time: Time) -> Result<Seq, ReadError> {
+        let (mut least, mut most) = (0, self.head(read.ns, read.access.clone()).await?.item.size);
+        while least < most {
+            let middle = most - (most - least) / 2;
+            match self.look(read, Start::At(middle)).await {
+                Ok((_, Some(entry))) if entry.time <= time => least = middle,
+                Err(ReadError::Trimmed { .. }) => least = middle,
+                Ok(_) => most = middle - 1,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(least)
+    }
+
+    /// Fails if a recovery may have taken entries after this place together with the commits that passed them.
+    /// Their numbers would then be given again, with other contents.
+    pub(crate) async fn check_not_rewound(
+        &self,
+        read: &Read,
+        place: Cursor,
+        resumed: Resumed,
+    ) -> Result<(), ReadError> {
+        if place.era >= resumed.era {
+            return Ok(());
+        }
+        let (head, _) = self.look(read, Start::After(place)).await?;
+        if head.certificate.statement.era() <= place.era {
+            return Ok(());
+        }
+        let policy = self.policy(place.ns, read.access.clone()).await?;
+        if policy.entries.first().is_some_and(|created| created.time.0 > resumed.time) {
+            return Ok(());
+        }
+        let era = policy.head.certificate.statement.era();
+        let (cursor, written_in) = (Cursor { era, ..place }, written_in(&policy, place.seq));
+        let recovery = self.trust().decree(era).map(|decree| Recovery { decree, cursor, written_in }.into());
+        Err(ReadError::Diverged { at: place.seq, recovery })
+    }
+}

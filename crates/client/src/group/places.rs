@@ -1,0 +1,133 @@
+//! Holding a group's places against its namespaces: the lag, and seeks.
+
+use super::ledger::{Ledger, PLACES_PER_RECORD};
+use super::{Claim, Group, GroupError, log::Log, record::Record};
+use crate::app_reader::{ANY_SIZE, Catalog, LOOKS_IN_FLIGHT};
+use crate::client::Client;
+use futures::{StreamExt, TryStreamExt, stream};
+use keelway_format::{NsId, Seq};
+use keelway_protocol::{Cursor, ReadError, Start};
+use std::collections::BTreeSet;
+
+/// How far a group is behind.
+#[derive(Clone, Debug)]
+pub struct Lag {
+    /// The workers whose leases run, by their IDs.
+    pub workers: Vec<(String, Claim)>,
+    /// Each namespace's last committed entry, and its last entry or why the group cannot go on there.
+    pub namespaces: Vec<(NsId, Seq, Result<Seq, ReadError>)>,
+    /// The entries that the group has yet to commit, with those behind a place that a trim or a recovery has passed.
+    pub total: u64,
+}
+
+impl Client {
+    /// Compares a group's places with its namespaces' logs. Workers that keep their own places copy them to the
+    /// group three times in a lease.
+    pub async fn lag(&self, group: &Group) -> Result<Lag, GroupError> {
+        let Log { ledger, time, .. } = Log::open(self, group.read(group.id(self))).await?;
+        let catalog = Catalog::open(self, &group.read(group.source), group.is_app).await?;
+        let placed = ledger.places().filter(|place| catalog.covers(place)).map(|place| place.ns);
+        let all: BTreeSet<_> = placed.chain(catalog.listed().iter().copied()).collect();
+        let mut lag = Lag { workers: ledger.claims_at(time), namespaces: Vec::new(), total: 0 };
+        let mut each = stream::iter(all).map(|ns| self.lag_in(group, &ledger, ns)).buffered(LOOKS_IN_FLIGHT);
+        while let Some((namespace, count)) = each.next().await {
+            if !matches!(namespace, (.., Err(ReadError::Deleted { .. }))) {
+                lag.namespaces.push(namespace);
+                lag.total += count;
+            }
+        }
+        if let Some(mark) = ledger.place(group.source)
+            && let Err(error) = catalog.next_mark(Some(mark))
+        {
+            lag.namespaces.push((mark.ns, mark.seq, Err(error)));
+        }
+        Ok(lag)
+    }
+
+    /// One namespace's item, and how many entries wait there.
+    async fn lag_in(
+        &self,
+        group: &Group,
+        ledger: &Ledger,
+        ns: NsId,
+    ) -> ((NsId, Seq, Result<Seq, ReadError>), u64) {
+        let (read, place) = (group.read(ns), ledger.place(ns).unwrap_or(Cursor::bare(ns, 0, 0)));
+        let has_start = ledger.place(ns).or(ledger.place(group.source)).is_some();
+        let older = if has_start { ledger.older().get(&ns).copied().unwrap_or(0) } else { ANY_SIZE };
+        let looked = async {
+            self.check_not_rewound(&read, place, ledger.doubted()).await?;
+            self.look(&read, Start::After(place)).await
+        };
+        let (seq, error) = match looked.await {
+            Ok((head, _)) => {
+                return ((ns, place.seq, Ok(head.item.size)), head.item.size.saturating_sub(place.seq));
+            }
+            Err(ReadError::NotFound) => return ((ns, place.seq, Ok(0)), 0),
+            Err(ReadError::Trimmed { floor }) if floor <= older + 1 => (floor.saturating_sub(1), None),
+            Err(error @ (ReadError::Trimmed { .. } | ReadError::Diverged { .. })) => (place.seq, Some(error)),
+            Err(error) => return ((ns, place.seq, Err(error)), 0),
+        };
+        let kept = match &error {
+            Some(ReadError::Diverged { recovery: Some(recovery), .. }) => recovery.cursor.seq,
+            _ => seq,
+        };
+        let last = self.head(ns, read.access).await.map(|head| head.item.size);
+        let count = last.as_ref().map_or(0, |last| last.saturating_sub(kept));
+        ((ns, seq, error.map_or(last, Err)), count)
+    }
+
+    /// Moves a group's places, as it must after a trim or a recovery has passed one. Every worker claims anew.
+    /// Nothing moves unless the group can go on from each place. A bare number is one of the present log.
+    pub async fn seek(&self, group: &Group, places: &[Cursor]) -> Result<(), GroupError> {
+        let catalog = Catalog::open(self, &group.read(group.source), group.is_app).await?;
+        let checked = stream::iter(places.to_vec()).map(|place| self.checked(group, &catalog, place));
+        let checked: Vec<_> = checked.buffered(LOOKS_IN_FLIGHT).try_collect().await?;
+        group.create(self).await?;
+        if Log::open(self, group.read(group.id(self))).await?.ledger.has_own_places {
+            return Err(GroupError::Usage(
+                "this group's workers keep their own places: change them there, in PostgreSQL's keelway_places for \
+                 `pipe`, and start the workers again",
+            ));
+        }
+        for places in Vec::from_iter(checked.into_iter().flatten()).chunks(PLACES_PER_RECORD) {
+            self.send(group.draft(self, &Record::Seek { places: places.into() })).await.saved()?;
+        }
+        Ok(())
+    }
+
+    /// The place as a seek stores it, or None in a namespace that is deleted.
+    async fn checked(
+        &self,
+        group: &Group,
+        catalog: &Catalog,
+        place: Cursor,
+    ) -> Result<Option<Cursor>, GroupError> {
+        let (ns, read) = (place.ns, group.read(place.ns));
+        let refusal = |why: String| GroupError::Place { ns, why };
+        if !catalog.covers(&place) && !catalog.is_mark(&place) {
+            return Err(refusal("the group does not read it".into()));
+        }
+        let checked = async {
+            let head = self.head(ns, read.access.clone()).await?;
+            let (size, era) = (head.item.size, head.certificate.statement.era());
+            if place.seq > size {
+                return Ok(Err(refusal(format!("its log ends at entry {size}"))));
+            }
+            let is_bare = place.is_ahead() || (place.root.is_none() && place.era == 0);
+            let place = if is_bare { Cursor::bare(ns, place.seq, era) } else { place };
+            if size > 0 {
+                self.look(&read, Start::After(place)).await?;
+            }
+            Ok(Ok(Cursor { era, ..place }))
+        };
+        match checked.await {
+            Ok(place) => place.map(Some),
+            Err(ReadError::Deleted { .. }) => Ok(None),
+            Err(ReadError::Trimmed { floor }) => {
+                Err(refusal(format!("it is trimmed up to {ns}:{}", floor.saturating_sub(1))))
+            }
+            Err(error @ ReadError::Diverged { .. }) => Err(refusal(error.to_string())),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

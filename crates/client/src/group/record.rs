@@ -1,0 +1,104 @@
+//! The payloads of a group's entries. Every client must read each alike, or two workers could hold one share.
+//! `vectors/groups.json` has the cases.
+
+use super::{Shares, ledger::Member};
+use crate::app_reader::ANY_SIZE;
+use keelway_format::{Action, Era, Seq, limits};
+use keelway_protocol::Cursor;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+/// The payload of a group's entry. Any other payload is passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+pub(super) enum Record {
+    /// Stores those of the starts that the group lacks. `sizes` has, by namespace, the last entry from before the group.
+    Begin {
+        #[serde(deserialize_with = "printed_places")]
+        places: Vec<Cursor>,
+        sizes: BTreeMap<String, Seq>,
+    },
+    /// Ends the worker's last claim. It gets those of the shares that nobody else holds.
+    Claim {
+        worker: String,
+        lease_ms: u32,
+        shares: Shares,
+        #[serde(default)]
+        own_places: bool,
+    },
+    /// Renews the lease and saves places, if the claim still stands. It is `done` if nobody need wait for its shares.
+    Save {
+        worker: String,
+        fence: u64,
+        #[serde(deserialize_with = "printed_places")]
+        places: Vec<Cursor>,
+        done: bool,
+        /// The entry after which its reads began, if they end. Workers that have joined since must still wait.
+        #[serde(default)]
+        as_of: Seq,
+    },
+    Leave {
+        worker: String,
+    },
+    /// Sets places, and ends every claim.
+    Seek {
+        #[serde(deserialize_with = "printed_places")]
+        places: Vec<Cursor>,
+    },
+    /// One of the `parts` that together are the ledger after entry `at`.
+    Snapshot {
+        at: Seq,
+        part: usize,
+        parts: usize,
+        workers: BTreeMap<String, Member>,
+        done_at: Vec<Seq>,
+        era: Era,
+        #[serde(default)]
+        resumed_at: u64,
+        #[serde(default)]
+        last_join: Seq,
+        #[serde(default)]
+        own_places: bool,
+        #[serde(deserialize_with = "printed_places")]
+        places: Vec<Cursor>,
+    },
+}
+
+impl Record {
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        // Languages differ in how they decode and sort other text.
+        let is_plain = payload.is_ascii() && !payload.contains(&b'\\');
+        let mut value =
+            serde_json::from_slice(payload).ok().filter(|value| is_plain && Value::is_object(value))?;
+        level_numbers(&mut value);
+        value["op"].is_string().then(|| serde_json::from_value(value).ok())?
+    }
+
+    pub fn action(&self) -> Action {
+        Action::data(serde_json::to_vec(self).expect("a record is JSON"))
+    }
+}
+
+/// Reads numbers as JavaScript does: `1.0` is whole, and one past 2^53 is no number that a field takes.
+fn level_numbers(value: &mut Value) {
+    match value {
+        Value::Number(number) => {
+            let is_whole = |number: &f64| number.fract() == 0.0 && (0.0..=ANY_SIZE as f64).contains(number);
+            *value = number.as_f64().filter(is_whole).map(|number| number as u64).into();
+        }
+        Value::Array(items) => items.iter_mut().for_each(level_numbers),
+        Value::Object(fields) => fields.values_mut().for_each(level_numbers),
+        _ => {}
+    }
+}
+
+/// Passes over each text that is not a cursor as a reader prints it.
+fn printed_places<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cursor>, D::Error> {
+    let printed = |text: &String| {
+        let cursor: Cursor = text.parse().ok()?;
+        let most_era = if cursor.is_ahead() { 0 } else { limits::ERA };
+        (cursor.to_string() == *text && cursor.seq <= ANY_SIZE && cursor.era <= most_era).then_some(cursor)
+    };
+    Ok(Vec::<String>::deserialize(deserializer)?.iter().filter_map(printed).collect())
+}

@@ -1,0 +1,71 @@
+//! A worker whose places are in PostgreSQL.
+//!
+//! After any doubt it leaves its group with the batch uncommitted, and connects and joins again. The new claim shuts
+//! out its own statement that may still be under way, and goes on from what is stored.
+
+use super::postgres::{Database, Passing, Session};
+use crate::{commands::feed::Feed, exit::Exit, signals};
+use anyhow::Result;
+use keelway_client::{Client, Group, Tries, Turn};
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+struct Booking {
+    group: Group,
+    stop: CancellationToken,
+    /// Since the database last took a batch or a check.
+    tries: Option<Tries>,
+}
+
+pub async fn run(client: &Client, group: Group, database: Database) -> Result<Exit> {
+    let mut booking =
+        Booking { group: Group { own_places: true, ..group }, stop: signals::defer()?, tries: None };
+    loop {
+        match booking.work(client, &database).await {
+            Err(trouble) if trouble.is::<Passing>() => {
+                let tries =
+                    booking.tries.get_or_insert_with(|| Tries::new(booking.group.follow, database.timeout));
+                super::pause(tries, trouble, Duration::ZERO, &booking.stop).await?;
+            }
+            ended => return ended,
+        }
+    }
+}
+
+impl Booking {
+    async fn work(&mut self, client: &Client, database: &Database) -> Result<Exit> {
+        let open = async { anyhow::Ok((database.connect().await?, client.join(self.group.clone()).await?)) };
+        let Some((mut session, worker)) = self.stop.run_until_cancelled(open).await.transpose()? else {
+            return Ok(Exit::Done);
+        };
+        let mut feed = Feed::of_group(worker);
+        let drained = self.drain(&mut feed, &mut session).await;
+        feed.end(drained).await
+    }
+
+    async fn drain(&mut self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {
+        let mut claim = None;
+        while let Some(turn) =
+            self.stop.run_until_cancelled(tokio::time::timeout(self.group.lease, feed.turn())).await
+        {
+            let Ok(turn) = turn else {
+                // No batch may come to show that the database has gone back.
+                if let Some(claim) = claim.filter(|claim| feed.holds(*claim)) {
+                    session.check(claim).await?;
+                    self.tries = None;
+                }
+                continue;
+            };
+            match turn? {
+                Some(Turn::Claimed(new)) => feed.resume(session.take_up(*claim.insert(new)).await?),
+                Some(Turn::Entries(batch)) => {
+                    session.book(&batch).await?;
+                    self.tries = None;
+                }
+                Some(Turn::Failed(..)) => {}
+                None => break,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+"""Each bid is booked exactly once, whatever the database does."""
+
+import os
+import signal
+import subprocess
+
+import psycopg
+import pytest
+
+from rig import BOOKED, House, open_house
+from test_settle import await_books
+
+TABLES = {
+    "example": ["bids", "places", "fences"],
+    "pipe": ["keelway_entries", "keelway_places", "keelway_fences"],
+}
+SESSIONS = "from pg_stat_activity where backend_type = 'client backend' and pid <> pg_backend_pid()"
+PIPE = ("pipe", "--app", "house", "--group", "settle", "--to")
+
+
+def back_up(house: House, kind: str) -> None:
+    house.db.execute("".join(f"create table old_{one} as table {one};" for one in TABLES[kind]).encode())
+
+
+def restore(house: House, kind: str) -> None:
+    steps = (f"delete from {one}; insert into {one} table old_{one};" for one in reversed(TABLES[kind]))
+    house.db.execute("".join(steps).encode())
+
+
+@pytest.mark.parametrize("kind", BOOKED)
+def test_what_a_restore_undoes_is_booked_again(kind: str) -> None:
+    with open_house() as house:
+        busy, quiet = house.create(range(2))
+        bids = house.bid([busy, quiet])
+        house.start_worker(kind)
+        await_books(house, kind, bids, workers=1)
+        back_up(house, kind)
+        bids += house.bid([quiet])
+        await_books(house, kind, bids, workers=1)
+        # The second time, the fences go back to before the worker's claim.
+        for _ in range(2):
+            restore(house, kind)
+            bids += house.bid([busy])
+            await_books(house, kind, bids, workers=1)
+        if kind == "pipe":
+            restore(house, kind)
+            await_books(house, kind, bids, workers=1)
+
+
+def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
+    with open_house() as house:
+        lots = house.create(range(1))
+        command = [*house.command(*PIPE, house.database, "--follow", "--lease", "1m")[:-1], "3s"]
+        house.stack.callback(house.stack.enter_context(subprocess.Popen(command)).kill)
+        bids = house.bid(lots)
+        await_books(house, "pipe", bids, workers=1)
+        house.db.execute(f"select pg_terminate_backend(pid) {SESSIONS}".encode())
+        bids += house.bid(lots)
+        await_books(house, "pipe", bids, workers=1)
+        sessions = [pid for (pid,) in house.db.execute(f"select pid {SESSIONS} and state = 'idle'".encode())]
+        try:
+            for session in sessions:
+                os.kill(session, signal.SIGSTOP)
+            await_books(house, "pipe", bids + house.bid(lots), workers=1)
+        finally:
+            for session in sessions:
+                os.kill(session, signal.SIGCONT)
+
+
+def test_pipe_uses_the_tables_of_0_5_0_with_no_right_to_create_and_no_named_statement() -> None:
+    with open_house() as house:
+        [lot] = house.create(range(1))
+        house.cli("pipe", "--app", "house", "--group", "settle", "--exec", "true")
+        house.db.execute("""
+            create table keelway_fences (grp text, share smallint, fence bigint not null,
+                primary key (grp, share));
+            create table keelway_places (grp text collate "C", ns text collate "C", cursor text not null,
+                primary key (grp, ns));
+            create table keelway_entries (ns text collate "C", seq bigint, time timestamptz not null,
+                kind text not null, signer text, data text, bytes bytea, primary key (ns, seq));
+            create function named() returns bigint return (select count(*) from pg_prepared_statements);
+            alter table keelway_entries add named bigint default named();
+            create user plain;
+            grant all on all tables in schema public to plain;
+            revoke create on schema public from public""")
+        house.db.execute(
+            "insert into keelway_places values (%s, %s, %s)", [house.lag()["group"], lot, f"{lot}:1"]
+        )
+        house.bid([lot])
+        house.cli(*PIPE, house.database.replace("clerk@", "plain@"))
+        # Behind a pooler, a named statement would be run by other pipes.
+        assert list(house.db.execute("select seq, named from keelway_entries")) == [(2, 0)]
+        stranger = house.command(*PIPE, house.database.replace("clerk@", "nobody@"), "--follow")
+        assert subprocess.run(stranger, check=False).returncode == 1
+
+
+def test_text_that_the_database_cannot_hold_is_booked_as_bytes() -> None:
+    with open_house() as house:
+        house.create(range(1))
+        house.db.execute("create database narrow template template0 encoding 'LATIN1'")
+        for text in "café", "é €", "é":
+            house.cli("write", "lot 0", text)
+        url = house.database.replace("/postgres?", "/narrow?")
+        house.cli(*PIPE, url)
+        with psycopg.connect(url, client_encoding="utf8") as narrow:
+            rows = narrow.execute("select data, bytes from keelway_entries where seq > 1 order by seq")
+            assert list(rows) == [("café", None), (None, "é €".encode()), ("é", None)]

@@ -1,0 +1,124 @@
+/**
+ * Which namespaces a consumer reads.
+ *
+ * The catalog has a place among the consumer's, its mark. A consumer with a mark has begun, and has a place in every
+ * namespace that was listed up to there. The mark is spelt as a place that is `ahead`, so that a catalog which comes
+ * to list itself is still read from its first entry.
+ */
+
+import { listedBy } from "./app-reader.js";
+import type { Client, ReadOptions } from "./client.js";
+import type { Place } from "./feed.js";
+import type { Entry } from "./format/page.js";
+import { ReadError } from "./outcome.js";
+import { parseCursor, type Reader } from "./reader.js";
+
+/** An app's catalog, or one namespace that stands for an app of just that. */
+export interface Source {
+  ns: string;
+  isApp: boolean;
+}
+
+export class Catalog {
+  /** Each once, in the order of their first listings. */
+  readonly listed: string[] = [];
+  private readonly isListed = new Set<string>();
+  /** The last entry read. */
+  private seq = 0;
+  /** The last entry that was trimmed before the first read. */
+  private trimmed = 0;
+  /** Whether a trim or a recovery may have taken listings. */
+  private hasGaps = false;
+  private reader: Reader | undefined;
+  private isClosed = false;
+  /** Whether more listings may come. */
+  isOpen = false;
+  /** That of the first head. */
+  time = 0;
+  failure: Error | undefined;
+  /** Is called when there are new listings, and at the end. */
+  heard = () => {};
+
+  private constructor(
+    private readonly client: Client,
+    readonly ns: string,
+    private readonly options: ReadOptions,
+  ) {}
+
+  /** Reads up to the present head. */
+  static async open(
+    client: Client,
+    { ns, isApp }: Source,
+    { key, timeoutMs, follow }: Pick<ReadOptions, "key" | "timeoutMs" | "follow">,
+  ): Promise<Catalog> {
+    const catalog = new Catalog(client, ns, { key, timeoutMs, follow });
+    const { lastSeq, time } = await client.head(ns, { key, timeoutMs });
+    if (lastSeq === 0) throw new ReadError("no_namespace", ns);
+    catalog.time = time;
+    if (!isApp) return (catalog.add(ns), catalog);
+    const reader = (catalog.reader = await client.read(ns, { key, timeoutMs, from: "earliest" }));
+    const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
+    [catalog.seq, catalog.trimmed, catalog.hasGaps] = [seq, seq, seq > 0 || era! > 0];
+    for await (const entries of reader.batches()) catalog.take(entries);
+    if (follow) await catalog.readOn();
+    return catalog;
+  }
+
+  /** Goes on in the background: to the present head, or as a follow. */
+  async readOn(): Promise<void> {
+    if (!this.reader) return;
+    this.reader.close();
+    const reader = await this.client.read(this.ns, { ...this.options, resume: this.reader.cursor() });
+    if (this.isClosed) return reader.close();
+    [this.reader, this.isOpen] = [reader, true];
+    void this.listen(reader);
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.reader?.close();
+  }
+
+  /** Whether a place is in a namespace to be read. Its listing may be gone. */
+  covers(ns: string, place: Place): boolean {
+    return this.isListed.has(ns) || (this.hasGaps && !this.isMark(ns, place));
+  }
+
+  isMark(ns: string, place: Place): boolean {
+    return ns === this.ns && !this.isListed.has(ns) && place.root === undefined;
+  }
+
+  /** An error if a trim may have taken listings that the consumer with the place `held` never saw. */
+  loss(held: Place | undefined): ReadError | undefined {
+    if (!held || !this.isMark(this.ns, held) || held.seq >= this.trimmed) return undefined;
+    return new ReadError("trimmed", this.ns, { floor: this.trimmed + 1 });
+  }
+
+  /** The mark that replaces the place `held`, once all that is listed has a place. */
+  nextMark(held: Place | undefined): Place | undefined {
+    const mark = { seq: this.seq, root: undefined, era: 0, isAhead: true };
+    const isSame = held?.isAhead && held.seq === this.seq;
+    return this.isMark(this.ns, held ?? mark) && !isSame && !this.loss(held) ? mark : undefined;
+  }
+
+  private async listen(reader: Reader): Promise<void> {
+    try {
+      for await (const entries of reader.batches()) this.take(entries);
+    } catch (error) {
+      this.failure = error as Error;
+    }
+    if (this.reader === reader) this.isOpen = false;
+    this.heard();
+  }
+
+  private take(entries: Entry[]): void {
+    for (const ns of entries.map(listedBy)) if (ns !== undefined && !this.isListed.has(ns)) this.add(ns);
+    this.seq = entries.at(-1)!.seq;
+    this.heard();
+  }
+
+  private add(ns: string): void {
+    this.isListed.add(ns);
+    this.listed.push(ns);
+  }
+}

@@ -1,0 +1,147 @@
+/**
+ * Where a consumer starts in each namespace, and whether it can go on from a place.
+ *
+ * A consumer begins once, and then gets a place in every namespace that is listed. So a missing place has one
+ * meaning: the namespace came later, and all of it is owed.
+ */
+
+import pLimit from "p-limit";
+import { type Place, printPlace, type Span } from "./feed.js";
+import { eraOf } from "./format/decree.js";
+import { toHex } from "./format/hash.js";
+import type { OpenPage } from "./format/page.js";
+import { ReadError } from "./outcome.js";
+import { fetchPolicy } from "./policy.js";
+import { type Access, TIME } from "./queries.js";
+import { Reader } from "./reader.js";
+import type { Session } from "./session.js";
+
+/** How many namespaces are looked at at once. */
+const LOOKS_IN_FLIGHT = 1024;
+/** The size of a namespace that did not answer. */
+export const ANY_SIZE = Number.MAX_SAFE_INTEGER;
+export const NO_ANSWER: ReadError["code"][] = ["timeout", "busy", "unavailable"];
+
+export type From = "earliest" | "last" | "next";
+
+/** How far a start may still move before its first entry is given. */
+export interface Leeway {
+  /** Past trimmed entries up to this one, which are older than the consumer. A log that ages steadily needs that. */
+  older: number;
+  /** To where `last` or `next` was at this time, when the namespace did not answer. */
+  asOf?: number;
+}
+
+/** The `resume` of a group's own log, which may have lost commits. */
+export interface Resumed {
+  era: number;
+  time: number;
+}
+
+export const bare = (seq: number, era = 0): Place => ({ seq, root: undefined, era });
+
+export const isError = (error: unknown, ...codes: ReadError["code"][]): error is ReadError =>
+  error instanceof ReadError && codes.includes(error.code);
+
+/** The start of a read that goes on from a place. */
+export const after = (place: Place): Pick<Span, "from" | "floor"> => ({
+  from: place,
+  floor: place.isAhead ? undefined : { era: place.era!, size: place.seq },
+});
+
+export function lookAtEach<T, R>(items: Iterable<T>, look: (item: T) => Promise<R>): Promise<R[]> {
+  const inTurn = pLimit(LOOKS_IN_FLIGHT);
+  return Promise.all(Array.from(items, (item) => inTurn(look, item)));
+}
+
+export class Looks {
+  constructor(
+    readonly session: Session,
+    readonly access: Access,
+    readonly timeoutMs: number,
+  ) {}
+
+  /** Where `from` is now in each of these. `now` is a log time from just before. */
+  starts(from: From, namespaces: string[], now: number): Promise<({ ns: string; place: Place } & Leeway)[]> {
+    return lookAtEach(namespaces, async (ns) => {
+      try {
+        return { ns, ...(await this.start(from, ns)) };
+      } catch (error) {
+        if (!(error instanceof ReadError) || error.code === "stopped") throw error;
+        // One that does not exist yet will all be new, and its read reports any other trouble.
+        const start = { ns, place: bare(0), older: 0 };
+        if (!NO_ANSWER.includes(error.code)) return start;
+        return from === "earliest" ? { ...start, older: ANY_SIZE } : { ...start, asOf: now };
+      }
+    });
+  }
+
+  /** A page with entry `seq`, or with only a head. */
+  page(ns: string, seq?: number): Promise<OpenPage> {
+    const query = { kind: "read", from: seq ?? 1, limit: seq === undefined ? 0 : 1 } as const;
+    return this.session.queries.ask(ns, query, this.access, this.timeoutMs);
+  }
+
+  /** Throws if a trim or a recovery has passed a place. That shows only with the entry after it. */
+  async check(ns: string, place: Place): Promise<void> {
+    const span = {
+      ...after(place),
+      to: place.seq + 1,
+      follow: false,
+      wait: false,
+      timeoutMs: this.timeoutMs,
+    };
+    const reader = await Reader.open(this.session, new Map([[ns, span]]), this.access, undefined);
+    await reader.batches().next();
+    reader.close();
+  }
+
+  /** The entry before where `last` or `next` was at a time. Trimmed ones count as that old. */
+  async seqAsOf(from: From, ns: string, time: number): Promise<number> {
+    let [least, most, isKept] = [0, (await this.page(ns)).head.size, false];
+    while (least < most) {
+      const middle = most - Math.floor((most - least) / 2);
+      const page = await this.page(ns, middle).catch((error: unknown) => {
+        if (!isError(error, "trimmed")) throw error;
+      });
+      if (!page || (page.entries[0]?.time ?? Infinity) <= time) [least, isKept] = [middle, !!page];
+      else most = middle - 1;
+    }
+    return from === "last" && isKept ? least - 1 : least;
+  }
+
+  /**
+   * Throws if a recovery may have taken entries after this place together with the commits that passed them.
+   * Their numbers would then be given again, with other contents.
+   */
+  async checkNotRewound(ns: string, place: Place, resumed: Resumed | undefined): Promise<void> {
+    if (!resumed || place.era! >= resumed.era || place.era! >= (await this.page(ns)).era) return;
+    await this.check(ns, place);
+    const { queries } = this.session;
+    const { entries, era } = await fetchPolicy(queries, ns, this.access, this.timeoutMs);
+    if ((entries[0]?.time ?? Infinity) > resumed.time) return;
+    const [decree, cursor] = [queries.link.directory.decree(era)!, printPlace(ns, { ...place, era })];
+    throw new ReadError("diverged", ns, { at: place.seq, recovery: { decree, kept: place.seq, cursor } });
+  }
+
+  private async start(from: From, ns: string): Promise<{ place: Place } & Leeway> {
+    let trimmed = 0;
+    const { head, era } = await this.page(ns, from === "earliest" ? 1 : undefined)
+      .catch((error: unknown) => {
+        if (!isError(error, "trimmed")) throw error;
+        trimmed = Math.max(0, error.floor! - 1);
+        return this.page(ns);
+      })
+      .catch(async (error: unknown) => {
+        if (!isError(error, "not_reader", "frozen")) throw error;
+        const { head } = await this.session.queries.ask(ns, TIME, {}, this.timeoutMs);
+        return { head: head.item, era: eraOf(head.certificate.statement) };
+      });
+    const { size } = head;
+    const seq = { earliest: Math.min(trimmed, size), last: Math.max(0, size - 1), next: size }[from];
+    return {
+      place: { seq, root: from === "next" && size > 0 ? toHex(head.root) : undefined, era },
+      older: size,
+    };
+  }
+}
