@@ -37,13 +37,21 @@ impl Sockets {
     }
 }
 
-/// The keys of the nodes that greet at these URLs, as text, each with its URL. They may be unknown to an old roster.
-pub async fn contacts(urls: impl Iterator<Item = &String>, timeout: Duration) -> Vec<(String, String)> {
-    let greet = async |url: &String| {
-        let node = tokio::time::timeout(timeout, Line::to(url).node()).await.ok()?.ok()?;
-        Some((hex::encode(node.0), url.clone()))
-    };
-    join_all(urls.map(greet)).await.into_iter().flatten().collect()
+/// The keys of the nodes that greet at these URLs, as text, each with its URL, and then the URLs at which none does.
+/// They may be unknown to an old roster.
+pub async fn contacts(
+    urls: impl Iterator<Item = &String>,
+    timeout: Duration,
+) -> (Vec<(String, String)>, Vec<String>) {
+    let greet = async |url: &String| (tokio::time::timeout(timeout, Line::to(url).node()).await, url.clone());
+    let (mut greeted, mut silent) = (Vec::new(), Vec::new());
+    for (greeting, url) in join_all(urls.map(greet)).await {
+        match greeting {
+            Ok(Ok(node)) => greeted.push((hex::encode(node.0), url)),
+            _ => silent.push(url),
+        }
+    }
+    (greeted, silent)
 }
 
 impl Network for Sockets {

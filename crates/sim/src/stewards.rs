@@ -74,6 +74,7 @@ pub trait Scene {
             lost: inputs.lost.iter().map(|node| world.key_of(*node).to_string()).collect(),
             lost_silent: true,
             urls: Vec::new(),
+            silent_urls: Vec::new(),
             replace: inputs.replace,
             earlier: inputs.earlier,
             spread: &in_turn,

@@ -17,6 +17,8 @@ pub(super) struct Inquest {
     pub retired: BTreeSet<PublicKey>,
     /// Those that answered.
     pub surveys: BTreeMap<PublicKey, Survey>,
+    /// Every URL that some source has for each node.
+    tried: BTreeSet<(PublicKey, String)>,
 }
 
 impl Inquest {
@@ -24,7 +26,7 @@ impl Inquest {
     /// the nodes that they list, and so on.
     ///
     /// Seeds are sent to where a node has answered. So a URL that another node lists counts only if its own node
-    /// lists it too.
+    /// lists it too, or if `roster` lacks that node, which then gets no seat and no seed.
     pub fn hold(
         caller: &mut Caller<impl Network>,
         (roster, is_current): (&Roster, bool),
@@ -35,6 +37,7 @@ impl Inquest {
             nodes: roster.nodes.iter().map(|(key, listing)| (*key, listing.info.clone())).collect(),
             retired: retired.map(|one| one.info.key).collect(),
             surveys: BTreeMap::new(),
+            tried: BTreeSet::new(),
         };
         let given = urls.iter().map(|(node, url)| Ok(stranger(inquest.find(node)?, url)));
         let mut given = given.collect::<Result<Vec<_>, Error>>()?;
@@ -42,10 +45,11 @@ impl Inquest {
         let mut tried = BTreeSet::from_iter(asked.iter().map(place));
         let mut believed = BTreeSet::from_iter(asked.iter().chain(&given).map(place));
         given.retain(|node| tried.insert(place(node)));
+        let mut untried = given.clone();
         while !asked.is_empty() {
             let surveys = asked.iter().zip(caller.survey(&Vec::from_iter(&asked))?);
             let answered = Vec::from_iter(surveys.filter_map(|(node, survey)| Some((node, survey?))));
-            let mut news = std::mem::take(&mut given);
+            let mut news = std::mem::take(&mut untried);
             let listers = Vec::from_iter(answered.iter().map(|(node, _)| *node).filter(|_| !is_current));
             caller.books(&listers, |by, node| {
                 if news.len() < NEWS_PER_ROUND {
@@ -54,14 +58,23 @@ impl Inquest {
                     news.extend(tried.insert(place(&node)).then_some(node));
                 }
             })?;
-            for (node, survey) in answered.into_iter().filter(|(node, _)| believed.contains(&place(node))) {
+            let counts = |node: &NodeInfo| {
+                believed.contains(&place(node))
+                    || (!roster.nodes.contains_key(&node.key) && rule("recover.unlisted_nodes_are_heard"))
+            };
+            for (node, survey) in answered.into_iter().filter(|(node, _)| counts(node)) {
                 inquest.nodes.entry(node.key).or_insert_with(|| node.clone()).url.clone_from(&node.url);
                 inquest.surveys.insert(node.key, survey);
             }
             news.retain(|node| !inquest.surveys.contains_key(&node.key));
             asked = news;
         }
-        Ok(inquest)
+        given.into_iter().for_each(|node| _ = inquest.nodes.entry(node.key).or_insert(node));
+        Ok(Self { tried, ..inquest })
+    }
+
+    pub fn has_tried(&self, url: &str) -> bool {
+        self.tried.iter().any(|(_, tried)| tried.trim_end_matches('/') == url.trim_end_matches('/'))
     }
 
     /// The node with this key, or this name in any letter case. A retired node's name may have been taken since.

@@ -37,12 +37,14 @@ pub struct Options<'a> {
     pub founding: Arc<FirstPolicy>,
     /// A fresh key, for this plan alone.
     pub courier: SecretKey,
-    /// The nodes not to wait for, by name or key.
+    /// The nodes not to wait for, by name or key, or by one of `silent_urls`.
     pub lost: Vec<String>,
     /// Whether that goes for every node that does not answer.
     pub lost_silent: bool,
     /// Nodes, by name or key, with URLs to try if the roster lists none at which they answer.
     pub urls: Vec<(String, String)>,
+    /// The URLs that the steward knows nodes by, and at which none has answered.
+    pub silent_urls: Vec<String>,
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,
     /// Every decree that a steward has signed for this network, whether or not it was applied.
@@ -85,7 +87,8 @@ pub fn plan(
         Caller { net, network: directory.network(), courier: None, patience: Patience::Tries(TRIES) };
     let mut inquest =
         Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
-    let mut lost = options.lost.iter().map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
+    let lost = options.lost.iter().filter(|text| !options.silent_urls.contains(text));
+    let mut lost = lost.map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
     let all_surveys = inquest.surveys.clone();
     let answering_lost = inquest.surveys.extract_if(.., |key, _| lost.contains(key)).map(|(key, _)| key);
     let answering_lost = Vec::from_iter(answering_lost);
@@ -110,12 +113,19 @@ pub fn plan(
 
     let mut concerned = decree::ever_seated(&decree, &directory);
     concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));
-    let is_awaited = |key: &PublicKey| !(lost.contains(key) || inquest.retired.contains(key));
+    let is_awaited = |key: &PublicKey| {
+        !lost.contains(key) && (!inquest.retired.contains(key) || rule("recover.retired_nodes_are_awaited"))
+    };
     let silent =
         concerned.iter().copied().filter(|key| is_awaited(key) && !inquest.surveys.contains_key(key));
     let silent = Vec::from_iter(silent);
-    if !silent.is_empty() && !options.lost_silent {
-        return Err(Error::Silent(inquest.name(silent)));
+    // Such a URL may be all that is left of a node that joined after the roster's backups.
+    let is_unexplained = |url: &&String| is_roster_lost && !options.lost.contains(url) && !inquest.has_tried(url);
+    let strangers = BTreeSet::from_iter(options.silent_urls.iter().filter(is_unexplained));
+    let mut unanswered = inquest.name(silent.iter().copied());
+    unanswered.0.extend(strangers.into_iter().map(|url| (PublicKey::default(), url.clone())));
+    if !unanswered.0.is_empty() && !options.lost_silent {
+        return Err(Error::Silent(unanswered));
     }
     lost.extend(silent);
     decree.lost.extend(&lost);

@@ -138,9 +138,9 @@ pub struct Planned {
 }
 
 pub fn options() -> Options<'static> {
-    let (lost, urls, replace, earlier) = Default::default();
+    let (lost, urls, silent_urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
-    Options { founding, courier: key(77), lost, lost_silent: false, urls, replace, earlier, spread: &in_turn }
+    Options { founding, courier: key(77), lost, lost_silent: false, urls, silent_urls, replace, earlier, spread: &in_turn }
 }
 
 impl Nodes {

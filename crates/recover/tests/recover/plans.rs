@@ -105,6 +105,23 @@ fn a_silent_node_must_be_named_lost() {
 }
 
 #[test]
+fn a_silent_node_that_only_the_steward_knows_must_be_named_lost_too() {
+    let (url, node) = ("https://later.example".to_string(), node_key(7).public());
+    let plan = |options| Nodes::emptied().plan(options, &[]).map_err(|error| error.to_string());
+    let by_url = || Options { silent_urls: vec![url.clone()], ..options() };
+    assert!(plan(by_url()).err().unwrap().starts_with("no answer from https://later.example:"));
+    assert!(plan(Options { lost: vec![url.clone()], ..by_url() }).is_ok());
+    assert!(plan(Options { lost_silent: true, ..by_url() }).is_ok());
+
+    let by_key = || Options { urls: vec![(node.to_string(), url.clone())], ..by_url() };
+    assert!(plan(by_key()).err().unwrap().starts_with(&format!("no answer from {node}:")));
+    assert_eq!(plan(Options { lost_silent: true, ..by_key() }).unwrap().plan.decree().lost, [node]);
+
+    let listed = directory().genesis().nodes[0].url.clone();
+    assert!(plan(Options { silent_urls: vec![listed + "/"], ..options() }).is_ok());
+}
+
+#[test]
 fn a_committee_that_has_a_leader_is_never_replaced() {
     let mut nodes = Nodes { leader: Some(1), ..Nodes::emptied() };
     assert!(matches!(nodes.plan(options(), &[]), Err(Error::NothingLost)));

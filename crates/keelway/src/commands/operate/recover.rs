@@ -29,7 +29,7 @@ pub struct PlanArgs {
     /// What `node backup` saved: on each node that still has data, and at any earlier time
     #[arg(value_name = "BACKUP")]
     backups: Vec<PathBuf>,
-    /// Do not wait for these nodes, by name or key. What only they hold is lost
+    /// Do not wait for these nodes, by name or key, or by a URL that no roster lists. What only they hold is lost
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     lost: Vec<String>,
     /// Name as lost every node that is needed and does not answer
@@ -98,12 +98,14 @@ impl PlanArgs {
         }
         let known =
             context.global.node.iter().chain(context.profile.iter().flat_map(|(_, profile)| &profile.nodes));
+        let (greeted, silent_urls) = recovery::contacts(known, context.global.timeout).await;
         let options = Options {
             founding: context.directory()?.founding().clone(),
             courier: keelway_client::new_key(),
             lost: self.lost,
             lost_silent: self.lost_silent,
-            urls: [self.at, recovery::contacts(known, context.global.timeout).await].concat(),
+            urls: [self.at, greeted].concat(),
+            silent_urls,
             replace: self.give_up,
             earlier,
             spread: &backup::in_parallel,

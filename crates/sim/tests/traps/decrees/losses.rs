@@ -248,3 +248,37 @@ fn an_old_backup_brings_back_no_entry_that_has_aged_out() {
         expect(floor > 3 && stage.floor(user, &app)? >= floor, "the floor stands")
     });
 }
+
+#[test]
+fn a_retired_member_is_heard_or_named_lost_like_any_other() {
+    needs("recover.retired_nodes_are_awaited", "is named lost", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[C])?;
+        stage.renew(&[A, B])?;
+        let user = stage.via(D);
+        stage.post_standing(user, C, keelway_roster::Standing::Retired);
+        stage.run_for(ms(3_000))?;
+        let plan = stage.plan_with(PlanInputs::default())?;
+        expect(plan.plan.decree().lost == [stage.key_of(C)], "the silent member is named lost")?;
+        stage.start(C);
+        let applied = stage.world.apply_plan(&plan)?;
+        expect(matches!(applied, Err(keelway_recover::Error::PlanAgain(_))), "it says to plan again")?;
+        stage.recover()?;
+        stage.end_in(1, G, &["first"])
+    });
+}
+
+#[test]
+fn a_node_that_only_others_list_is_heard() {
+    needs("recover.unlisted_nodes_are_heard", "nobody is named lost", || {
+        let mut stage = staged(Plan { latecomers: vec![E], ..Plan::calm(5, &[&[A, B, C]]) }, root())?;
+        let backups = stage.backups(&[A])?;
+        stage.join(E, A)?;
+        stage.bid(D, "second")?;
+        let size = stage.status(A).map(|status| status.roster_size);
+        stage.demand("D lists E", |world| world.status(D).map(|status| status.roster_size) >= size)?;
+        stage.renew(&[A, B, C, E])?;
+        let plan = stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        expect(plan.plan.decree().lost.is_empty(), "nobody is named lost")
+    });
+}
