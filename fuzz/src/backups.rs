@@ -46,6 +46,9 @@ pub fn backup(bytes: &[u8]) {
     if backup::is_backup(&file) {
         let _ = backup::verify(network, Cursor::new(&file), &in_turn).map_err(|error| error.to_string());
         let _ = backup::export(network, Cursor::new(&file), LOT.ns(), sink());
+        for (old, new) in [(&file, &*HONEST), (&*HONEST, &file)] {
+            let _ = backup::outlasts(network, Cursor::new(old), Cursor::new(new));
+        }
         let _ = Nodes::emptied().plan(options(), &[file, HONEST.clone()]).map_err(|error| error.to_string());
     } else if let Ok(mut plan) = Plan::decode(&file) {
         plan.sign(&key(STEWARD));
@@ -62,5 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut trimmed = Holder::of(&[&History::created("other")]);
     trimmed.take(&longer, 9);
     trimmed.trim(longer.ns(), 8);
-    [&HONEST, &trimmed.backup(), &SIGNED.plan.encode(), &SIGNED.seed].map(|file| unframed(file)).into()
+    let rotten = Holder::of(&[&longer]);
+    [&b"bid"[..], b"more"].into_iter().for_each(|payload| rotten.rot(payload));
+    [&HONEST, &trimmed.backup(), &rotten.backup(), &SIGNED.plan.encode(), &SIGNED.seed].map(|file| unframed(file)).into()
 }

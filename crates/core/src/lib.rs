@@ -56,7 +56,7 @@ pub use liveness::RECEIVING_EVERY;
 pub use message::PeerMessage;
 pub use messages::introduction::{Introduction, Rebuff};
 pub use node::Node;
-pub use restore::backup::{begin_backup, entries_past_checkpoint};
+pub use restore::backup::{JournalTail, begin_backup};
 pub use status::{
     Awaited, Charted, Children, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Status,
     Traffic,

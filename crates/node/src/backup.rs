@@ -2,14 +2,14 @@
 
 use crate::driver::Driver;
 use crate::http::Problem;
-use crate::panics::aside;
+use crate::panics::{aside, vital};
 use crate::{AdminPort, Config, Host, Http, folders, founding, keyfile};
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
-use keelway_core::{Command, ReplicaStatus, Status, begin_backup, entries_past_checkpoint};
+use keelway_core::{Command, JournalTail, ReplicaStatus, Status, begin_backup};
 use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
 use keelway_store::StoreError;
 use serde::Deserialize;
@@ -27,10 +27,12 @@ struct Wanted {
 pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter<Arc<Driver>> {
     get(async move |State(driver): State<Arc<Driver>>, Query(Wanted { prefix })| {
         tracing::info!(%prefix, "making a backup");
+        let unapplied = vital(|| driver.core.lock().unapplied(prefix));
         driver.command(Command::Checkpoint).expect("any node makes a checkpoint");
         crate::admin::await_checkpoint(&driver, "the node's latest entries are not in its index yet").await?;
         let (disk, now) = (driver.disk.clone(), driver.clock.now().wall);
-        let begun = aside(move || Ok((begin_backup(&disk, founding, node, now, prefix)?, disk))).await;
+        let begun =
+            aside(move || Ok((begin_backup((&disk, unapplied), founding, node, now, prefix)?, disk))).await;
         let begun = begun.map_err(|why: StoreError| {
             Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unreadable", why, "back up another member")
         })?;
@@ -50,6 +52,8 @@ pub struct Saved {
     pub was_running: bool,
     /// The entries in the node's journal that it does not know to be committed, but for those that a leader is settling.
     pub left_out: u64,
+    /// Why a stopped node's journal could not be read to its end.
+    pub damage: Option<String>,
 }
 
 /// Writes what the node with these settings holds under `prefix`.
@@ -74,15 +78,15 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
             };
             let replicas = admin.get::<Status>("/status").await.context(cure)?.replicas;
             let left_out = replicas.iter().filter(is_stalled_there).map(|one| one.unsettled_entries).sum();
-            return Ok(Saved { network, was_running: true, left_out });
+            return Ok(Saved { network, was_running: true, left_out, damage: None });
         }
         disk => disk.with_context(|| data.to_string())?,
     };
-    let left_out = keelway_store::disk_id(&disk).and_then(|_| entries_past_checkpoint(&disk, prefix));
-    let left_out = left_out.with_context(|| data.to_string())?;
-    let mut backup = begin_backup(&disk, founding, node, (Host::default().wall)(), prefix)?;
+    let tail = keelway_store::disk_id(&disk).and_then(|_| JournalTail::read(&disk, founding.clone(), prefix));
+    let JournalTail { unapplied, unsettled: left_out, damage } = tail.with_context(|| data.to_string())?;
+    let mut backup = begin_backup((&disk, unapplied), founding, node, (Host::default().wall)(), prefix)?;
     while let Some(bytes) = backup.next(&disk).with_context(|| data.to_string())? {
         out.write_all(&bytes).context("cannot write the backup")?;
     }
-    Ok(Saved { network, was_running: false, left_out })
+    Ok(Saved { network, was_running: false, left_out, damage })
 }

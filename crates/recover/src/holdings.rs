@@ -3,9 +3,13 @@
 //! A backup gives the same hash if it holds the same. So a plan knows whether it has heard all that a node could
 //! tell it, and no entry need leave the node for that.
 
+use crate::backup::Entries;
+use crate::unapplied::{Committed, Unapplied};
 use borsh::BorshSerialize;
-use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Prefix, PrefixMap, Seq, Time};
-use keelway_store::{self as store, Disk, StoreError, Stored};
+use keelway_format::{Era, Hash, Hashed, NsId, Prefix, PrefixMap, Seq, Time};
+use keelway_log::Log;
+use keelway_store::{self as store, Disk, StoreError};
+use std::collections::{BTreeSet, VecDeque};
 
 const LISTED_AT_ONCE: usize = 2048;
 
@@ -25,11 +29,63 @@ impl Range {
         self.prefix.covers(ns) && self.keeps.longest(ns).is_none()
     }
 
-    /// Some of the disk's namespaces in this range, from `from` on, and where to go on.
-    pub fn list(&self, disk: &Disk, from: NsId) -> Result<(Vec<NsId>, Option<NsId>), StoreError> {
+    /// Some of the node's namespaces in this range, from `from` on, and where to go on.
+    pub fn list(&self, node: (&Disk, &Unapplied), from: NsId) -> Result<Listed, StoreError> {
+        self.list_up_to(LISTED_AT_ONCE, node, from)
+    }
+
+    pub(crate) fn list_up_to(
+        &self,
+        limit: usize,
+        (disk, unapplied): (&Disk, &Unapplied),
+        from: NsId,
+    ) -> Result<Listed, StoreError> {
         let (first, last) = self.prefix.ids().into_inner();
-        let (sizes, next) = store::list(disk, from.max(first)..=last, Time(0), LISTED_AT_ONCE)?;
-        Ok((sizes.into_iter().map(|(ns, _)| ns).filter(|ns| self.holds(*ns)).collect(), next))
+        let (sizes, next) = store::list(disk, from.max(first)..=last, Time(0), limit)?;
+        let growing = unapplied.within(from..).map(|entries| entries.ns);
+        let growing = growing.take_while(|ns| next.is_none_or(|next| *ns < next));
+        let all = BTreeSet::from_iter(sizes.into_iter().map(|(ns, _)| ns).chain(growing));
+        Ok((all.into_iter().filter(|ns| self.holds(*ns)).collect(), next))
+    }
+}
+
+type Listed = (Vec<NsId>, Option<NsId>);
+
+/// A node's copy of one namespace, as far as it knows that to be committed.
+pub(crate) struct Local {
+    pub log: Log,
+    /// How many of the entries the index holds, and the rest of them.
+    pub indexed: Seq,
+    pub later: VecDeque<Entries>,
+}
+
+impl Local {
+    pub fn read((disk, unapplied): (&Disk, &Unapplied), ns: NsId) -> Result<Self, StoreError> {
+        let stored = store::load(disk, ns, Default::default())?;
+        // The network matters only to a log that judges writes.
+        let mut log = Log::restore(NsId::default(), ns, stored.tree, stored.policy);
+        let (indexed, mut later) = (log.size(), VecDeque::new());
+        for Committed { first, run, old_through, .. } in unapplied.within(ns..=ns) {
+            let next = log.size() + 1;
+            let Some(held) = next.checked_sub(*first).filter(|held| *held < run.count.into()) else {
+                continue;
+            };
+            let (run, mut last_old_use) = (store::skip_entries(run.clone(), held)?, None);
+            log.set_old_through(*old_through);
+            for write in Hashed::all(run.decode()?) {
+                let seq = log.append(&write, run.time, |_, _| ());
+                if seq <= *old_through && write.is_old_use() {
+                    last_old_use = Some(seq);
+                }
+            }
+            later.push_back(Entries { first: next, runs: vec![run], old_through: last_old_use });
+        }
+        Ok(Self { log, indexed, later })
+    }
+
+    pub fn holding(&self) -> Holding {
+        let (log, resumed) = (&self.log, self.log.policy().map_or(0, |policy| policy.era()));
+        Holding { ns: log.ns(), size: log.size(), root: log.tree().root(), resumed }
     }
 }
 
@@ -44,8 +100,9 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
-    pub fn of(ns: NsId, stored: &Stored) -> Self {
-        Self { ns, size: stored.tree.size(), root: stored.tree.root(), resumed: resumed_in(&stored.policy) }
+    /// Stands for a namespace whose policy is damaged.
+    pub fn unreadable(disk: &Disk, ns: NsId) -> Result<Self, StoreError> {
+        Ok(Self { ns, size: store::size(disk, ns)?, root: Hash::default(), resumed: 0 })
     }
 
     /// Adds it to a digest, which starts at zero. Namespaces are added by ascending ID.
@@ -54,25 +111,19 @@ impl Holding {
     }
 }
 
-/// The era of the latest `Resume` among these entries, or 0.
-fn resumed_in(entries: &[Entry]) -> Era {
-    let era = |entry: &Entry| match &entry.write.body.action {
-        Action::Change(change) if let Change::Resume { era, .. } = **change => Some(era),
-        _ => None,
-    };
-    entries.iter().rev().find_map(era).unwrap_or(0)
-}
-
 /// Adds a few thousand of the disk's namespaces from `from` on to `digest`, and returns it and where to go on.
 pub fn holdings(
-    disk: &Disk,
+    (disk, unapplied): (&Disk, &Unapplied),
     range: &Range,
     from: NsId,
     mut digest: Hash,
 ) -> Result<(Hash, Option<NsId>), StoreError> {
-    let (listed, next) = range.list(disk, from)?;
+    let (listed, next) = range.list((disk, unapplied), from)?;
     for ns in listed {
-        let holding = Holding::of(ns, &store::load(disk, ns, Default::default())?);
+        let holding = match Local::read((disk, unapplied), ns) {
+            Err(StoreError::Damaged(_)) => Holding::unreadable(disk, ns)?,
+            local => local?.holding(),
+        };
         if holding.size > 0 {
             holding.add_to(&mut digest);
         }

@@ -1,6 +1,6 @@
 //! The operators' and stewards' side of a recovery.
 //!
-//! A [`Backup`] copies one node's applied entries. [`plan`] merges backups into the seeds of new committees, and drafts
+//! A [`Backup`] copies one node's committed entries. [`plan`] merges backups into the seeds of new committees, and drafts
 //! the decree that names them. Once the stewards have signed it, [`apply`] takes it to the nodes.
 //!
 //! It has no sockets, clocks or randomness, so the simulator runs the same code as the command line.
@@ -14,6 +14,7 @@ mod network;
 mod plan;
 mod seed;
 mod seed_file;
+mod unapplied;
 
 pub use apply::{Applied, apply};
 pub use backup::{Backup, Source};
@@ -23,6 +24,7 @@ pub use holdings::{Range, holdings};
 pub use network::Network;
 pub use plan::{Findings, Options, PassedOver, Plan, Tail, Taken, Totals, Unsettled, is_plan, plan};
 pub use seed::{Piece, SeedPart};
+pub use unapplied::{Committed, Unapplied};
 
 use keelway_format::Hash;
 use sha2::{Digest, Sha256};

@@ -5,6 +5,7 @@ use crate::net::{Party, Socket};
 use crate::script::App;
 use crate::trace::say;
 use crate::world::{Failure, World};
+use keelway_core::JournalTail;
 use keelway_format::recovery::Call;
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{
@@ -106,14 +107,25 @@ impl Scene for World {
 }
 
 impl World {
-    /// Backs up a running node, which goes on between the steps.
+    /// Backs up a node. If it runs, it goes on between the steps.
     pub fn take_backup(&mut self, node: usize) -> Result<Kwb, Failure> {
         let failed =
             |error: keelway_store::StoreError| Failure::Tool(format!("n{node}'s backup fails: {error}"));
         let (disk, key, time) = (self.hosts[node].disk.clone(), self.key_of(node), self.clock(node).wall);
-        let mut backup =
-            keelway_core::begin_backup(&disk, self.founding.clone(), key, time, Prefix::default())
-                .map_err(failed)?;
+        let unapplied = match &self.hosts[node].process {
+            Some(process) => process.node.unapplied(Prefix::default()),
+            None => {
+                JournalTail::read(&disk, self.founding.clone(), Prefix::default()).map_err(failed)?.unapplied
+            }
+        };
+        let mut backup = keelway_core::begin_backup(
+            (&disk, unapplied),
+            self.founding.clone(),
+            key,
+            time,
+            Prefix::default(),
+        )
+        .map_err(failed)?;
         let mut bytes = Vec::new();
         while let Some(more) = backup.next(&disk).map_err(failed)? {
             bytes.extend(more);

@@ -85,7 +85,7 @@ impl BorshDeserialize for Extent {
 }
 
 /// The run without its first `count` entries.
-pub(crate) fn skip(run: Run, count: u64) -> Result<Run> {
+pub fn skip(run: Run, count: u64) -> Result<Run> {
     let (skipped, bytes) = measure(&run, count, usize::MAX)?;
     Ok(Run { time: run.time, count: run.count - skipped, writes: run.writes.slice(bytes..) })
 }

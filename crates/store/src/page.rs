@@ -52,6 +52,18 @@ pub fn read_runs(disk: &Disk, ns: NsId, from: Seq, to: Seq, max_bytes: usize) ->
     })
 }
 
+/// The last entry that shares a checksum with entry `seq`.
+pub fn run_end(disk: &Disk, ns: NsId, seq: Seq) -> Result<Seq> {
+    Reader::with(disk, ns, |reader| {
+        let mut end = None;
+        extent::visit_from(reader.view, reader.summary, seq, |extent| {
+            end = Some(extent.last());
+            Ok(go_on_if(false))
+        })?;
+        end.ok_or_else(|| reader.lost("entries"))
+    })
+}
+
 /// The tree of the first `size` entries, which must include all that were trimmed.
 pub fn tree_at(disk: &Disk, ns: NsId, size: Seq) -> Result<Frontier> {
     Reader::with(disk, ns, |reader| {

@@ -49,10 +49,11 @@ pub fn disk_id(disk: &Disk) -> Result<DiskId> {
     }
 }
 
-/// The records that [`open`] would return. It changes nothing.
-pub fn journal_tail(disk: &Disk) -> Result<Vec<(Pos, Bytes)>> {
-    let (state, mut records) = (State::find(&*disk.index.view()?)?.ok_or(StoreError::Empty)?, Vec::new());
-    replay(disk, &state, &mut records).map(|_| records)
+/// Collects the records that [`open`] would return, up to any damage, which is then the error. Damage to earlier
+/// records is left for those who read them to find. It changes nothing.
+pub fn journal_tail(disk: &Disk, records: &mut Vec<(Pos, Bytes)>) -> Result<()> {
+    let state = State::find(&*disk.index.view()?)?.ok_or(StoreError::Empty)?;
+    replay(disk, &state, state.replay_from, records)?.check_cut(&state, None)
 }
 
 /// Visits the caller's own rows, by key. It changes nothing.
@@ -85,7 +86,7 @@ pub fn open_with(
     crate::Scrubber::clear_suspicion(disk)?;
 
     let mut records = Vec::new();
-    let tail = replay(disk, &state, &mut records)?;
+    let tail = replay(disk, &state, Pos(0), &mut records)?;
     let flushed = flushed.filter(|note| note.opening == tail.header.opening);
     tail.check_cut(&state, flushed.as_ref())?;
 
@@ -129,8 +130,9 @@ fn begin(disk: &Disk, header: &Header) -> Result<()> {
     Flushed { opening: header.opening, from: header.end(), to: header.end() }.write(disk, header.disk)
 }
 
-/// Collects the records from `state.replay_from` on, and returns the last segment.
-fn replay(disk: &Disk, state: &State, records: &mut Vec<(Pos, Bytes)>) -> Result<Scanned> {
+/// Collects the records from `state.replay_from` on, and returns the last segment. Those from `checked_from` on
+/// must be whole.
+fn replay(disk: &Disk, state: &State, checked_from: Pos, records: &mut Vec<(Pos, Bytes)>) -> Result<Scanned> {
     let wanted = state.replay_from.segment()..Segment::FIRST_ANNEX;
     let mut last: Option<Scanned> = None;
     for (segment, len) in disk.files.list()?.into_iter().filter(|(segment, _)| wanted.contains(segment)) {
@@ -149,7 +151,7 @@ fn replay(disk: &Disk, state: &State, records: &mut Vec<(Pos, Bytes)>) -> Result
             records.truncate(records.partition_point(|(at, _)| *at <= header.previous_end));
         }
         let bytes = segment.at(0).read(disk, len)?;
-        last = Some(Scanned::new(header, bytes, state.replay_from, records));
+        last = Some(Scanned::new(header, bytes, (checked_from, state.replay_from), records));
     }
     last.ok_or_else(journal_missing)
 }
@@ -164,14 +166,23 @@ struct Scanned {
 }
 
 impl Scanned {
-    fn new(header: Header, bytes: Bytes, from: Pos, records: &mut Vec<(Pos, Bytes)>) -> Self {
+    fn new(
+        header: Header,
+        bytes: Bytes,
+        (checked_from, from): (Pos, Pos),
+        records: &mut Vec<(Pos, Bytes)>,
+    ) -> Self {
         let mut scanned = Self { header, bytes, flush_from: Header::BYTES, end: header.end() };
         while let Some(frame) = scanned.frame(scanned.end) {
             let at = scanned.end.plus(Frame::BYTES);
-            let Some(record) = frame.record(&scanned.bytes[at.offset() as usize..]) else { break };
-            if at > from || (at == from && frame.len > 0) {
+            let rest = &scanned.bytes[at.offset() as usize..];
+            match frame.record(rest) {
                 // A copy, so that one record does not keep a whole segment in memory.
-                records.push((at, Bytes::copy_from_slice(record)));
+                Some(record) if at > from || (at == from && frame.len > 0) => {
+                    records.push((at, Bytes::copy_from_slice(record)))
+                }
+                None if at >= checked_from || rest.len() < frame.len as usize => break,
+                _ => {}
             }
             (scanned.flush_from, scanned.end) = (frame.flush_from, at.plus(frame.len));
         }

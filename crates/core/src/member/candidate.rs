@@ -4,7 +4,7 @@
 //! same function that the leader used, and the batch's items are worked out afresh. Nothing that
 //! the leader concluded is taken over.
 
-use crate::batch::{Batch, Op, Section};
+use crate::batch::{Batch, Section};
 use crate::host::Host;
 use crate::member::checks::{self, Unchecked};
 use crate::spaces::{Tip, WARM_WRITES};
@@ -171,11 +171,7 @@ impl Candidate {
                 continue;
             }
             let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
-            let old_through = self.batch.header.ops.iter().filter_map(|op| match op {
-                Op::OldThrough { ns, seq } if *ns == section.ns => Some(*seq),
-                _ => None,
-            });
-            tip.log.set_old_through(old_through.max().unwrap_or(if is_old { u64::MAX } else { 0 }));
+            tip.log.set_old_through(self.batch.old_through(section.ns, is_old));
             let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects);
             tip.log.set_old_through(0);
             if let Err(why) = repeated {

@@ -47,7 +47,11 @@ impl Committees {
     ) -> Self {
         // Forgetting may have been cut short.
         for committee in tombstones.keys() {
-            host.upkeep.leave(*committee, host.storage.sync());
+            let epoch = host.storage.sync();
+            match saved.contains_key(committee) {
+                true => host.upkeep.leave(*committee, epoch),
+                false => host.leave_once_served(*committee),
+            }
         }
         let dirty: BTreeSet<Prefix> = saved.keys().copied().collect();
         let replica = |(committee, saved)| {
@@ -140,6 +144,11 @@ impl Committees {
         self.ancestors(left).iter().all(is_past).then(|| kept.collect())
     }
 
+    /// Whether a replica here below `left` covers `ns`.
+    pub fn keeps_under(&self, left: Prefix, ns: NsId) -> bool {
+        self.replicas.longest(ns).is_some_and(|(committee, _)| left.is_above(committee))
+    }
+
     /// Whether no replica here has a use for what the index holds of `committee`. One that 0.4.0 has discarded is
     /// empty, and keeps its seat beside its tombstone.
     pub fn is_vacated(&self, committee: &Prefix) -> bool {
@@ -218,12 +227,36 @@ impl Committees {
     }
 
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
-        let Some(seat) = self.get(&committee).map(|replica| replica.seat) else { return };
+        let Some(replica) = self.get(&committee) else { return };
+        let (seat, was_away) = (replica.seat, is_left_out(replica, host) && was_away(replica, host));
         mark("core.retired");
         self.remove(committee, host);
         self.tombstones.insert(committee, seat.member.number);
         host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
+        let epoch = host.storage.sync();
+        if was_away { host.leave_once_served(committee) } else { host.upkeep.leave(committee, epoch) }
+    }
+
+    /// One that was away first applies all that it knows to be committed, since it may hold the last copy.
+    fn retire_if_left_out(&mut self, committee: Prefix, host: &mut Host) {
+        let is_replaying = |one: &Replica| {
+            one.committed_batches().next().is_some()
+                && !one.is_importing()
+                && rule("core.former_members_end_their_replay")
+        };
+        let is_due = |one: &Replica| is_left_out(one, host) && !(was_away(one, host) && is_replaying(one));
+        if self.get(&committee).is_some_and(is_due) {
+            self.retire(committee, host);
+        }
+    }
+
+    /// Forgets the namespaces of a committee that has no replica here.
+    pub fn forget(&mut self, committee: Prefix, host: &mut Host) {
         host.upkeep.leave(committee, host.storage.sync());
+        // An offer from before the birth was recorded promises these namespaces.
+        for parent in self.ancestors(committee) {
+            self.touch(&parent).expect("it was listed").stamp = host.random.next_u64();
+        }
     }
 
     fn remove(&mut self, committee: Prefix, host: &mut Host) {
@@ -275,6 +308,9 @@ impl Committees {
             }
             MemberMessage::Offer(_) | MemberMessage::BareOffer(_)
                 if seated && self.is_vacated(&committee) && host.upkeep.has_yet_to_forget(&committee) => {}
+            _ if seated
+                && is_left_out(&self.replicas[&committee], host)
+                && rule("core.known_charters_end_seats") => {}
             message if seated => self.touch(&committee).expect("it is seated").receive(from, message, host),
             MemberMessage::Raft(_) | MemberMessage::Offer(_) | MemberMessage::BareOffer(_) => {
                 if let Some(parent) = self.bearer(committee, era) {
@@ -371,14 +407,9 @@ impl Committees {
             parent.raft.learn_commit(birth.index, birth.term);
             parent.heed_birth(&birth, host.now.elapsed);
         }
-        let Some(seat) = self.touch(&committee).map(|replica| replica.seat) else { return };
-        let leaves_out = |charter: &keelway_format::Charter| {
-            charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
-        };
-        let replica = self.replicas.get_mut(&committee).expect("it has a seat");
-        replica.heed_latest_charter(host);
-        if host.directory.latest(&committee).is_some_and(leaves_out) {
-            self.retire(committee, host);
+        if let Some(replica) = self.touch(&committee) {
+            replica.heed_latest_charter(host);
+            self.retire_if_left_out(committee, host);
         }
     }
 
@@ -422,6 +453,10 @@ impl Committees {
                 self.dirty.extend(self.ancestors(committee));
             }
             self.conceive(committee, host);
+            // The charter may have been known before the replica was seeded, or had ended its replay.
+            if rule("core.known_charters_end_seats") {
+                self.retire_if_left_out(committee, host);
+            }
         }
         crate::restore::leaps::judge_births(self, host);
         while let Some((committee, excess)) = self.backlog.excess(host.tuning.log_window_bytes)
@@ -501,6 +536,18 @@ impl Committees {
     pub fn deadline(&self) -> Option<Duration> {
         self.timers.first().map(|(at, _)| *at)
     }
+}
+
+fn is_left_out(Replica { committee, seat, .. }: &Replica, host: &Host) -> bool {
+    host.directory.latest(committee).is_some_and(|charter| {
+        charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
+    })
+}
+
+/// Whether a replica that is left out has had no part in that move since the node started, so that the news may be old.
+fn was_away(replica: &Replica, host: &Host) -> bool {
+    let latest = host.directory.latest(&replica.committee).map_or(0, |charter| charter.generation);
+    !replica.has_had_leader || replica.raft.config().generation + 1 < latest
 }
 
 fn is_replaced(committee: &Prefix, seat: Seat, host: &Host) -> bool {

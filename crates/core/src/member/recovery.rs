@@ -87,6 +87,7 @@ pub(crate) fn recover(
             Row::Unsettled(era, committee, _) => {
                 recovered.decrees.unsettled.add(era, committee, decode(value).map_err(damaged)?);
             }
+            Row::Unapplied(..) => recovered.decrees.unapplied.add(decode(value).map_err(damaged)?),
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Approvals(committee) => {
                 _ = recovered.catch_up.approvals.insert(committee, decode(value).map_err(damaged)?)
@@ -162,7 +163,11 @@ impl Recovered {
                     self.tombstones.remove(&committee);
                 }
             }
-            Step::Commit { index, term } => self.replica(&committee)?.commit = Some((index, term)),
+            Step::Commit { index, term } => {
+                // 0.5.0 noted earlier commits again as it replayed them.
+                let saved = self.replica(&committee)?;
+                saved.commit = saved.commit.max(Some((index, term)));
+            }
             Step::Vote(vote) => self.replica(&committee)?.vote = vote,
             Step::Cut { from } => drop(cut(self.replica(&committee)?, from)?),
             Step::Entry { index, term, config } => {

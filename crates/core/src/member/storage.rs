@@ -34,8 +34,10 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
 pub(crate) const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
-/// On a slower disk than this, a flush that holds nothing but commits would hold up writes and votes.
-const QUICK_FLUSH: Duration = Duration::from_millis(100);
+/// A commit waits this long for a flush to ride on, and so many times as long as the last flush took. One that holds
+/// nothing but commits can hold up a write or a vote.
+const COMMIT_LULL: Duration = Duration::from_millis(5);
+const COMMIT_LULL_FLUSHES: u32 = 2;
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -70,8 +72,9 @@ pub(crate) struct Storage {
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
-    /// The commits that the journal does not show yet.
+    /// The commits that the journal does not show yet, and when they get a flush of their own.
     commits: BTreeMap<Prefix, (Index, Term)>,
+    commits_due: Option<Duration>,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -121,6 +124,7 @@ impl Storage {
             unflushed_bytes: 0,
             flushing_bytes: 0,
             commits: BTreeMap::new(),
+            commits_due: None,
             renounced: None,
             next: empty_update(epoch + 1),
             next_heads: Vec::new(),
@@ -176,16 +180,18 @@ impl Storage {
         Placed { record, body: self.end() }
     }
 
-    /// Has the journal show that an entry is committed, so that a restart can apply it with no leader. The note rides
-    /// on the next flush, and the next update calls for one.
-    pub fn note_commit(&mut self, committee: Prefix, index: Index, term: Term) {
+    /// Has the journal show that an entry is committed, so that a restart can apply it with no leader, and a recovery
+    /// can keep it.
+    pub fn note_commit(&mut self, committee: Prefix, (index, term): (Index, Term), now: Duration) {
         if rule("core.commits_are_journalled") {
             self.commits.insert(committee, (index, term));
+            let due = now + COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
+            self.commits_due = self.commits_due.or(rule("core.commits_are_flushed_soon").then_some(due));
         }
-        self.touch();
     }
 
     fn journal_commits(&mut self) {
+        self.commits_due = None;
         while let Some((committee, (index, term))) = self.commits.pop_first() {
             self.append(&Record::Replica(committee, Step::Commit { index, term }), Bytes::new());
         }
@@ -333,7 +339,7 @@ impl Storage {
         let large = self.next_entries >= UPDATE_ENTRIES
             || self.next_grown.len() >= UPDATE_NAMESPACES
             || self.next_weight() >= tuning.index_backlog_entries;
-        self.deadline(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
+        self.update_at(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
     }
 
     /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
@@ -355,9 +361,6 @@ impl Storage {
         let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
         self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
-        if self.last_flush < QUICK_FLUSH {
-            self.journal_commits();
-        }
     }
 
     /// Stops the node, and has its next start gated, because a batch on its disk is invalid for this reason.
@@ -366,7 +369,8 @@ impl Storage {
     }
 
     pub fn dispatch(&mut self, now: Duration, out: &mut Outbox) {
-        if self.flushing_since.is_none() && self.unflushed_bytes > 0 {
+        let is_due = self.unflushed_bytes > 0 || self.commits_due.is_some_and(|due| due <= now);
+        if self.flushing_since.is_none() && is_due {
             self.journal_commits();
         }
         if self.flushing_since.is_none()
@@ -412,6 +416,11 @@ impl Storage {
     }
 
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+        let commits_due = self.commits_due.filter(|_| self.flushing_since.is_none());
+        self.update_at(tuning).into_iter().chain(commits_due).min()
+    }
+
+    fn update_at(&self, tuning: &Tuning) -> Option<Duration> {
         let (every, is_scattered) = (tuning.index_every, self.next_grown.len() >= SCATTERED_NAMESPACES);
         let update_at = self.dirty_since.map(|since| match is_scattered {
             true => (since + SCATTERED_WAITS * every).min(self.last_growth.1 + every),

@@ -208,6 +208,16 @@ impl Batch {
         Run { time: section.time, count, writes: self.data.slice(at..at + len as usize) }
     }
 
+    /// The last of a namespace's entries that may be an old use of an invitation. `is_old` says that a batch which is
+    /// silent on that is of 0.2.0 or earlier.
+    pub(crate) fn old_through(&self, ns: NsId, is_old: bool) -> Seq {
+        let named = self.header.ops.iter().filter_map(|op| match op {
+            Op::OldThrough { ns: named, seq } if *named == ns => Some(*seq),
+            _ => None,
+        });
+        named.max().unwrap_or(if is_old { Seq::MAX } else { 0 })
+    }
+
     /// How many entries it gives the namespaces under `prefix`.
     pub(crate) fn entries_under(&self, prefix: Prefix) -> u64 {
         let sections = self.header.sections.iter().filter(|section| prefix.covers(section.ns));

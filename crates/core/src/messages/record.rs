@@ -5,7 +5,7 @@
 
 use super::ledger::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Era, Hash, Member, NsId, Prefix, PublicKey, Time};
+use keelway_format::{Charter, Era, Hash, Member, NsId, Prefix, PublicKey, Seq, Time};
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
 
@@ -132,8 +132,10 @@ pub(crate) enum Row {
     Turnover([u8; 8]),
     /// The approvals of a committee's latest move, which its offers carry once the joint entry has left the log.
     Approvals(Prefix),
-    /// A batch that a replica of this era had not applied when a decree stopped it. Its place among them is big-endian.
+    /// A batch that a replica of this era did not know to be committed when a decree stopped it. Its place among them is big-endian.
     Unsettled(Era, Prefix, [u8; 8]),
+    /// The committed entries from this number on of a batch that such a replica had yet to apply.
+    Unapplied(NsId, Seq),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.
@@ -166,6 +168,6 @@ pub(crate) struct Checkpoint {
     /// The last applied entry.
     pub base: Base<Member>,
     pub ledger: Ledger,
-    /// The records of the entries after it.
+    /// The records of the entries after it, and then a [`Step::Commit`] if some of those are committed.
     pub tail: Vec<Pos>,
 }

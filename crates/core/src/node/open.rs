@@ -17,10 +17,11 @@ use crate::roster::{Errands, Folded};
 use crate::storage::Storage;
 use crate::upkeep::Upkeep;
 use crate::{Config, Counters, Now};
-use keelway_format::{Directory, Time};
+use keelway_format::{Directory, Prefix, Time};
 use keelway_gateway::Gateway;
 use keelway_marks::rule;
 use keelway_raft::{Provenance, StartId};
+use keelway_recover::{Range, Unapplied};
 use keelway_store::{Disk, StoreError};
 use rand::{Rng, RngExt, SeedableRng, rngs::ChaCha8Rng};
 use std::collections::BTreeSet;
@@ -29,6 +30,12 @@ impl Node {
     /// The charters that this node knows.
     pub fn directory(&self) -> &keelway_format::Directory {
         &self.host.directory
+    }
+
+    /// The entries under `prefix` that it knows to be committed, and has not applied. After a later
+    /// [`crate::Command::Checkpoint`] the index holds all the others.
+    pub fn unapplied(&self, prefix: Prefix) -> Unapplied {
+        crate::restore::backup::unapplied(&Range::new(prefix, &[]), &self.committees, &self.host)
     }
 
     /// Recovers from `disk`, blocking while it reads.

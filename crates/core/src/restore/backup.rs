@@ -1,24 +1,31 @@
-//! Begins a backup from a disk alone, so that a running node and a stopped folder are read alike.
+//! Begins a backup, and finds the committed entries that the index lacks, in a running node or a stopped folder.
 
 use crate::admission::Standing;
 use crate::batch::Batch;
-use crate::record::{Checkpoint, Record, Row, Step};
-use borsh::BorshDeserialize;
-use bytes::Bytes;
+use crate::committees::Committees;
+use crate::host::Host;
+use crate::record::{Row, Seat};
+use crate::replica::{Replica, Saved};
+use crate::roster::Folded;
 use keelway_format::{Directory, FirstPolicy, Handover, Prefix, PublicKey, Time, decode};
-use keelway_recover::{Backup, Range, Source};
+use keelway_marks::rule;
+use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
 use keelway_store::{Disk, StoreError};
 use std::sync::Arc;
 
-/// A backup of what the index of `node` holds under `prefix`. It blocks while it reads, and changes nothing.
+fn damaged(error: impl ToString) -> StoreError {
+    StoreError::Damaged(error.to_string())
+}
+
+/// A backup of what `node` holds under `prefix`. It blocks while it reads, and changes nothing.
 pub fn begin_backup(
-    disk: &Disk,
+    (disk, unapplied): (&Disk, Unapplied),
     founding: Arc<FirstPolicy>,
     node: PublicKey,
     time: Time,
     prefix: Prefix,
 ) -> Result<Backup, StoreError> {
-    let mut directory = Directory::new(founding).map_err(|error| StoreError::Damaged(error.to_string()))?;
+    let mut directory = Directory::new(founding).map_err(damaged)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
     keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
@@ -30,32 +37,89 @@ pub fn begin_backup(
         Ok(())
     })?;
     for proof in &decrees {
-        directory.learn_decree(proof).map_err(|error| StoreError::Damaged(error.to_string()))?;
+        directory.learn_decree(proof).map_err(damaged)?;
     }
     handovers.into_iter().for_each(|handover| directory.restore(handover));
-    Ok(Backup::new(Source { node, time, directory, tickets }, Range::new(prefix, &[])))
+    Ok(Backup::new(Source { node, time, directory, tickets, unapplied }, Range::new(prefix, &[])))
 }
 
-/// How many entries under `prefix` a stopped node's journal holds that its index does not. No backup holds them.
-pub fn entries_past_checkpoint(disk: &Disk, prefix: Prefix) -> Result<u64, StoreError> {
-    let count = |record: Bytes| {
-        let mut body = &record[..];
-        match Record::deserialize(&mut body) {
-            Ok(
-                Record::Replica(_, Step::Entry { config: None, .. })
-                | Record::Copy(_, Step::Entry { config: None, .. }),
-            ) => Batch::parse(record.slice_ref(body)).unwrap_or_default().entries_under(prefix),
-            _ => 0,
+/// What a stopped node holds past its index.
+#[derive(Default)]
+pub struct JournalTail {
+    pub unapplied: Unapplied,
+    /// How many more entries it has, which it does not know to be committed.
+    pub unsettled: u64,
+    /// Why the journal could not be read to its end.
+    pub damage: Option<String>,
+}
+
+impl JournalTail {
+    /// Reads what concerns `prefix`. It changes nothing.
+    pub fn read(disk: &Disk, founding: Arc<FirstPolicy>, prefix: Prefix) -> Result<Self, StoreError> {
+        let mut tail = Self::default();
+        match tail.fill(disk, Directory::new(founding).map_err(damaged)?, prefix) {
+            Err(StoreError::Damaged(why)) => Ok(Self { damage: Some(why), ..tail }),
+            filled => filled.map(|()| tail),
         }
-    };
-    let mut entries = keelway_store::journal_tail(disk)?.into_iter().map(|(_, record)| count(record)).sum();
-    keelway_store::scan_meta(disk, |key, value| {
-        if let Row::Replica(_) = decode(key)? {
-            for at in decode::<Checkpoint>(value)?.tail {
-                entries += count(keelway_store::read_record(disk, at)?);
+    }
+
+    fn fill(&mut self, disk: &Disk, mut directory: Directory, prefix: Prefix) -> Result<(), StoreError> {
+        let (mut rows, mut records, mut folded) =
+            (Vec::new(), Vec::new(), Folded::new(directory.genesis(), 0));
+        keelway_store::scan_meta(disk, |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            Ok(())
+        })?;
+        let (ending, is_old) =
+            (keelway_store::journal_tail(disk, &mut records), keelway_store::skipped_0_3(disk)?);
+        let recovered =
+            crate::recovery::recover(disk, u64::MAX, &rows, records, &mut directory, &mut folded)?;
+        self.unapplied = recovered.decrees.unapplied;
+        for (committee, Saved { seat, origin, tail, commit, .. }) in recovered.replicas {
+            let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
+            let committed = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
+            for (at, (entry, _)) in tail.iter().enumerate() {
+                let batch = Batch::parse(Batch::bytes_of(entry)).unwrap_or_default();
+                if at < committed {
+                    entries_of(&batch, (committee, seat), is_old, &directory)
+                        .for_each(|one| self.unapplied.add(one));
+                } else {
+                    self.unsettled += batch.entries_under(prefix);
+                }
             }
         }
-        Ok(())
-    })?;
-    Ok(entries)
+        ending
+    }
+}
+
+/// The entries in `range` that a running node knows to be committed, and has not applied.
+pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> Unapplied {
+    let stopped = host.restore.decrees.unapplied.within(range.prefix.ids()).cloned();
+    let running = committees.iter().flat_map(|replica| unapplied_by(replica, host));
+    stopped.chain(running).filter(|entries| range.holds(entries.ns)).collect()
+}
+
+pub(crate) fn unapplied_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {
+    let place = (replica.committee, replica.seat);
+    replica
+        .committed_batches()
+        .flat_map(move |batch| entries_of(batch, place, host.spaces.skipped_0_3, &host.directory))
+}
+
+/// A committed batch's entries, less those of children that a decree has taken from the committee's history.
+fn entries_of(
+    batch: &Batch,
+    (committee, seat): (Prefix, Seat),
+    is_old: bool,
+    directory: &Directory,
+) -> impl Iterator<Item = Committed> {
+    batch.sections().filter_map(move |(section, at)| {
+        let (ns, mut decrees) = (section.ns, directory.decrees().map(|known| &known.decree));
+        let is_decreed_away = decrees.any(|decree| {
+            decree.era > seat.era() && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee)
+        });
+        let old_through = batch.old_through(ns, is_old);
+        (section.accepted.count > 0 && !is_decreed_away && rule("core.unapplied_entries_count"))
+            .then(|| Committed { ns, first: section.first, run: batch.entries((section, at)), old_through })
+    })
 }

@@ -7,6 +7,7 @@ pub(crate) mod former;
 pub(crate) mod leaps;
 pub(crate) mod leaving;
 pub(crate) mod roll_call;
+pub(crate) mod successors;
 mod waits;
 
 use crate::Awaited;
@@ -21,6 +22,7 @@ pub(crate) struct Restore {
     pub vouched: bool,
     pub decrees: decrees::Decrees,
     pub leaps: leaps::Leaps,
+    pub successors: successors::Successors,
     /// The replicas that wait for a clearance, and the leaders that wait to leave a joint charter.
     asks: BTreeMap<Prefix, cold::Ask>,
     leaving: BTreeMap<Prefix, leaving::Leaving>,

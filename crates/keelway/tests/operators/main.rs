@@ -3,6 +3,7 @@
 //! `KEELWAY_FULL_SIZE=1` grows the network to 100 nodes.
 
 mod addresses;
+mod backups;
 mod cold;
 mod commands;
 mod health;

@@ -1,8 +1,9 @@
 //! Turns a backup's copy of one namespace into an export, which needs no committee and no decree.
 
 use super::Entries;
+use super::gaps::runs;
 use super::read::{BackupError, Copy, Data, Reader};
-use keelway_format::{Entry, Frontier, Hash, NsId, Page, Run, Seq, Subtree, Write, subtrees};
+use keelway_format::{Entry, Frontier, Hash, NsId, Page, Seq, Subtree, subtrees};
 use keelway_log::audit::ExportWriter;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek};
@@ -41,7 +42,7 @@ pub fn export(
     let (mut reader, directory) = Reader::open_alone(file, network)?;
     let copy = loop {
         match reader.next_copy().map_err(BackupError::from)? {
-            Some(copy) if copy.claim.ns == ns && copy.claim.is_usable => break copy,
+            Some(copy) if copy.claim.ns == ns && copy.claim.is_usable && copy.gaps.is_empty() => break copy,
             Some(_) => {}
             None => return Err(ExportError::Absent),
         }
@@ -114,13 +115,4 @@ fn open_through(entries: &Entries, last: Seq, ns: NsId) -> Result<Vec<Entry>, Ba
     let mut opened = entries.open().map_err(|_| BackupError::NotAsClaimed(ns))?;
     opened.retain(|entry| entry.seq <= last);
     Ok(opened)
-}
-
-fn runs(entries: &[Entry]) -> Vec<Run> {
-    let run = |entries: &[Entry]| {
-        let mut writes = Vec::new();
-        entries.iter().for_each(|entry| keelway_format::encode_into::<Write>(&entry.write, &mut writes));
-        Run { time: entries[0].time, count: entries.len() as u32, writes: writes.into() }
-    };
-    entries.chunk_by(|a, b| a.time == b.time).map(run).collect()
 }

@@ -1,13 +1,14 @@
-//! A backup: one node's applied entries under one prefix, with all that proves them.
+//! A backup: one node's committed entries under one prefix, with all that proves them.
 //!
 //! The file holds a [`Record::Start`], the node's decrees, handovers and tickets, its namespaces, and a
 //! [`Record::End`]. The roster is the first namespace, and the others ascend by ID. A namespace is a [`Claim`], the
-//! remains of its trimmed entries, and then the rest of them.
+//! remains of its trimmed entries, and then the rest of them. A [`Gap`] stands for those that are damaged on the node.
 //!
 //! A trim can overtake a backup that runs online. The namespace then starts again, and its last claim counts.
 
 pub(crate) mod check;
 mod export;
+pub(crate) mod gaps;
 pub(crate) mod read;
 mod supersede;
 mod write;
@@ -40,6 +41,7 @@ pub(crate) enum Record {
     Ticket(Box<Ticket>),
     Namespace(Box<Claim>),
     End,
+    Gap(Gap),
 }
 
 impl Record {
@@ -66,6 +68,13 @@ pub(crate) struct Entries {
     pub old_through: Option<Seq>,
 }
 
+/// Entries of the namespace that was claimed last, which the node could not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    pub first: Seq,
+    pub last: Seq,
+}
+
 /// What a backup says of its copy of a namespace. Copies are ranked by their claims, and the best is then checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Claim {
@@ -80,7 +89,8 @@ pub(crate) struct Claim {
     /// Whether a retention has set that floor, and not an entry.
     pub is_retained: bool,
     pub head: Option<Certified<Head>>,
-    /// False if the node was copying trimmed entries, and had not reached the trim that allows that. No data follows.
+    /// False if the node was copying trimmed entries, and had not reached the trim that allows that, or if it could
+    /// not read the policy or the remains. No data follows.
     pub is_usable: bool,
 }
 

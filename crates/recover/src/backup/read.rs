@@ -1,7 +1,7 @@
 //! Reads a backup: its preface, and then one namespace after another.
 
 use super::check::{Checker, Spread};
-use super::{BACKUP, Claim, Entries, Origin, Record, place};
+use super::{BACKUP, Claim, Entries, Gap, Origin, Record, place};
 use crate::frames::{FileError, FrameReader};
 use keelway_format::{Directory, FirstPolicy, NsId, ProofError, Seq, Ticket};
 use keelway_log::audit::CopyError;
@@ -32,6 +32,8 @@ pub fn is_backup(start: &[u8]) -> bool {
 #[derive(Clone, Debug)]
 pub(crate) struct Copy {
     pub claim: Claim,
+    /// In order.
+    pub gaps: Vec<Gap>,
     /// The offsets of its frames of data.
     data: std::ops::Range<u64>,
 }
@@ -99,9 +101,21 @@ impl<R: Read + Seek> Reader<R> {
     pub fn next_copy(&mut self) -> Result<Option<Copy>, FileError> {
         while let Some((claim, from)) = self.ahead.take() {
             self.frames.go_to(from)?;
-            while Record::is_data(self.frames.advance()?) {}
-            let copy = Copy { claim: *claim, data: from..self.frames.at };
-            self.look_ahead(self.frames.decode()?)?;
+            let mut gaps = Vec::<Gap>::new();
+            let after = loop {
+                while Record::is_data(self.frames.advance()?) {}
+                let open = gaps.last().map_or(0, |gap| gap.last) + 1..=claim.size;
+                match self.frames.decode()? {
+                    Record::Gap(gap)
+                        if open.contains(&gap.first) && (gap.first..=claim.size).contains(&gap.last) =>
+                    {
+                        gaps.push(gap)
+                    }
+                    other => break other,
+                }
+            };
+            let copy = Copy { claim: *claim, gaps, data: from..self.frames.at };
+            self.look_ahead(after)?;
             let next = self.ahead.as_ref().map(|(next, _)| place(next.ns, self.network));
             match next.map(|next| next.cmp(&place(copy.claim.ns, self.network))) {
                 Some(std::cmp::Ordering::Less) => return Err(self.frames.damaged()),
@@ -113,10 +127,20 @@ impl<R: Read + Seek> Reader<R> {
         Ok(None)
     }
 
-    /// Shows `take` the data of a copy that this reader has passed.
+    /// Shows `take` the data of a copy that this reader has passed, up to its first gap.
     pub fn read<E>(
         &mut self,
         copy: &Copy,
+        blame: impl Fn(BackupError) -> E,
+        take: impl FnMut(Data) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.read_on(&mut copy.clone(), blame, take)
+    }
+
+    /// The same, and it leaves `copy` with the data past that gap.
+    pub fn read_on<E>(
+        &mut self,
+        copy: &mut Copy,
         blame: impl Fn(BackupError) -> E,
         mut take: impl FnMut(Data) -> Result<(), E>,
     ) -> Result<(), E> {
@@ -126,9 +150,11 @@ impl<R: Read + Seek> Reader<R> {
             match self.frames.next().map_err(blame)? {
                 Record::Remains(part) => take(Data::Remains(part))?,
                 Record::Entries(entries) => take(Data::Entries(entries))?,
+                Record::Gap(_) => break,
                 _ => return Err(blame(self.frames.damaged())),
             }
         }
+        copy.data.start = self.frames.end;
         Ok(())
     }
 }
@@ -164,6 +190,8 @@ pub struct Contents {
     pub uncertified: u64,
     /// The namespaces that the node was still copying, and that no recovery can use.
     pub unfinished: u64,
+    /// The namespaces that the node could not read whole. Their entries count up to the first damage.
+    pub damaged: u64,
 }
 
 /// Counts what a backup claims to hold, and checks that it is whole. It proves no entry.
@@ -179,14 +207,20 @@ pub fn verify(network: NsId, file: impl Read + Seek, spread: Spread) -> Result<C
 fn walk(network: NsId, file: impl Read + Seek, spread: Option<Spread>) -> Result<Contents, BackupError> {
     let (mut reader, directory) = Reader::open_alone(file, network)?;
     let mut checker = spread.map(|spread| Checker::new(&directory, spread));
-    let mut contents =
-        Contents { origin: reader.origin, namespaces: 0, entries: 0, uncertified: 0, unfinished: 0 };
+    let mut contents = Contents {
+        origin: reader.origin,
+        namespaces: 0,
+        entries: 0,
+        uncertified: 0,
+        unfinished: 0,
+        damaged: 0,
+    };
     while let Some(copy) = reader.next_copy()? {
-        let claim = &copy.claim;
-        if !claim.is_usable {
-            contents.unfinished += 1;
+        contents.damaged += u64::from(!copy.gaps.is_empty());
+        let Some(claim) = &reader.claim_before_gap(&copy)? else {
+            contents.unfinished += u64::from(copy.gaps.is_empty());
             continue;
-        }
+        };
         let certified = claim.certified(&directory).map_or(0, |head| head.item.size);
         contents.namespaces += 1;
         contents.entries = contents.entries.saturating_add(claim.size + 1 - claim.floor);

@@ -1,24 +1,104 @@
-//! Whether a node's new backup may take the place of its last.
+//! Whether a new backup may take the place of an old one.
+//!
+//! Only the entries decide. A node's key, a later era and a greater size prove nothing, since a rebuilt host, a recovery
+//! and a rollback each leave the old file as the last copy of saved writes.
 
 use super::place;
-use super::read::{BackupError, Reader};
-use keelway_format::NsId;
+use super::read::{BackupError, Copy, Data, Reader};
+use keelway_format::{Frontier, Hashed, IdKey, NsId, Seen, Seq};
+use std::collections::BTreeMap;
 use std::io::{Read, Seek};
 
-/// Whether `old` is the same node's, and holds entries that `new` lacks. It may then be their last copy.
+/// Whether `old` holds entries that `new` neither holds nor has trimmed. It may then be their last copy.
 pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> Result<bool, BackupError> {
     let (mut old, mut new) = (Reader::open_alone(old, network)?.0, Reader::open_alone(new, network)?.0);
     let mut held = new.next_copy()?;
-    while let Some(copy) = old.next_copy()?.filter(|_| old.origin.node == new.origin.node) {
-        let (ns, rank) = (copy.claim.ns, (copy.claim.resumed, copy.claim.size));
+    while let Some(copy) = old.next_copy()? {
+        let ns = copy.claim.ns;
         while held.as_ref().is_some_and(|held| place(held.claim.ns, network) < place(ns, network)) {
             held = new.next_copy()?;
         }
-        let claim = held.as_ref().map(|held| &held.claim).filter(|claim| claim.ns == ns && claim.is_usable);
-        let is_held = claim.is_some_and(|claim| (claim.resumed, claim.size) >= rank);
-        if copy.claim.is_usable && new.origin.prefix.covers(ns) && !is_held {
+        let is_held = match &held {
+            _ if !copy.claim.is_usable => true,
+            Some(held) if held.claim.ns == ns => extends((&mut new, held), (&mut old, &copy))?,
+            _ => false,
+        };
+        if !is_held {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+fn extends(
+    (new, later): (&mut Reader<impl Read + Seek>, &Copy),
+    (old, earlier): (&mut Reader<impl Read + Seek>, &Copy),
+) -> Result<bool, BackupError> {
+    let (size, root, kept) =
+        (earlier.claim.size, earlier.claim.root, earlier.claim.floor..=earlier.claim.size);
+    if later.claim.is_usable && later.gaps.is_empty() && (later.claim.size, later.claim.root) == (size, root)
+    {
+        return Ok(true);
+    }
+    let (mut tree, mut trimmed, mut owed) = (Frontier::default(), Writes::default(), Writes::default());
+    new.read(
+        later,
+        |error| error,
+        |data| {
+            match data {
+                Data::Remains(part) => {
+                    let ids =
+                        part.ids.iter().filter(|(_, seen)| kept.contains(&seen.seq) && !seen.is_signing());
+                    ids.for_each(|id| trimmed.add(*id));
+                    tree = part.tree;
+                }
+                Data::Entries(entries) if tree.size() < size => {
+                    let opened = entries.open().unwrap_or_default();
+                    opened
+                        .iter()
+                        .take_while(|entry| entry.seq <= size)
+                        .for_each(|entry| tree.push(entry.leaf()));
+                }
+                Data::Entries(_) => {}
+            }
+            Ok(())
+        },
+    )?;
+    if tree.size() <= size {
+        return Ok((tree.size(), tree.root()) == (size, root));
+    }
+    // A trim has taken the root at that size, but it leaves each write's ID, number and hash.
+    old.read(
+        earlier,
+        |error| error,
+        |data| {
+            if let Data::Entries(entries) = data {
+                for entry in
+                    entries.open().unwrap_or_default().into_iter().filter(|one| kept.contains(&one.seq))
+                {
+                    let write = Hashed::new(entry.write);
+                    owed.add((write.id_key(), write.seen_at(entry.seq)));
+                }
+            }
+            Ok(())
+        },
+    )?;
+    Ok(trimmed == owed)
+}
+
+/// A set of numbered writes, in about a bit each.
+#[derive(Default, PartialEq, Eq)]
+struct Writes {
+    numbers: BTreeMap<Seq, u128>,
+    sum: u128,
+}
+
+impl Writes {
+    fn add(&mut self, id @ (_, Seen { seq, .. }): (IdKey, Seen)) {
+        let (word, bit) = (self.numbers.entry(seq / 128).or_default(), 1 << (seq % 128));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.sum = self.sum.wrapping_add(u128::from_le_bytes(crate::hash("keelway write", &id).short()));
+        }
+    }
 }

@@ -1,10 +1,12 @@
 //! Makes a backup from a disk that may be in use, in steps that each take bounded memory.
+//!
+//! Damage costs only what is damaged, since this may be the last copy of all the rest.
 
-use super::{BACKUP, Claim, Entries, Origin, Record};
+use super::{BACKUP, Claim, Entries, Gap, Origin, Record};
 use crate::frames::FrameWriter;
-use crate::holdings::{Holding, Range};
+use crate::holdings::{Holding, Local, Range};
+use crate::unapplied::Unapplied;
 use keelway_format::{Directory, NsId, PublicKey, Seq, Ticket, Time, limits};
-use keelway_log::Log;
 use keelway_marks::mark;
 use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
 use std::collections::VecDeque;
@@ -12,12 +14,13 @@ use std::collections::VecDeque;
 /// How often one namespace may start again. Each try is lost only to a trim that passes the entry being read.
 const TRIES: u32 = 64;
 
-/// What a backup holds beside namespaces.
+/// What a backup holds beside the namespaces in the index.
 pub struct Source {
     pub node: PublicKey,
     pub time: Time,
     pub directory: Directory,
     pub tickets: Vec<Ticket>,
+    pub unapplied: Unapplied,
 }
 
 /// A backup in the making.
@@ -25,25 +28,33 @@ pub struct Backup {
     file: FrameWriter,
     network: NsId,
     range: Range,
+    unapplied: Unapplied,
     /// The records that come before the namespaces.
     preface: std::vec::IntoIter<Record>,
     listed: VecDeque<NsId>,
     list_from: Option<NsId>,
     /// How far the first of the listed namespaces is written.
     stage: Stage,
+    /// How many of its entries the index holds, and the rest of them.
+    indexed: Seq,
+    later: VecDeque<Entries>,
     tries: u32,
     has_ended: bool,
 }
 
 enum Stage {
     Claim,
-    Remains { cursor: RemainsCursor, size: Seq },
-    Entries { next: Seq, size: Seq },
+    Remains(RemainsCursor),
+    /// With the next one's number.
+    Entries(Seq),
+    /// The same, for one run at a time, since the next page has damage.
+    Runs(Seq),
+    Done,
 }
 
 impl Backup {
     pub fn new(source: Source, range: Range) -> Self {
-        let Source { node, time, directory, tickets } = source;
+        let Source { node, time, directory, tickets, unapplied } = source;
         let (network, prefix) = (directory.network(), range.prefix);
         let start =
             Record::Start { founding: directory.founding().clone(), origin: Origin { node, time, prefix } };
@@ -56,10 +67,13 @@ impl Backup {
             file: FrameWriter::new(BACKUP),
             network,
             range,
+            unapplied,
             preface: preface.into_iter(),
             listed: has_roster.then_some(network).into_iter().collect(),
             list_from: Some(*prefix.ids().start()),
             stage: Stage::Claim,
+            indexed: 0,
+            later: VecDeque::new(),
             tries: 0,
             has_ended: false,
         }
@@ -73,9 +87,7 @@ impl Backup {
             } else if let Some(&ns) = self.listed.front() {
                 self.go_on(disk, ns)?;
             } else if let Some(from) = self.list_from {
-                let (listed, next) = self.range.list(disk, from)?;
-                (self.listed, self.list_from) =
-                    (listed.into_iter().filter(|ns| *ns != self.network).collect(), next);
+                self.list(disk, from)?;
             } else {
                 self.file.put(&Record::End);
                 self.has_ended = true;
@@ -84,22 +96,63 @@ impl Backup {
         Ok(Some(self.file.take()).filter(|bytes| !bytes.is_empty()))
     }
 
+    fn list(&mut self, disk: &Disk, from: NsId) -> Result<(), StoreError> {
+        let node = (disk, &self.unapplied);
+        let one = |from| self.range.list_up_to(1, node, from);
+        match self.range.list(node, from).or_else(|_| one(from)) {
+            Err(StoreError::Damaged(_)) => {
+                mark("recover.namespaces_are_unreadable");
+                self.list_from = first_after(from, *self.range.prefix.ids().end(), |id| one(id).is_ok());
+                // Nothing tells which namespaces these were, so the first ID stands for them.
+                let ns = if from == self.network {
+                    first_after(from, NsId([0xff; 32]), |_| true)
+                } else {
+                    Some(from)
+                };
+                if let Some(ns) = ns {
+                    self.put_unreadable(Holding { ns, size: 1, root: Default::default(), resumed: 0 });
+                }
+            }
+            listed => {
+                let (listed, next) = listed?;
+                (self.listed, self.list_from) =
+                    (listed.into_iter().filter(|ns| *ns != self.network).collect(), next);
+            }
+        }
+        Ok(())
+    }
+
     fn go_on(&mut self, disk: &Disk, ns: NsId) -> Result<(), StoreError> {
         let stage = match std::mem::replace(&mut self.stage, Stage::Claim) {
             Stage::Claim => self.claim(disk, ns),
-            Stage::Remains { cursor, size } => {
-                store::read_remains(disk, ns, 1, Some(cursor)).map(|part| self.put_remains(part, size))
+            Stage::Remains(cursor) => {
+                store::read_remains(disk, ns, 1, Some(cursor)).map(|part| self.put_remains(part))
             }
-            Stage::Entries { next, size } => self.put_entries(disk, ns, next, size),
+            Stage::Entries(next) if next <= self.indexed => match self.put_page(disk, ns, next, self.indexed)
+            {
+                Err(StoreError::Damaged(_)) => Ok(Stage::Runs(next)),
+                next => next.map(Stage::Entries),
+            },
+            Stage::Runs(next) if next <= self.indexed => self.put_run(disk, ns, next),
+            stage @ (Stage::Entries(_) | Stage::Runs(_)) if let Some(entries) = self.later.pop_front() => {
+                self.file.put(&Record::Entries(entries));
+                Ok(stage)
+            }
+            _ => {
+                (_, self.tries) = (self.listed.pop_front(), 0);
+                Ok(Stage::Claim)
+            }
         };
         match stage {
-            Ok(Stage::Entries { next, size }) if next > size => {
-                (_, self.tries) = (self.listed.pop_front(), 0)
-            }
             Ok(stage) => self.stage = stage,
             Err(StoreError::Trimmed { .. } | StoreError::Absent(_)) if self.tries < TRIES => {
                 mark("recover.trim_overtook_backup");
                 self.tries += 1;
+            }
+            Err(StoreError::Damaged(_)) => {
+                let holding = Local::read((disk, &self.unapplied), ns).map(|local| local.holding());
+                self.put_unreadable(holding.or_else(|_| Holding::unreadable(disk, ns))?);
+                self.stage = Stage::Done;
             }
             Err(error) => return Err(error),
         }
@@ -112,45 +165,71 @@ impl Backup {
             Err(StoreError::Trimmed { .. }) => Some(store::read_remains(disk, ns, 1, None)?),
             other => other.map(|_| None)?,
         };
-        let (floor, head) = (store::trim_floor(disk, ns)?, store::certified_head(disk, ns)?);
-        let stored = store::load(disk, ns, Default::default())?;
-        let Holding { size, root, resumed, .. } = Holding::of(ns, &stored);
-        let log = Log::restore(self.network, ns, stored.tree, stored.policy);
+        let floor = store::trim_floor(disk, ns)?;
+        let head = match store::certified_head(disk, ns) {
+            Err(StoreError::Damaged(_)) => None,
+            head => head?,
+        };
+        let local = Local::read((disk, &self.unapplied), ns)?;
+        let (Holding { size, root, resumed, .. }, policy) = (local.holding(), local.log.policy());
         let floor = floor.min(size + 1);
-        let is_usable = log.policy().is_some_and(|policy| policy.may_start_at(floor));
-        let is_retained = log.policy().is_some_and(|policy| policy.floor() < floor);
+        let is_usable = policy.is_some_and(|policy| policy.may_start_at(floor));
+        let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
         let head = head.filter(|head| head.item.size <= size);
-        self.file.put(&Record::Namespace(Box::new(Claim {
-            ns,
-            size,
-            root,
-            resumed,
-            floor,
-            is_retained,
-            head,
-            is_usable,
-        })));
+        let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable };
+        self.file.put(&Record::Namespace(Box::new(claim)));
+        (self.indexed, self.later) = (local.indexed, local.later);
         Ok(match remains {
-            _ if !is_usable => Stage::Entries { next: size + 1, size },
-            Some(remains) => self.put_remains(remains, size),
-            None => Stage::Entries { next: 1, size },
+            _ if !is_usable => Stage::Done,
+            Some(remains) => self.put_remains(remains),
+            None => Stage::Entries(1),
         })
     }
 
-    fn put_remains(&mut self, part: Remains, size: Seq) -> Stage {
-        let stage = match part.next.clone() {
-            Some(cursor) => Stage::Remains { cursor, size },
-            None => Stage::Entries { next: part.tree.size() + 1, size },
-        };
+    fn put_unreadable(&mut self, Holding { ns, size, root, resumed }: Holding) {
+        let claim =
+            Claim { ns, size, root, resumed, floor: 1, is_retained: false, head: None, is_usable: false };
+        self.file.put(&Record::Namespace(Box::new(claim)));
+        self.file.put(&Record::Gap(Gap { first: 1, last: size }));
+    }
+
+    fn put_remains(&mut self, part: Remains) -> Stage {
+        let stage = part.next.clone().map_or(Stage::Entries(part.tree.size() + 1), Stage::Remains);
         self.file.put(&Record::Remains(Box::new(part)));
         stage
     }
 
-    fn put_entries(&mut self, disk: &Disk, ns: NsId, first: Seq, size: Seq) -> Result<Stage, StoreError> {
-        let runs = store::read_runs(disk, ns, first, size, limits::PAGE_BYTES)?;
+    /// Returns the next entry's number.
+    fn put_page(&mut self, disk: &Disk, ns: NsId, first: Seq, last: Seq) -> Result<Seq, StoreError> {
+        let runs = store::read_runs(disk, ns, first, last, limits::PAGE_BYTES)?;
         let next = first + runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>();
         let old_through = store::last_old_use(disk, ns, first..=next - 1)?;
         self.file.put(&Record::Entries(Entries { first, runs, old_through }));
-        Ok(Stage::Entries { next, size })
+        Ok(next)
     }
+
+    fn put_run(&mut self, disk: &Disk, ns: NsId, first: Seq) -> Result<Stage, StoreError> {
+        let last = store::run_end(disk, ns, first).map_or(self.indexed, |end| end.clamp(first, self.indexed));
+        match self.put_page(disk, ns, first, last) {
+            Err(StoreError::Damaged(_)) => {
+                mark("recover.entries_are_unreadable");
+                self.file.put(&Record::Gap(Gap { first, last }));
+                Ok(Stage::Entries(last + 1))
+            }
+            next => next.map(Stage::Runs),
+        }
+    }
+}
+
+/// Bisects for the first ID in `low..=high`, but for `low`, from which on `passes` holds.
+fn first_after(low: NsId, high: NsId, passes: impl Fn(NsId) -> bool) -> Option<NsId> {
+    let mut found = NsId([0xff; 32]);
+    for bit in 0..256 {
+        let mut lower = found;
+        lower.0[bit / 8] ^= 0x80 >> (bit % 8);
+        if lower > low && (lower > high || passes(lower)) {
+            found = lower;
+        }
+    }
+    (low < found && found <= high && passes(found)).then_some(found)
 }

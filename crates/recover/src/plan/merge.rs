@@ -2,10 +2,13 @@
 //!
 //! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
 //! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
+//!
+//! A copy's gaps are filled from the others, and it ends at the first one that none fills.
 
 use crate::backup::check::{Checker, Fault};
+use crate::backup::gaps::Shortened;
 use crate::backup::read::{Copy, Data, Reader};
-use crate::backup::{BackupError, Claim, Entries, Origin, Spread};
+use crate::backup::{BackupError, Claim, Entries, Gap, Origin, Spread};
 use crate::error::Error;
 use crate::holdings::Holding;
 use crate::seed::Piece;
@@ -42,7 +45,7 @@ pub struct PassedOver {
     pub ns: NsId,
     pub size: Seq,
     pub backup: usize,
-    /// The era of the later `Resume` in the copy that is taken. None if this one is unfinished.
+    /// The era of the later `Resume` in the copy that is taken. None if this one is unfinished or damaged.
     pub resumed_in: Option<Era>,
 }
 
@@ -61,6 +64,15 @@ pub(super) struct Backups<R> {
     ahead: BTreeMap<NsId, Vec<(usize, Copy)>>,
 }
 
+/// A usable copy, as far as it can be read.
+struct Offer<'c> {
+    at: usize,
+    copy: &'c Copy,
+    /// Its first gaps, each with the copy that fills it.
+    patches: Vec<(Gap, &'c (usize, Copy))>,
+    claim: Claim,
+}
+
 impl Claim {
     fn rank(&self) -> (Era, Seq) {
         (if rule("recover.resume_outranks_size") { self.resumed } else { 0 }, self.size)
@@ -68,7 +80,11 @@ impl Claim {
 
     /// A namespace that was lost whole and created again has another first entry, and that is no conflict.
     fn is_meant_as_prefix_of(&self, best: &Self) -> bool {
-        self.resumed == best.resumed && self.size <= best.size && (self.size > 1 || self.root == best.root)
+        let is_readable = self.root != Hash::default();
+        is_readable
+            && self.resumed == best.resumed
+            && self.size <= best.size
+            && (self.size > 1 || self.root == best.root)
     }
 }
 
@@ -118,28 +134,50 @@ impl<R: Read + Seek> Backups<R> {
     }
 
     /// Gives the best of these copies to `checker` and to `take`, and returns it.
-    fn take_best<'c>(
+    fn take_best(
         &mut self,
-        copies: &'c [(usize, Copy)],
+        copies: &[(usize, Copy)],
         checker: &mut Checker,
         mut take: impl FnMut(&Data) -> Result<(), Error>,
-    ) -> Result<Option<(usize, &'c Claim)>, Error> {
-        let usable = copies.iter().filter(|(_, copy)| copy.claim.is_usable);
-        let Some((at, best)) =
-            usable.max_by_key(|(at, copy)| (copy.claim.rank(), Reverse((copy.claim.floor, *at))))
-        else {
-            return Ok(None);
-        };
-        let others =
-            copies.iter().filter(|(other, _)| other != at).map(|(other, copy)| (*other, &copy.claim));
+    ) -> Result<Option<(usize, Claim)>, Error> {
+        let mut offers = Vec::new();
+        for (at, copy) in copies.iter().filter(|(_, copy)| copy.claim.is_usable) {
+            offers.extend(self.offer((*at, copy), copies)?);
+        }
+        let merit = |one: &Offer| (one.claim.rank(), Reverse((one.patches.len(), one.claim.floor, one.at)));
+        let Some(best) = offers.into_iter().max_by_key(merit) else { return Ok(None) };
+        let others = copies.iter().filter(|(at, _)| *at != best.at).map(|(at, copy)| (*at, &copy.claim));
         let prefixes = Vec::from_iter(others.filter(|(_, claim)| claim.is_meant_as_prefix_of(&best.claim)));
-        checker.begin((*at, &best.claim), &prefixes);
-        let names = &self.names;
+        checker.begin((best.at, &best.claim), &prefixes);
+        let Self { names, readers, .. } = self;
         let take =
             |data| take(&data).and_then(|()| checker.take(data).map_err(|fault| explain(names, fault)));
-        self.readers[*at].read(best, |why| blame(&names[*at], why), take)?;
+        best.read((names, readers), take)?;
         checker.end().map_err(|fault| explain(names, fault))?;
-        Ok(Some((*at, &best.claim)))
+        Ok(Some((best.at, best.claim)))
+    }
+
+    fn offer<'c>(
+        &mut self,
+        (at, copy): (usize, &'c Copy),
+        copies: &'c [(usize, Copy)],
+    ) -> Result<Option<Offer<'c>>, Error> {
+        let patch = |gap: &Gap| {
+            let fills =
+                |(_, other): &&(usize, Copy)| other.claim.resumed == copy.claim.resumed && other.fills(*gap);
+            Some((*gap, copies.iter().find(fills)?))
+        };
+        let patches = Vec::from_iter(copy.gaps.iter().map_while(patch));
+        let offer = Offer { at, copy, patches, claim: copy.claim.clone() };
+        if offer.patches.len() == copy.gaps.len() {
+            return Ok(Some(offer));
+        }
+        let mut shortened = Shortened::new(&copy.claim);
+        offer.read((&self.names, &mut self.readers), |data| {
+            shortened.take(data);
+            Ok(())
+        })?;
+        Ok(shortened.claim().map(|claim| Offer { claim, ..offer }))
     }
 
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
@@ -159,6 +197,7 @@ impl<R: Read + Seek> Backups<R> {
             if let Some((&committee, _)) = owner {
                 let best =
                     self.take_best(&copies, &mut checker, |data| seeds.add(committee, piece(ns, data)))?;
+                let best = best.as_ref().map(|(at, claim)| (*at, claim));
                 for entry in rotations.iter().filter(|_| ns == self.network) {
                     let runs = vec![Run { time: entry.time, count: 1, writes: encode(&entry.write).into() }];
                     seeds.add(committee, Piece::Entries { ns, first: entry.seq, runs, old_through: None })?;
@@ -207,6 +246,33 @@ impl<R: Read + Seek> Backups<R> {
             }
         }
         latest.into_values().collect()
+    }
+}
+
+impl Offer<'_> {
+    fn read(
+        &self,
+        (names, readers): (&[String], &mut [Reader<impl Read + Seek>]),
+        mut take: impl FnMut(Data) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut rest, own) = (self.copy.clone(), |why| blame(&names[self.at], why));
+        for (gap, (at, other)) in &self.patches {
+            readers[self.at].read_on(&mut rest, own, &mut take)?;
+            let mut unread = other.clone();
+            for _ in 0..=other.gaps.len() {
+                readers[*at].read_on(
+                    &mut unread,
+                    |why| blame(&names[*at], why),
+                    |data| match data {
+                        Data::Entries(all) if let Some(entries) = all.within(*gap) => {
+                            take(Data::Entries(entries))
+                        }
+                        _ => Ok(()),
+                    },
+                )?;
+            }
+        }
+        readers[self.at].read(&rest, own, take)
     }
 }
 

@@ -120,7 +120,8 @@ pub fn plan(
         concerned.iter().copied().filter(|key| is_awaited(key) && !inquest.surveys.contains_key(key));
     let silent = Vec::from_iter(silent);
     // Such a URL may be all that is left of a node that joined after the roster's backups.
-    let is_unexplained = |url: &&String| is_roster_lost && !options.lost.contains(url) && !inquest.has_tried(url);
+    let is_unexplained =
+        |url: &&String| is_roster_lost && !options.lost.contains(url) && !inquest.has_tried(url);
     let strangers = BTreeSet::from_iter(options.silent_urls.iter().filter(is_unexplained));
     let mut unanswered = inquest.name(silent.iter().copied());
     unanswered.0.extend(strangers.into_iter().map(|url| (PublicKey::default(), url.clone())));

@@ -139,3 +139,74 @@ fn any_damage_and_another_network_are_found() {
     }
     assert!(matches!(backup::skim(NsId::default(), Cursor::new(&file)), Err(BackupError::OtherNetwork(_))));
 }
+
+#[test]
+fn committed_entries_are_saved_whether_or_not_they_are_applied() {
+    let (early, new) =
+        (History::created("lot").written(2, b"bid"), History::created("new").written(1, b"bid"));
+    let whole =
+        early.clone().changed(Change::Trim { floor: 3 }).changed(Change::Resume { era: 1, open: true });
+    let mut holder = Holder::of(&[&early]);
+    holder.commit(&whole, 2);
+    holder.commit(&new, 1);
+    holder.commit(&History::created("moved away").written(3, b"bid"), 3);
+    assert_eq!(counts(&holder.backup()), [2, 7, 4, 0]);
+}
+
+fn outlasts(old: &Holder, new: &Holder) -> bool {
+    backup::outlasts(directory().network(), Cursor::new(old.backup()), Cursor::new(new.backup())).unwrap()
+}
+
+#[test]
+fn a_backup_goes_only_if_the_next_holds_or_has_trimmed_each_of_its_entries() {
+    let start = History::created("lot").written(2, b"bid");
+    let (saved, resume) =
+        (start.clone().written(2, b"saved").written(1, b"last"), Change::Resume { era: 1, open: true });
+    let old = Holder::of(&[&saved]);
+    assert!(
+        !outlasts(&old, &old) && outlasts(&old, &Holder::empty()) && outlasts(&old, &Holder::of(&[&start]))
+    );
+    for (later, is_lost) in [
+        (saved.clone(), false),
+        (saved.changed(resume.clone()), false),
+        (start.clone().changed(resume), true),
+        (start.clone().written(2, b"other").written(1, b"last"), true),
+    ] {
+        for floor in [1, 5, 7, 9] {
+            let mut new = Holder::of(&[&later.clone().written(9, b"more").changed(Change::Trim { floor })]);
+            new.trim(start.ns(), floor);
+            assert_eq!(outlasts(&old, &new), is_lost, "{floor}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_byte_costs_only_its_own_entry_and_never_the_last_backup() {
+    let (long, tiny) =
+        (long().written(1, b"rotten").written(3, b"later"), History::created("tiny").written(1, b"small"));
+    let all = [&long, &tiny, &History::created("sound").written(2, b"bid")];
+    let (holder, mut other) = (Holder::of(&all), Holder::of(&all));
+    holder.rot(b"rotten");
+    assert!(outlasts(&other, &holder));
+    holder.rot(b"small");
+    assert_eq!(
+        (counts(&holder.backup()), verify(&holder.backup()).unwrap().damaged),
+        ([2, 41 + 3, 41, 0], 2)
+    );
+    other.take(&long.written(1, b"more"), 0);
+    assert!(!outlasts(&holder, &other));
+}
+
+#[test]
+fn a_bad_byte_in_the_index_costs_only_the_namespaces_of_its_block() {
+    let all = Vec::from_iter((0..3000).map(|at| History::created(&at.to_string())));
+    let mut holder = Holder::empty();
+    all.iter().for_each(|history| holder.take(history, 0));
+    holder.update(Update { sync: true, ..Update::default() });
+    let tables = holder.memory.index_files().disk().files;
+    let (table, len) = tables.list().unwrap().into_iter().max_by_key(|(_, len)| *len).unwrap();
+    let byte = tables.read(table, len / 2, 1).unwrap().unwrap()[0];
+    tables.write(table, len / 2, &[!byte]).unwrap();
+    let Contents { namespaces, damaged, .. } = verify(&holder.backup()).unwrap();
+    assert!((2800..3000).contains(&namespaces) && damaged > 0, "{namespaces} {damaged}");
+}

@@ -8,7 +8,9 @@ use keelway_format::wire::Reply;
 use keelway_format::*;
 use keelway_log::Log;
 use keelway_recover::backup::in_turn;
-use keelway_recover::{Backup, Error, Findings, Network, Options, Plan, Range, Source, Stopped, holdings};
+use keelway_recover::{
+    Backup, Committed, Error, Findings, Network, Options, Plan, Range, Source, Stopped, Unapplied, holdings,
+};
 use keelway_store::{
     self as store, Cleaner, Disk, Extent, Growth, Journal, Pos, Removal, Update, memory::Memory,
 };
@@ -64,16 +66,25 @@ impl History {
 }
 
 pub struct Holder {
+    pub memory: Memory,
     pub disk: Disk,
+    pub unapplied: Unapplied,
     journal: Journal,
     epoch: u64,
 }
 
 impl Holder {
     pub fn empty() -> Self {
-        let disk = Memory::new().disk();
+        let memory = Memory::new();
+        let disk = memory.disk();
         store::init(&disk, DiskId([1; 16])).unwrap();
-        Self { journal: store::open(&disk, [2; 16]).unwrap().journal, disk, epoch: 0 }
+        Self {
+            journal: store::open(&disk, [2; 16]).unwrap().journal,
+            memory,
+            disk,
+            unapplied: Unapplied::default(),
+            epoch: 0,
+        }
     }
 
     /// It has all of each history, and a certificate for all.
@@ -95,6 +106,25 @@ impl Holder {
         self.update(Update { growths, heads, ..Update::default() });
     }
 
+    /// Knows the entries from `first` on to be committed, as one batch each.
+    pub fn commit(&mut self, history: &History, first: Seq) {
+        for Entry { seq, time, write } in &history.entries[first as usize - 1..] {
+            let run = Run { time: *time, count: 1, writes: encode(write).into() };
+            self.unapplied.add(Committed { ns: history.ns(), first: *seq, run, old_through: 0 });
+        }
+    }
+
+    /// Changes the first byte of the first entry that has this payload.
+    pub fn rot(&self, payload: &[u8]) {
+        let files = &self.disk.files;
+        let find = |(segment, len)| {
+            let bytes = files.read(segment, 0, len).unwrap()?;
+            Some((segment, bytes.windows(payload.len()).position(|bytes| bytes == payload)?))
+        };
+        let (segment, at) = files.list().unwrap().into_iter().find_map(find).unwrap();
+        files.write(segment, at as u32, &[!payload[0]]).unwrap();
+    }
+
     pub fn trim(&mut self, ns: NsId, floor: Seq) {
         self.update(Update { removals: vec![Removal::Trim { ns, floor }], ..Update::default() });
         let mut cleaner = Cleaner::default();
@@ -111,7 +141,16 @@ impl Holder {
 
     pub fn begin(&self, range: Range) -> Backup {
         let (node, time) = (node_key(0).public(), Time(5));
-        Backup::new(Source { node, time, directory: directory(), tickets: Vec::new() }, range)
+        Backup::new(
+            Source {
+                node,
+                time,
+                directory: directory(),
+                tickets: Vec::new(),
+                unapplied: self.unapplied.clone(),
+            },
+            range,
+        )
     }
 
     pub fn finish(&self, mut backup: Backup) -> Vec<u8> {
@@ -140,7 +179,17 @@ pub struct Planned {
 pub fn options() -> Options<'static> {
     let (lost, urls, silent_urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
-    Options { founding, courier: key(77), lost, lost_silent: false, urls, silent_urls, replace, earlier, spread: &in_turn }
+    Options {
+        founding,
+        courier: key(77),
+        lost,
+        lost_silent: false,
+        urls,
+        silent_urls,
+        replace,
+        earlier,
+        spread: &in_turn,
+    }
 }
 
 impl Nodes {
@@ -157,7 +206,7 @@ impl Nodes {
     }
 
     fn answer(&self, at: usize, step: &Step) -> Option<Answer> {
-        let disk = &self.holders[at].as_ref()?.disk;
+        let Holder { disk, unapplied, .. } = self.holders[at].as_ref()?;
         let (committee, member) = (Prefix::default(), crate::support::members(&[at as u32])[0]);
         let (is_gated, is_copy, has_leader, leads) = (false, false, true, true);
         let seat = Seat {
@@ -191,7 +240,8 @@ impl Nodes {
             Step::Charters { .. } => Answer::Charters(Vec::new()),
             Step::Nodes { .. } => Answer::Nodes(Vec::new()),
             Step::Holdings { committee, keeps, from, digest } => {
-                let (digest, next) = holdings(disk, &Range::new(*committee, keeps), *from, *digest).unwrap();
+                let (digest, next) =
+                    holdings((disk, unapplied), &Range::new(*committee, keeps), *from, *digest).unwrap();
                 Answer::Holdings { digest, next }
             }
             step => panic!("{step:?} would change something"),

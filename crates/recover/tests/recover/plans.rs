@@ -87,6 +87,25 @@ fn a_node_that_holds_more_than_its_backup_must_be_backed_up_again() {
 }
 
 #[test]
+fn a_damaged_survivors_gaps_are_filled_from_other_backups_as_far_as_they_can_be() {
+    let nightly = lot().written(1, b"old and rotten").written(1, b"sound");
+    let whole = nightly.clone().written(4, b"later").written(1, b"new and rotten").written(2, b"last");
+    let tiny = History::created("tiny").written(1, b"small");
+    let plan = |rotten: &[&[u8]], earlier: &[&History]| {
+        let survivor = Holder::of(&[&whole, &tiny]);
+        rotten.iter().for_each(|payload| survivor.rot(payload));
+        let (backups, mut nodes) = ([survivor.backup(), Holder::of(earlier).backup()], Nodes::emptied());
+        nodes.holders[0] = Some(survivor);
+        let planned = nodes.plan(options(), &backups).unwrap();
+        (entries(&planned), planned.findings.taken.passed_over.len())
+    };
+    assert_eq!(plan(&[b"old and"], &[&nightly]), (13 + 2, 0));
+    assert_eq!(plan(&[b"old and", b"new and"], &[&nightly]), (10 + 2, 1));
+    assert_eq!(plan(&[b"old and"], &[]), (4 + 2, 1));
+    assert_eq!(plan(&[b"small"], &[&tiny]), (13 + 2, 1));
+}
+
+#[test]
 fn a_silent_node_must_be_named_lost() {
     let mut nodes = Nodes::emptied();
     nodes.holders[2] = None;

@@ -343,18 +343,23 @@ fn kill_a_full_member(
 fn a_full_member_that_was_killed_catches_up_on_the_data_in_its_own_journal() {
     // Small steps begin in the middle of a batch.
     for catch_up_bytes in [16 << 10, 1 << 20] {
-        needs("core.held_data_needs_no_room", "C has caught up", || {
-            let mut stage = kill_a_full_member(catch_up_bytes, |_| Ok(()))?;
-            let used_bytes = stage.hosts[C].memory.used_bytes();
-            stage.run_for(ms(3_000))?;
-            let [a, c] = [A, C].map(|node| stage.replica(node, root()).expect("it has a seat"));
-            expect(!c.too_full && c.applied == a.applied, "C has caught up")?;
-            expect(stage.hosts[C].memory.used_bytes() < used_bytes + 100_000, "no bid is stored twice")?;
-            stage.kill(B);
-            stage.change(Change::Trim { floor: 5 })?;
-            stage.cut_power(C);
-            stage.end()
-        });
+        needs_beside(
+            "core.commits_are_flushed_soon",
+            "core.held_data_needs_no_room",
+            "C has caught up",
+            || {
+                let mut stage = kill_a_full_member(catch_up_bytes, |_| Ok(()))?;
+                let used_bytes = stage.hosts[C].memory.used_bytes();
+                stage.run_for(ms(3_000))?;
+                let [a, c] = [A, C].map(|node| stage.replica(node, root()).expect("it has a seat"));
+                expect(!c.too_full && c.applied == a.applied, "C has caught up")?;
+                expect(stage.hosts[C].memory.used_bytes() < used_bytes + 100_000, "no bid is stored twice")?;
+                stage.kill(B);
+                stage.change(Change::Trim { floor: 5 })?;
+                stage.cut_power(C);
+                stage.end()
+            },
+        );
     }
 }
 

@@ -63,7 +63,7 @@ fn a_member_that_catches_up_past_a_deposed_leader_finds_no_fault_with_its_batche
 #[test]
 fn a_voter_is_not_held_up_by_a_witness_that_has_applied_more_than_its_leader() {
     const SAVED: &str = "the next bid is saved under A";
-    needs("core.witnesses_may_be_ahead", SAVED, || {
+    needs_beside("core.commits_are_flushed_soon", "core.witnesses_may_be_ahead", SAVED, || {
         let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
         plan.tuning.log_window_bytes = 0;
         let mut stage = Stage::with(plan)?;

@@ -78,6 +78,8 @@ pub(crate) struct Replica {
     pub carved: Carved,
     pub clock: LogClock,
     pub applied: Index,
+    /// The last commit that the journal has been told of.
+    noted: Index,
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
     checked: usize,
@@ -105,6 +107,8 @@ pub(crate) struct Replica {
     pub handovers: Handovers,
     pub placements: Placements,
     pub leaderless_since: Option<Duration>,
+    /// Since the node started.
+    pub has_had_leader: bool,
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
@@ -155,6 +159,7 @@ impl Replica {
         Self {
             committee,
             seat,
+            noted: raft.commit(),
             raft,
             clock: LogClock::new(ledger.time, now),
             ledger,
@@ -180,6 +185,7 @@ impl Replica {
             handovers: Handovers::default(),
             placements: Placements::default(),
             leaderless_since: Some(now),
+            has_had_leader: false,
             steady_since: now,
             is_said_to_be_viable: false,
             watched: None,
@@ -470,6 +476,7 @@ impl Replica {
         if leader.is_some() {
             self.handovers = Handovers::default();
         }
+        self.has_had_leader |= self.raft.leader().is_some();
         self.placements.note_leader(&self.raft, now);
         if self.raft.leader().is_none() {
             self.leaderless_since.get_or_insert(now);
@@ -619,12 +626,21 @@ impl Replica {
         if self.pins_too_much(&host.storage) {
             self.carry_tail(host);
         }
+        let mut tail = Vec::from_iter(self.slots.iter().map(|slot| slot.placed.record));
+        let index = self.raft.commit();
+        if let Some(term) = self.raft.term_at(index).filter(|_| index > self.applied)
+            && rule("core.commits_are_journalled")
+            && rule("core.commits_outlast_checkpoints")
+        {
+            let commit = Record::Replica(self.committee, Step::Commit { index, term });
+            tail.push(host.storage.append(&commit, Bytes::new()).record);
+        }
         let checkpoint = Checkpoint {
             seat: self.seat,
             vote: self.raft.vote().clone(),
             base: self.raft.base_at(self.applied),
             ledger: self.ledger.clone(),
-            tail: self.slots.iter().map(|slot| slot.placed.record).collect(),
+            tail,
         };
         host.storage.put(Row::Replica(self.committee), &checkpoint);
         if std::mem::take(&mut self.carved.changed) {
@@ -671,7 +687,10 @@ impl Replica {
             last_index: self.raft.last_index(),
             commit: self.raft.commit(),
             applied: self.applied,
-            unsettled_entries: self.slots.iter().map(|slot| slot.entries()).sum(),
+            unsettled_entries: self
+                .unsettled_batches()
+                .map(|batch| batch.entries_under(self.committee))
+                .sum(),
             log_time_ms: self.ledger.time.0,
         }
     }

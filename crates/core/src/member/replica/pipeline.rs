@@ -36,10 +36,6 @@ impl Slot {
         Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None }
     }
 
-    pub fn entries(&self) -> u64 {
-        self.candidate.batch.entries_under(Default::default())
-    }
-
     /// None for Raft's own entries.
     pub fn time(&self) -> Option<Time> {
         Batch::time_of(&self.candidate.batch.data)
@@ -60,6 +56,20 @@ impl Replica {
     /// Each with its place in the journal.
     pub fn unapplied_batches(&self) -> impl Iterator<Item = (&Batch, Pos)> {
         self.slots.iter().map(|slot| (&slot.candidate.batch, slot.placed.body))
+    }
+
+    /// The unapplied batches that it knows to be committed.
+    pub fn committed_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.slots.iter().take(self.committed_slots()).map(|slot| &slot.candidate.batch)
+    }
+
+    /// The batches after those.
+    pub fn unsettled_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.slots.iter().skip(self.committed_slots()).map(|slot| &slot.candidate.batch)
+    }
+
+    fn committed_slots(&self) -> usize {
+        self.slots.len().min(self.raft.commit().saturating_sub(self.applied) as usize)
     }
 
     /// The entries of `ns` that are checked but not applied.
@@ -153,8 +163,7 @@ impl Replica {
         // A log that cannot lead may wait long for a leader. Its tail must not keep a namespace from a child meanwhile.
         let is_idle =
             self.raft.leader().is_none() && self.raft.is_outrun() && rule("core.old_tails_hold_no_namespace");
-        let committed = (self.raft.commit().saturating_sub(self.applied)) as usize;
-        let due = if is_idle { committed.min(self.slots.len()) } else { self.slots.len() };
+        let due = if is_idle { self.committed_slots() } else { self.slots.len() };
         if self.checked > due {
             self.rewind(host);
         }
@@ -323,7 +332,13 @@ impl Replica {
                     _ => {}
                 }
             }
-            host.storage.note_commit(self.committee, self.applied, slot.term);
+            host.storage.touch();
+        }
+        let commit = self.raft.commit();
+        if std::mem::replace(&mut self.noted, commit) < commit
+            && let Some(term) = self.raft.term_at(commit)
+        {
+            host.storage.note_commit(self.committee, (commit, term), host.now.elapsed);
         }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);
     }

@@ -460,7 +460,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             upkeep.floors_checked(checked, storage);
             upkeep.resume_at = None;
         }
-        Finished::Strays(held) => strays::forget(held, committees, host),
+        Finished::Strays(held) => strays::forget(held, host),
         Finished::Refunds(refunds) => {
             apps.refund(refunds, storage);
             upkeep.resume_at = None;

@@ -9,7 +9,6 @@ use crate::host::Host;
 use keelway_format::{Prefix, Time};
 use keelway_marks::{mark, rule};
 use keelway_store::{self as store, Disk, StoreError};
-use rand::Rng;
 
 /// The recorded children that have no replica here and do not name this node, and whether there are others
 /// that may come to be such.
@@ -49,13 +48,9 @@ pub(super) fn held(disk: &Disk, children: Vec<Prefix>) -> Result<Vec<Prefix>, St
     Ok(held)
 }
 
-pub(super) fn forget(held: Vec<Prefix>, committees: &mut Committees, host: &mut Host) {
+pub(super) fn forget(held: Vec<Prefix>, host: &mut Host) {
     for child in held {
         mark("core.stray_namespaces");
-        host.upkeep.leave(child, host.storage.sync());
-        // An offer from before the birth was recorded promises these namespaces.
-        for parent in committees.ancestors(child) {
-            committees.touch(&parent).expect("it was listed").stamp = host.random.next_u64();
-        }
+        host.leave_once_served(child);
     }
 }

@@ -43,6 +43,10 @@ impl Selection {
         Self { ranges, has_era_0 }
     }
 
+    pub(super) fn of_range(id: RangeId, directory: &Directory) -> Self {
+        Self::under(id.1, false, |other| other == id, directory)
+    }
+
     /// The namespaces under `prefix` that may go when this node leaves a committee. The others await their archive, or
     /// are a seed.
     pub fn of_leavings(prefix: Prefix, directory: &Directory, decrees: &Decrees) -> Self {
@@ -82,7 +86,7 @@ impl Forget {
 
 /// Puts the range's namespaces to sleep, and returns them once all are.
 fn asleep(id: RangeId, host: &mut Host) -> Option<Selection> {
-    let selection = Selection::under(id.1, false, |other| other == id, &host.directory);
+    let selection = Selection::of_range(id, &host.directory);
     host.spaces.put_to_sleep(|ns| selection.has(ns)).then_some(selection)
 }
 

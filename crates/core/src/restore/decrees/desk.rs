@@ -151,7 +151,9 @@ impl Desk {
                 if let Some(answer) = self.surveyor.bar_to_holdings(committee, &keeps, committees, host) {
                     return Ok(Some(answer));
                 }
-                let task = Task::Holdings { range: Range::new(committee, &keeps), from, digest };
+                let range = Range::new(committee, &keeps);
+                let unapplied = crate::restore::backup::unapplied(&range, committees, host);
+                let task = Task::Holdings { range, unapplied, from, digest };
                 self.working = Some((caller, Some((host.storage.hurry(), task))));
                 return Ok(None);
             }
@@ -211,6 +213,7 @@ impl Desk {
             TaskDone::Archived(archive, result) => return self.archivist.stepped(archive, result, host),
             TaskDone::Kept(tail, result) => return self.archivist.kept(tail, result, host),
             TaskDone::Sought(id, sought) => return self.stragglers.sought(id, sought, host),
+            TaskDone::Listed(pages) => return host.restore.successors.listed(pages, host.now.elapsed),
             TaskDone::Roster(id, entries, root) => {
                 (self.is_reading_roster, self.has_roster_of) = (false, Some(id));
                 if !entries.is_empty() {

@@ -50,6 +50,8 @@ pub(crate) struct Decrees {
     /// The peers that have been told which decrees this node holds.
     told: BTreeSet<PublicKey>,
     pub unsettled: Unsettled,
+    /// What the replaced replicas had yet to apply.
+    pub unapplied: keelway_recover::Unapplied,
 }
 
 #[derive(Clone, Copy)]
@@ -129,6 +131,14 @@ impl Host {
             && rule("core.parents_leave_later_eras_alone")
     }
 
+    /// The range's IDs, and what the replaced replicas had yet to apply there.
+    fn leftovers(&self, id: RangeId) -> (keelway_recover::Range, keelway_recover::Unapplied) {
+        (
+            namespaces_of(id, &self.directory),
+            self.restore.decrees.unapplied.within(id.1.ids()).cloned().collect(),
+        )
+    }
+
     /// Whether this node may take an empty seat on `committee`. If it may not yet, this starts the work toward that.
     pub fn makes_room_for(&mut self, committee: Prefix, disk: DiskId) -> bool {
         let era = self.directory.era_at(&committee);
@@ -157,6 +167,12 @@ impl Host {
 
     fn advance(&mut self, id: RangeId, progress: Progress) {
         self.storage.put(Row::Range(id.0, id.1), &progress);
+        if progress == Progress::Forgetting {
+            let selection = Selection::of_range(id, &self.directory);
+            for gone in self.restore.decrees.unapplied.extract(|ns| selection.has(ns)) {
+                self.storage.delete(Row::Unapplied(gone.ns, gone.first));
+            }
+        }
         // A part that a stop loses is sent again, so loading need not wait for the disk.
         let is_loading = matches!(progress, Progress::Loading { .. });
         let epoch = if is_loading { self.storage.next_epoch() } else { self.storage.sync() };

@@ -3,14 +3,15 @@
 //! Until its era has begun, a range may be wanted for another plan. So the node picks a namespace that it holds there,
 //! asks for that one's head as a client would, and clears the range if the certificate is of the new era.
 
+use super::RangeId;
 use super::tasks::{Sought, Task};
-use super::{RangeId, namespaces_of};
 use crate::host::Host;
 use crate::job::Work;
 use crate::messages::record::Progress;
+use crate::restore::successors::ask_for_head;
 use crate::{Input, Session};
 use keelway_format::NsId;
-use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::wire::Reply;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -59,11 +60,7 @@ impl Stragglers {
                 }
                 (true, None) => self.seek(id, *id.1.ids().start(), host),
                 (true, Some(&ns)) => {
-                    let tag = u64::from_le_bytes(std::array::from_fn(|at| ns.0[31 - at]));
-                    inputs.push(Input::Request(
-                        SESSION,
-                        Request::Query { tag, ns, token: None, query: Query::TIME },
-                    ));
+                    inputs.push(ask_for_head(SESSION, ns));
                     self.due.insert((host.now.elapsed + ASK_EVERY, id));
                 }
             }
@@ -88,7 +85,7 @@ impl Stragglers {
 
     fn seek(&mut self, id: RangeId, from: NsId, host: &mut Host) {
         self.is_seeking = true;
-        host.out.job(Work::Recovery(Task::Seek(id, namespaces_of(id, &host.directory), from)));
+        host.out.job(Work::Recovery(Task::Seek(id, host.leftovers(id), from)));
     }
 
     pub(super) fn sought(&mut self, id: RangeId, sought: Sought, host: &mut Host) {

@@ -4,11 +4,13 @@ use super::RangeId;
 use super::unsettled::Tail;
 use crate::Lane;
 use crate::host::Host;
+use crate::restore::successors::ASKED_AT_ONCE;
 use keelway_format::{
-    DecreeProof, Entry, FirstPolicy, Frontier, Hash, NsId, ProofError, ProvenDecree, Seq, limits,
+    DecreeProof, Entry, FirstPolicy, Frontier, Hash, NsId, Prefix, ProofError, ProvenDecree, Seq, Time,
+    limits,
 };
 use keelway_marks::rule;
-use keelway_recover::{Backup, Range, Source, holdings};
+use keelway_recover::{Backup, Range, Source, Unapplied, holdings};
 use keelway_store::{self as store, Disk, StoreError};
 use std::sync::Arc;
 
@@ -16,11 +18,14 @@ pub(crate) enum Task {
     Check(Arc<DecreeProof>, Arc<FirstPolicy>),
     Holdings {
         range: Range,
+        unapplied: Unapplied,
         from: NsId,
         digest: Hash,
     },
     /// Looks for a namespace in the range, from this ID on.
-    Seek(RangeId, Range, NsId),
+    Seek(RangeId, (Range, Unapplied), NsId),
+    /// Lists some namespaces under each prefix, from this ID on.
+    List(Vec<(Prefix, NsId)>),
     Archive(Box<Archive>),
     Keep(Tail),
     /// Reads the roster, which has this ID, from a seed that has been loaded.
@@ -34,6 +39,7 @@ pub(crate) enum TaskDone {
         next: Option<NsId>,
     },
     Sought(RangeId, Sought),
+    Listed(Vec<(Prefix, Vec<NsId>, Option<NsId>)>),
     /// A disk with no room for an archive goes on serving, so the error is no reason to stop.
     Archived(Box<Archive>, Result<bool, StoreError>),
     Kept(Tail, Result<(), StoreError>),
@@ -49,9 +55,19 @@ impl Task {
     pub fn run(self, disk: &Disk) -> Result<TaskDone, StoreError> {
         Ok(match self {
             Self::Check(proof, founding) => TaskDone::Checked(proof.check(&founding).map(Box::new)),
-            Self::Holdings { range, from, digest } => holdings(disk, &range, from, digest)
-                .map(|(digest, next)| TaskDone::Holdings { digest, next })?,
+            Self::Holdings { range, unapplied, from, digest } => {
+                holdings((disk, &unapplied), &range, from, digest)
+                    .map(|(digest, next)| TaskDone::Holdings { digest, next })?
+            }
             Self::Seek(id, range, from) => TaskDone::Sought(id, seek(disk, &range, from)?),
+            Self::List(wanted) => {
+                let list = |(prefix, from): (Prefix, NsId)| {
+                    let (sizes, next) =
+                        store::list(disk, from..=*prefix.ids().end(), Time(0), ASKED_AT_ONCE)?;
+                    Ok((prefix, sizes.into_iter().map(|(ns, _)| ns).collect(), next))
+                };
+                TaskDone::Listed(wanted.into_iter().map(list).collect::<Result<_, StoreError>>()?)
+            }
             Self::Archive(mut archive) => {
                 let result = or_drop_draft(archive.step(disk), disk)?;
                 TaskDone::Archived(archive, result)
@@ -75,8 +91,8 @@ pub(crate) enum Sought {
     Nothing,
 }
 
-fn seek(disk: &Disk, range: &Range, from: NsId) -> Result<Sought, StoreError> {
-    let (listed, next) = range.list(disk, from)?;
+fn seek(disk: &Disk, (range, unapplied): &(Range, Unapplied), from: NsId) -> Result<Sought, StoreError> {
+    let (listed, next) = range.list((disk, unapplied), from)?;
     Ok(listed.first().map(|ns| Sought::Found(*ns)).or(next.map(Sought::GoesOn)).unwrap_or(Sought::Nothing))
 }
 
@@ -99,7 +115,7 @@ fn read_whole(disk: &Disk, ns: NsId) -> Result<Vec<Entry>, StoreError> {
 /// A backup of one range, on its way into the node's own folder. A range with no namespace gets none.
 pub(crate) struct Archive {
     pub(super) id: RangeId,
-    range: Range,
+    range: (Range, Unapplied),
     /// Where the search for a first namespace goes on, until one is found.
     seek_from: Option<NsId>,
     backup: Backup,
@@ -109,17 +125,18 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub(super) fn new(id: RangeId, host: &Host) -> Self {
-        let range = super::namespaces_of(id, &host.directory);
+        let (range, unapplied) = host.leftovers(id);
         let source = Source {
             node: host.out.me,
             time: host.now.wall,
             directory: host.directory.clone(),
             tickets: Vec::new(),
+            unapplied: unapplied.clone(),
         };
         Self {
             id,
             backup: Backup::new(source, range.clone()),
-            range,
+            range: (range, unapplied),
             seek_from: Some(*id.1.ids().start()),
             bytes: 0,
             reserve_bytes: host.tuning.reserve_bytes,

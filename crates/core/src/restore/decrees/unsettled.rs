@@ -1,12 +1,14 @@
 //! Keeps the entries that a replica held, unapplied, when a decree stopped it.
 //!
-//! Some may have been saved, and others may be a deposed leader's. No seed takes them, since nothing here tells which.
-//! They become rows in the update that drops the replica, and then a file in the archive.
+//! They become rows in the update that drops the replica. Those that it knew to be committed count as part of their
+//! namespaces until these are forgotten. Of the others, some may have been saved, and some may be a deposed leader's.
+//! No seed takes them, since nothing here tells which, so they become a file in the archive.
 
 use crate::batch::Batch;
 use crate::host::Host;
 use crate::record::Row;
 use crate::replica::Replica;
+use crate::restore::backup::unapplied_by;
 use bytes::Bytes;
 use keelway_format::json::EntryJson;
 use keelway_format::{Entry, Era, NsId, Prefix};
@@ -48,7 +50,13 @@ impl Unsettled {
 
     pub fn keep(replica: &Replica, host: &mut Host) {
         let (era, committee) = (replica.seat.era(), replica.committee);
-        for (batch, _) in replica.unapplied_batches() {
+        // A child that the decree keeps has its own members, and its namespaces are never cleared.
+        let committed = unapplied_by(replica, host).filter(|entries| host.era_of(entries.ns) > era);
+        for entries in Vec::from_iter(committed) {
+            host.storage.put(Row::Unapplied(entries.ns, entries.first), &entries);
+            host.restore.decrees.unapplied.add(entries);
+        }
+        for batch in replica.unsettled_batches() {
             if batch.entries_under(committee) > 0 && rule("core.unsettled_entries_are_kept") {
                 let place = host.restore.decrees.unsettled.add(era, committee, batch.data.clone());
                 host.storage.put(row(era, committee, place), &batch.data);

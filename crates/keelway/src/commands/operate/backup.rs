@@ -22,7 +22,7 @@ pub struct Args {
     /// Save only the namespaces of this committee and its children, as in a8/5
     #[arg(long)]
     prefix: Option<Prefix>,
-    /// Replace that file if it exists, once the new one is whole. One with entries that the node has lost is
+    /// Replace that file if it exists, once the new one is whole. One with entries that the new one lacks is
     /// renamed instead
     #[arg(long)]
     replace: bool,
@@ -34,7 +34,7 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (config, mut output) = (self.flags.load()?, Output::open(&self.file, self.replace)?);
         let (prefix, http) = (self.prefix.unwrap_or_default(), Http::new(context.global.timeout));
-        let Saved { network, was_running, left_out } =
+        let Saved { network, was_running, left_out, damage } =
             keelway_node::backup::save(&config, prefix, http, &mut output.file).await?;
         let contents =
             backup::skim(network, files::open(output.file.path())?).context("the new backup is not whole")?;
@@ -57,23 +57,40 @@ impl Args {
             ));
         }
         let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());
-        out.result(&json, format_args!("saved {held} in {file}, {size}")).map(|()| Exit::Done)
+        out.result(&json, format_args!("saved {held} in {file}, {size}"))?;
+        let unread =
+            (contents.damaged > 0).then(|| format!("{} namespaces cannot be read whole", contents.damaged));
+        let Some(damage) = damage.or(unread) else { return Ok(Exit::Done) };
+        print::note(format_args!(
+            "The data folder is damaged: {damage}. The backup holds all the rest. In a recovery, give the plan earlier \
+             backups too, which fill its gaps. Otherwise start the node with --new-disk."
+        ));
+        Ok(Exit::Local)
     }
 }
 
-/// Renames the backup that `output` would replace, if it may be the last copy of some entries, and returns its new name.
+/// Renames the file that `output` would replace, and returns its new name, unless the new one holds all that it does.
 fn set_aside(network: NsId, output: &Output) -> Result<Option<String>> {
-    let new = files::open(output.file.path())?;
-    if !files::open(&output.path).is_ok_and(|old| backup::outlasts(network, old, new).unwrap_or(false)) {
+    let (old, file) = (&output.path, output.path.display());
+    if !old.try_exists()? || old.metadata()?.len() == 0 {
         return Ok(None);
     }
-    let time = backup::skim(network, files::open(&output.path)?).map_or(0, |old| old.origin.time.0);
-    let kept = output.path.with_extension(format!("{time}.kwb"));
-    let (file, name) = (output.path.display(), kept.display().to_string());
-    std::fs::rename(&output.path, &kept).with_context(|| format!("cannot rename {file} to {name}"))?;
+    let new = files::open(output.file.path())?;
+    let why = match files::open(old).and_then(|old| Ok(backup::outlasts(network, old, new)?)) {
+        Ok(false) => return Ok(None),
+        Ok(true) => "it holds entries that the new backup lacks".into(),
+        Err(why) => format!("{why:#}"),
+    };
+    let time = files::open(old)
+        .ok()
+        .and_then(|old| backup::skim(network, old).ok())
+        .map_or(0, |old| old.origin.time.0);
+    let mut names = (0..).map(|later| old.with_extension(format!("{}.kwb", time.wrapping_add(later))));
+    let kept = names.find(|name| name.symlink_metadata().is_err()).expect("the numbers do not end");
+    let name = kept.display().to_string();
+    std::fs::rename(old, &kept).with_context(|| format!("cannot rename {file} to {name}"))?;
     print::note(format_args!(
-        "{file} held entries that the node no longer has, so it is kept as {name}. Delete that once their \
-         present members have backups."
+        "The last {file} is kept as {name} ({why}). Delete that once other backups hold its entries."
     ));
     Ok(Some(name))
 }
@@ -83,19 +100,28 @@ pub fn in_parallel(tasks: &mut [Task]) {
 }
 
 fn describe(contents: &Contents) -> Value {
-    let Contents { origin: Origin { node, time, prefix }, namespaces, entries, uncertified, unfinished } =
-        *contents;
+    let Contents {
+        origin: Origin { node, time, prefix },
+        namespaces,
+        entries,
+        uncertified,
+        unfinished,
+        damaged,
+    } = *contents;
     json!({"kind": "backup", "node": node, "time": time.0, "prefix": prefix, "namespaces": namespaces,
-           "entries": entries, "uncertified": uncertified, "unfinished": unfinished})
+           "entries": entries, "uncertified": uncertified, "unfinished": unfinished, "damaged": damaged})
 }
 
-fn summary(Contents { namespaces, entries, uncertified, unfinished, .. }: &Contents) -> String {
+fn summary(Contents { namespaces, entries, uncertified, unfinished, damaged, .. }: &Contents) -> String {
     let mut text = format!("{entries} entries of {namespaces} namespaces");
     if *uncertified > 0 {
         text += &format!(" ({uncertified} of them past their certified heads)");
     }
     if *unfinished > 0 {
         text += &format!(", without {unfinished} that the node was still copying,");
+    }
+    if *damaged > 0 {
+        text += &format!(", with gaps in {damaged} that the node could not read whole,");
     }
     text
 }

@@ -196,7 +196,7 @@ fn show(
         ))?;
     }
     for PassedOver { ns, size, backup, resumed_in } in taken.passed_over.iter().take(LISTED) {
-        let why = resumed_in.map_or("its node was still copying it".into(), |era| {
+        let why = resumed_in.map_or("it is damaged, or its node was still copying it".into(), |era| {
             format!("another was resumed in era {era}")
         });
         out.text(format_args!(

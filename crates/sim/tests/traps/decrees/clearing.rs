@@ -5,21 +5,26 @@ use keelway_format::Action;
 
 #[test]
 fn leaving_a_parent_forgets_nothing_of_a_range_that_awaits_its_seed() {
-    needs("core.leaving_spares_decreed_ranges", "keeps the auction", || {
-        let mut stage = staged(two_committees(9), right())?;
-        stage.carve_auction()?;
-        stage.move_to(left(), &[G, H, I])?;
-        stage.settle()?;
-        stage.lose(&[B, C])?;
-        let (plan, held) = (stage.plan_with(PlanInputs::default())?, stage.held(A, stage.app.ns));
-        stage.apply_until(&plan, is_clear)?;
-        stage.tell("each start goes over the committees that the node has left");
-        stage.restart(A);
-        stage.settle()?;
-        expect(stage.held(A, stage.app.ns) == held, "the survivor keeps the auction")?;
-        stage.apply(&plan)?;
-        stage.end_in(1, G, &["first"])
-    });
+    needs_beside(
+        "core.former_members_await_proof",
+        "core.leaving_spares_decreed_ranges",
+        "keeps the auction",
+        || {
+            let mut stage = staged(two_committees(9), right())?;
+            stage.carve_auction()?;
+            stage.move_to(left(), &[G, H, I])?;
+            stage.settle()?;
+            stage.lose(&[B, C])?;
+            let (plan, held) = (stage.plan_with(PlanInputs::default())?, stage.held(A, stage.app.ns));
+            stage.apply_until(&plan, is_clear)?;
+            stage.tell("each start goes over the committees that the node has left");
+            stage.restart(A);
+            stage.settle()?;
+            expect(stage.held(A, stage.app.ns) == held, "the survivor keeps the auction")?;
+            stage.apply(&plan)?;
+            stage.end_in(1, G, &["first"])
+        },
+    );
 }
 
 #[test]

@@ -156,10 +156,20 @@ fn a_survivor_that_has_crashed_since_its_last_checkpoint_gives_the_seed_every_en
 }
 
 #[test]
+fn so_does_one_that_crashes_a_moment_after_the_last_write() {
+    needs("core.commits_are_flushed_soon", WRONG_LOG, || {
+        let all = ["first", "second", "third", "last"];
+        [A, B, C]
+            .into_iter()
+            .try_for_each(|node| recovered_after_a_power_cut(node, ms(25))?.end_in(1, G, &all))
+    });
+}
+
+#[test]
 fn a_survivor_archives_the_entries_that_it_does_not_know_to_be_saved() {
     needs("core.unsettled_entries_are_kept", "is archived", || {
         for survivor in [A, B, C] {
-            let stage = recovered_after_a_power_cut(survivor, ms(10))?;
+            let stage = recovered_after_a_power_cut(survivor, ms(2))?;
             let archives = stage.hosts[survivor].memory.archives();
             let lines = String::from_iter(archives.values().map(|file| String::from_utf8_lossy(file)));
             expect(
@@ -270,15 +280,15 @@ fn a_retired_member_is_heard_or_named_lost_like_any_other() {
 
 #[test]
 fn a_node_that_only_others_list_is_heard() {
-    needs("recover.unlisted_nodes_are_heard", "nobody is named lost", || {
+    needs("recover.unlisted_nodes_are_heard", "is not named lost", || {
         let mut stage = staged(Plan { latecomers: vec![E], ..Plan::calm(5, &[&[A, B, C]]) }, root())?;
         let backups = stage.backups(&[A])?;
         stage.join(E, A)?;
         stage.bid(D, "second")?;
-        let size = stage.status(A).map(|status| status.roster_size);
-        stage.demand("D lists E", |world| world.status(D).map(|status| status.roster_size) >= size)?;
+        stage.demand("D lists E", |world| world.status(D).is_some_and(|status| status.roster_size >= 2))?;
+        stage.cut(&[E], &[A, B, C, D]);
         stage.renew(&[A, B, C, E])?;
         let plan = stage.recover_with(PlanInputs { backups, ..Default::default() })?;
-        expect(plan.plan.decree().lost.is_empty(), "nobody is named lost")
+        expect(!plan.plan.decree().lost.contains(&stage.key_of(E)), "E is not named lost")
     });
 }

@@ -106,25 +106,13 @@ fn a_member_sits_only_once_its_seed_would_outlast_a_crash() {
         needs("core.seeds_are_synced", "holds its seed", || {
             let mut stage = staged(two_committees(7), right())?;
             stage.lose(&[B, C])?;
-            let (plan, mut rounds) = (stage.plan_with(PlanInputs::default())?, None);
+            let plan = stage.plan_with(PlanInputs::default())?;
             let heir = *stage
                 .heirs(&plan, left())
                 .iter()
                 .find(|node| (**node == A) == is_survivor)
                 .expect("it has three");
-            let ns = stage.app.ns;
-            let slow_index = |world: &mut World, steps: &[&Step]| {
-                // The survivor's turn comes once it has forgotten what it held.
-                if rounds.is_none()
-                    && world.held(heir, ns).0 == 0
-                    && steps.iter().any(|step| matches!(step, Step::Load { .. }))
-                {
-                    world.hold(heir, keelway_core::Lane::Index);
-                    rounds = Some(0..10);
-                }
-                Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
-            };
-            _ = Meddler(&mut stage, slow_index).apply_plan(&plan)?;
+            apply_with_a_held_index(&mut stage, &plan, heir)?;
             stage.restart(heir);
             stage.release(heir);
             expect(
@@ -135,4 +123,45 @@ fn a_member_sits_only_once_its_seed_would_outlast_a_crash() {
             stage.end_in(1, G, &["first"])
         });
     }
+}
+
+#[test]
+fn a_member_whose_seed_is_ready_only_after_a_move_keeps_no_seat() {
+    needs("core.known_charters_end_seats", "the late member stays away", || {
+        let mut stage = staged(two_committees(10), right())?;
+        stage.lose(&[B, C])?;
+        let plan = stage.plan_with(PlanInputs::default())?;
+        let heirs = stage.heirs(&plan, left());
+        let late = *heirs.iter().rfind(|node| **node != A).expect("it has three");
+        apply_with_a_held_index(&mut stage, &plan, late)?;
+        stage.reopen(G, 1)?;
+        let others =
+            Vec::from_iter(stage.nodes().filter(|node| stage.is_running(*node) && !heirs.contains(node)));
+        stage.move_to(left(), &others[..3])?;
+        stage.bid(late, "second")?;
+        stage.release(late);
+        stage.run_for(ms(5_000))?;
+        expect(stage.replica(late, left()).is_none(), "the late member stays away")?;
+        stage.move_to(left(), &heirs)?;
+        stage.end_in(1, G, &["first", "second"])
+    });
+}
+
+/// Applies the plan for a while, during which `heir` loads its seed but cannot store it.
+fn apply_with_a_held_index(stage: &mut Stage, plan: &SignedPlan, heir: usize) -> Verdict {
+    let mut rounds = None;
+    let ns = stage.app.ns;
+    let slow_index = |world: &mut World, steps: &[&Step]| {
+        // The survivor's turn comes once it has forgotten what it held.
+        if rounds.is_none()
+            && world.held(heir, ns).0 == 0
+            && steps.iter().any(|step| matches!(step, Step::Load { .. }))
+        {
+            world.hold(heir, keelway_core::Lane::Index);
+            rounds = Some(0..10);
+        }
+        Ok(rounds.as_mut().is_none_or(|left| left.next().is_some()))
+    };
+    _ = Meddler(stage, slow_index).apply_plan(plan)?;
+    Ok(())
 }

@@ -1,0 +1,59 @@
+//! `node backup`, on folders and files that are not as on an ordinary night.
+
+use crate::shell::Shell;
+
+const BACKUP: &str = "keelway node backup n.kwb --config home/dev/node1/node.toml --replace";
+
+/// A node that has been killed, and holds two entries beside these.
+fn killed_after(writes: &str) -> Shell {
+    let shell = Shell::offline();
+    shell.ok(&format!("keelway dev --detach --nodes 1; keelway ns create auction; {writes}"));
+    // The flush of this read's batch notes that the writes are committed.
+    shell.ok("keelway read auction; kill -KILL $(cat home/dev/node1/node.pid); keelway dev stop");
+    shell
+}
+
+#[test]
+fn a_killed_nodes_backup_holds_its_last_writes() {
+    let shell = killed_after("seq 20 | keelway write auction --lines");
+    assert_eq!(shell.json(0, BACKUP)["left_out"], 0);
+    assert_eq!(shell.json(0, "keelway verify n.kwb")["entries"], 22);
+}
+
+/// Each was killed with its last write in the journal alone. Only 0.5.0 noted commits there.
+#[test]
+fn the_journal_tail_of_each_release_is_saved_or_counted() {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
+        let shell = Shell::offline();
+        shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+        let left_out =
+            shell.json(0, &format!("{BACKUP} --notes \"$PWD/notes\""))["left_out"].as_u64().unwrap();
+        let entries = shell.json(0, "keelway verify n.kwb")["entries"].as_u64().unwrap();
+        let written = shell.ok("cat entries.json").lines().count() as u64;
+        assert!(
+            entries + left_out > written,
+            "{release}: {entries} and {left_out} of {written} and the roster's"
+        );
+        assert!(left_out <= u64::from(release < "0.5.0"), "{release}: {left_out}");
+    }
+}
+
+#[test]
+fn a_bad_byte_is_reported_and_costs_no_other_namespace() {
+    let shell = killed_after(&format!(
+        "keelway ns create ledger; keelway write ledger ROTTEN; {BACKUP}; seq 20 | keelway write auction --lines"
+    ));
+    shell.ok("cp n.kwb good; sed -i s/ROTTEN/ROTTON/ home/dev/node1/data/journal/*.segment");
+    shell.fails(1, &format!("{BACKUP} >said"), "The data folder is damaged");
+    let verified = shell.json(0, "cmp good n.*.kwb; keelway verify n.kwb");
+    assert_eq!((&verified["entries"], &verified["damaged"]), (&22.into(), &1.into()));
+}
+
+#[test]
+fn a_file_that_cannot_be_compared_is_kept_under_an_unused_name() {
+    let (shell, other) = (killed_after("true"), killed_after("true"));
+    other.ok(BACKUP);
+    shell.ok(&format!("cp {} foreign; {BACKUP}; head -c -1 n.kwb >short", other.path("n.kwb").display()));
+    shell.ok(&format!("for old in foreign short; do cp $old n.kwb; {BACKUP}; done 2>said"));
+    shell.ok("cmp foreign n.0.kwb; cmp short n.1.kwb; grep 'not of this one' said; grep 'cut short' said");
+}

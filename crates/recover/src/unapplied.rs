@@ -1,0 +1,45 @@
+//! Entries that a node knows to be committed, and that its index does not hold yet.
+//!
+//! A node applies its journal's last seconds anew at each start, which takes a while, and a stopped node never does.
+//! So backups, archives and holdings take these entries from the batches. A plan checks them like any others.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{NsId, Run, Seq};
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+/// Consecutive entries of one namespace, from one batch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Committed {
+    pub ns: NsId,
+    pub first: Seq,
+    pub run: Run,
+    /// The entries up to this number may be old uses of invitations.
+    pub old_through: Seq,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Unapplied(BTreeMap<NsId, BTreeMap<Seq, Committed>>);
+
+impl Unapplied {
+    pub fn add(&mut self, entries: Committed) {
+        self.0.entry(entries.ns).or_default().insert(entries.first, entries);
+    }
+
+    /// By namespace, and then in order.
+    pub fn within(&self, ids: impl RangeBounds<NsId>) -> impl Iterator<Item = &Committed> {
+        self.0.range(ids).flat_map(|(_, all)| all.values())
+    }
+
+    pub fn extract(&mut self, goes: impl Fn(NsId) -> bool) -> Vec<Committed> {
+        self.0.extract_if(.., |ns, _| goes(*ns)).flat_map(|(_, all)| all.into_values()).collect()
+    }
+}
+
+impl FromIterator<Committed> for Unapplied {
+    fn from_iter<I: IntoIterator<Item = Committed>>(all: I) -> Self {
+        let mut unapplied = Self::default();
+        all.into_iter().for_each(|entries| unapplied.add(entries));
+        unapplied
+    }
+}
