@@ -3,7 +3,7 @@
 //! Writes go through the page cache, so that readers who are catching up find them there. Space is
 //! reserved a little ahead, so that most flushes do not change the file's length.
 
-use crate::{Lock, Result, at, locked, read_at, sync_folder, unless_missing};
+use crate::{Result, at, locked, read_at, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment, Uptime};
 use rustix::fs::FallocateFlags;
@@ -31,8 +31,12 @@ pub struct Folder {
     notes_path: PathBuf,
     segments: Mutex<BTreeMap<Segment, Arc<Open>>>,
     notes: Mutex<BTreeMap<String, File>>,
-    _lock: Arc<Lock>,
+    may_write: bool,
+    _lock: Held,
 }
+
+/// What must live for as long as the folder is open.
+type Held = Arc<dyn Send + Sync>;
 
 struct Open {
     file: File,
@@ -42,18 +46,16 @@ struct Open {
 }
 
 impl Folder {
-    pub fn open(path: PathBuf, most_open: usize, notes_path: PathBuf, lock: Arc<Lock>) -> Result<Self> {
+    pub fn open(path: PathBuf, most_open: usize, notes_path: PathBuf, lock: Held) -> Result<Self> {
         for folder in [&path, &notes_path] {
             fs::create_dir_all(folder).map_err(at(folder))?;
         }
-        Ok(Self {
-            path,
-            most_open,
-            notes_path,
-            segments: Mutex::default(),
-            notes: Mutex::default(),
-            _lock: lock,
-        })
+        Ok(Self { notes_path, may_write: true, ..Self::read_only(path, most_open, lock) })
+    }
+
+    pub fn read_only(path: PathBuf, most_open: usize, lock: Held) -> Self {
+        let (notes_path, segments, notes) = Default::default();
+        Self { path, most_open, notes_path, segments, notes, may_write: false, _lock: lock }
     }
 
     fn path_of(&self, segment: Segment) -> PathBuf {
@@ -66,7 +68,7 @@ impl Folder {
             return Ok(open.clone());
         }
         let path = self.path_of(segment);
-        let file = File::options().read(true).write(true).open(&path)?;
+        let file = File::options().read(true).write(self.may_write).open(&path)?;
         let len = file.metadata()?.len();
         let open = Arc::new(Open { file, path, reserved: Mutex::new(len) });
         if segments.len() == self.most_open {

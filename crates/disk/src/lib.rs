@@ -17,6 +17,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -28,13 +29,19 @@ const SET_ASIDE: &str = "set-aside-";
 /// How many files of each stay open.
 const OPEN_SEGMENTS: usize = 64;
 const OPEN_TABLES: usize = 256;
+const LOCK_RETRY: Duration = Duration::from_millis(100);
 
 /// Opens the data folder `data`, making or migrating it if need be, and locks it until the disk is dropped.
 ///
 /// `notes` must be a folder in a memory file system, outside `data`, that no backup covers. It belongs to one node,
-/// whichever disk that runs on.
+/// whichever disk that runs on. It waits for those who only [`read`] the folder.
 pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
-    let lock = Arc::new(lock(data)?);
+    let lock = Arc::new(loop {
+        match lock(data) {
+            Err(StoreError::Locked(_)) if lock_to_read(data).is_ok() => std::thread::sleep(LOCK_RETRY),
+            lock => break lock?,
+        }
+    });
     let folder = |name, most_open| {
         files::Folder::open(data.join(name), most_open, notes.into(), lock.clone()).map(Arc::new)
     };
@@ -46,6 +53,21 @@ pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
         sync_folder(folder)?;
     }
     Ok(disk)
+}
+
+/// Opens the data folder `data` only to read it, and keeps any node from running on it meanwhile.
+pub fn read(data: &Path) -> Result<Disk> {
+    let held = Arc::new((lock_to_read(data)?, migration::copy_if_due(data)?));
+    let folder = |path, most_open| Arc::new(files::Folder::read_only(path, most_open, held.clone()));
+    let disk = |tables: Arc<files::Folder>| {
+        Ok(Disk { files: folder(data.join(JOURNAL), OPEN_SEGMENTS), index: Arc::new(Tree::open(tables)?) })
+    };
+    let Some(copy) = held.1.as_ref().map(|copy| copy.path()) else {
+        return disk(folder(data.join(TABLES), OPEN_TABLES));
+    };
+    migration::open(copy, || {
+        disk(Arc::new(files::Folder::open(copy.join(TABLES), OPEN_TABLES, copy.into(), held.clone())?))
+    })
 }
 
 /// Moves the node's data into a new folder inside `data`, so that the node can join again as a new
@@ -92,10 +114,21 @@ fn lock(data: &Path) -> Result<Lock> {
     fs::create_dir_all(data).map_err(at(data))?;
     let path = data.join("lock");
     let file = File::create(&path).map_err(at(&path))?;
-    match file.try_lock() {
+    take_lock(data, file, File::try_lock)
+}
+
+/// A copy of a folder may lack the file.
+fn lock_to_read(data: &Path) -> Result<Option<Lock>> {
+    let path = data.join("lock");
+    let file = unless_missing(File::open(&path)).map_err(at(&path))?;
+    file.map(|file| take_lock(data, file, File::try_lock_shared)).transpose()
+}
+
+fn take_lock(data: &Path, file: File, take: fn(&File) -> Result<(), TryLockError>) -> Result<Lock> {
+    match take(&file) {
         Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked(data.display().to_string())),
-        Err(TryLockError::Error(error)) => Err(at(&path)(error)),
+        Err(TryLockError::Error(error)) => Err(at(data)(error)),
     }
 }
 

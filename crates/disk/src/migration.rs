@@ -9,7 +9,9 @@ use keelway_store::{Disk, StoreError, View, Visit};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use tempfile::TempDir;
 
 pub const OLD_INDEX: &str = "index";
 pub const RETIRED_INDEX: &str = "index.migrated";
@@ -23,8 +25,7 @@ const KEEP_OUT: &str = "The index is in tables/. Keelway 0.2.0 and earlier canno
 pub fn open(data: &Path, open: impl FnOnce() -> Result<Disk>) -> Result<Disk> {
     let [old, retired, tables] = [OLD_INDEX, RETIRED_INDEX, TABLES].map(|name| data.join(name));
     let remove = |folder: &Path| unless_missing(fs::remove_dir_all(folder)).map_err(at(folder));
-    let is_due = old.is_dir() && !retired.exists();
-    let rows = if is_due { Old::open(&old)? } else { None };
+    let rows = if is_due(data) { Old::open(&old)? } else { None };
     if rows.is_some() {
         remove(&tables)?;
     }
@@ -44,6 +45,28 @@ pub fn open(data: &Path, open: impl FnOnce() -> Result<Disk>) -> Result<Disk> {
     }
     remove(&retired)?;
     Ok(disk)
+}
+
+fn is_due(data: &Path) -> bool {
+    data.join(OLD_INDEX).is_dir() && !data.join(RETIRED_INDEX).exists()
+}
+
+/// A temporary folder with a copy of the old index, if there is one. Even opening such an index changes it.
+pub fn copy_if_due(data: &Path) -> Result<Option<TempDir>> {
+    let copy = || {
+        let folder = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
+        copy_all(&data.join(OLD_INDEX), &folder.path().join(OLD_INDEX)).map(|()| folder)
+    };
+    is_due(data).then(copy).transpose().map_err(at(&std::env::temp_dir()))
+}
+
+fn copy_all(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.is_dir() {
+        return io::copy(&mut fs::File::open(from)?, &mut fs::File::create(to)?).map(drop);
+    }
+    fs::create_dir(to)?;
+    fs::read_dir(from)?
+        .try_for_each(|entry| entry.and_then(|one| copy_all(&one.path(), &to.join(one.file_name()))))
 }
 
 struct Old {

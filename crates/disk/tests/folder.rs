@@ -232,3 +232,20 @@ fn a_segment_that_the_kernel_cannot_read_is_damage() {
     Scrubber::remember(&disk, &error);
     assert_eq!(disk.files.is_suspect(), Ok(true));
 }
+
+#[test]
+fn a_start_waits_for_a_reader_but_no_reader_for_a_node() {
+    let (data, notes) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let start = || keelway_disk::open(data.path(), notes.path());
+    let running = start().unwrap();
+    assert!(matches!(keelway_disk::read(data.path()), Err(StoreError::Locked(_))));
+    drop(running);
+    let readers = [(); 2].map(|()| keelway_disk::read(data.path()).unwrap());
+    std::thread::scope(|scope| {
+        let starting = scope.spawn(start);
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        assert!(!starting.is_finished());
+        drop(readers);
+        assert!(starting.join().unwrap().is_ok());
+    });
+}

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 use tempfile::NamedTempFile;
 
-/// A file at a path that the user gave. It appears whole or not at all.
+/// A file at a path that the user gave. It appears whole or not at all, and a link to it stays a link.
 pub struct Output {
     pub file: NamedTempFile,
     pub path: PathBuf,
@@ -17,8 +17,16 @@ pub struct Output {
 impl Output {
     /// Call it before the work starts, so that a bad path fails before anything is sent.
     pub fn open(path: &Path, replace: bool) -> Result<Self> {
-        let output = Self { file: durable::draft(path, Readers::Owner)?, path: path.into(), replace };
+        let is_special = path.metadata().is_ok_and(|found| !found.is_file());
+        ensure!(!is_special, "{} is not a plain file: pick a path for one", path.display());
+        let path = durable::target(path);
+        let output = Self { file: durable::draft(&path, Readers::Owner)?, path, replace };
         output.check_place().map(|()| output)
+    }
+
+    /// The same for a file that takes long to write. It removes what such commands have left there when they were stopped.
+    pub fn open_large(path: &Path, replace: bool) -> Result<Self> {
+        Self::open(path, replace).inspect(|output| durable::remove_abandoned(&output.file))
     }
 
     pub fn finish(self) -> Result<()> {

@@ -66,7 +66,7 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
         folders::has_journal(&config.data),
         "{data} holds no node's data: name the node's settings with --config"
     );
-    let disk = match keelway_disk::open(&config.data, &folders::prepare_notes(config, node)?) {
+    let disk = match keelway_disk::read(&config.data) {
         Err(StoreError::Locked(_)) => {
             let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
             let cure = "the running node did not finish the backup: see its log, and try again";

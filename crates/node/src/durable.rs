@@ -1,10 +1,15 @@
 //! Small files that are either whole or as they were, whatever happens to the process or the power.
 
 use anyhow::{Context, Result};
+use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::{fs, path::Path};
+use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
+
+const DRAFT_PREFIX: &str = ".keelway-draft-";
+/// As many as Linux follows.
+const MAX_LINKS: usize = 40;
 
 /// Who may read a file, before the umask.
 #[derive(Clone, Copy)]
@@ -13,13 +18,42 @@ pub enum Readers {
     Anybody = 0o666,
 }
 
-/// A file beside `path`, for [`finish`] to put in its place.
+/// A file beside `path`, for [`finish`] to put in its place. It is locked for as long as it is in use.
 pub fn draft(path: &Path, readers: Readers) -> Result<NamedTempFile> {
     let permissions = fs::Permissions::from_mode(readers as u32);
-    let create = |whole: std::path::PathBuf| {
-        tempfile::Builder::new().permissions(permissions).tempfile_in(whole.with_file_name(""))
+    let create = |whole: PathBuf| {
+        let draft = tempfile::Builder::new()
+            .prefix(DRAFT_PREFIX)
+            .permissions(permissions)
+            .tempfile_in(whole.with_file_name(""));
+        // Where there are no locks, no draft is taken for abandoned either.
+        draft.inspect(|draft| _ = draft.as_file().try_lock())
     };
     std::path::absolute(path).and_then(create).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Removes, as far as it may, the drafts that stopped processes have left beside this one. An empty draft may be
+/// about to be locked.
+pub fn remove_abandoned(own: &NamedTempFile) {
+    let remove = |entry: fs::DirEntry| -> io::Result<()> {
+        let is_draft = entry.file_name().as_encoded_bytes().starts_with(DRAFT_PREFIX.as_bytes());
+        if is_draft && entry.metadata()?.len() > 0 {
+            fs::File::options().write(true).open(entry.path())?.try_lock()?;
+            fs::remove_file(entry.path())?;
+        }
+        Ok(())
+    };
+    fs::read_dir(own.path().with_file_name(""))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .for_each(|entry| _ = remove(entry));
+}
+
+/// The path that any links at `path` lead to, whether or not a file is there yet.
+pub fn target(path: &Path) -> PathBuf {
+    let follow = |link: &PathBuf| Some(link.with_file_name("").join(link.read_link().ok()?));
+    std::iter::successors(Some(path.into()), follow).take(MAX_LINKS).last().unwrap_or_default()
 }
 
 pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
@@ -33,7 +67,7 @@ pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
 
 /// A link stays a link, and a file that need not be private keeps the permissions that it was given.
 pub fn replace(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> Result<()> {
-    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
+    let path = &target(path);
     let mut file = draft(path, readers)?;
     if let (Readers::Anybody, Ok(old)) = (readers, fs::metadata(path)) {
         file.as_file().set_permissions(old.permissions())?;

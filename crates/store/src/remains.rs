@@ -154,6 +154,12 @@ impl Remains {
         borsh::object_length(self).expect("a part has a length")
     }
 
+    /// Makes this a part of the same copy as `later`, which was read after a further trim, from where this copy ends.
+    pub fn put_before(&mut self, later: &Self) {
+        (self.tree, self.time, self.data_time) = (later.tree.clone(), later.time, later.data_time);
+        self.next = Some(RemainsCursor { tree: later.tree.clone(), shelf: Shelf(0), key: Vec::new() });
+    }
+
     fn keep_from(&mut self, from: Seq) {
         let seqs = from..=self.tree.size();
         self.policy.retain(|entry| seqs.contains(&entry.seq));

@@ -36,7 +36,7 @@ pub struct Args {
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, network) = (context.ns(&self.ns)?, context.network()?);
-        let mut output = Output::open(&self.out, self.replace)?;
+        let mut output = Output::open_large(&self.out, self.replace)?;
         let (first, last) = match &self.backup {
             Some(file) => {
                 backup::export(network, file, ns, &output).map(|saved| (saved.first, saved.last))?

@@ -12,6 +12,8 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 
 pub const BAR: &str = "{wide_bar} {human_pos} of {human_len} entries, {eta} left";
+/// A file's first bytes name its kind.
+const KIND_BYTES: u64 = 8;
 
 #[derive(clap::Args)]
 pub struct ReceiptFile {
@@ -62,10 +64,13 @@ pub struct Verify {
 impl Verify {
     pub fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let network = trusted_network(context)?;
-        if files::starts_as(&self.file, keelway_recover::backup::is_backup) {
+        let (mut file, mut start) = (files::open(&self.file)?, Vec::new());
+        // An error shows again as the rest is read.
+        _ = (&mut file).take(KIND_BYTES).read_to_end(&mut start);
+        if keelway_recover::backup::is_backup(&start) {
             return backup::verify(network, &self.file, out);
         }
-        match check_with_bar(network, files::open(&self.file)?)? {
+        match check_with_bar(network, start.as_slice().chain(file))? {
             Ok(report) => out.result(&report.json(), describe(&report)).map(|()| Exit::Done),
             Err(error) => {
                 if out.json {

@@ -26,8 +26,12 @@ fn the_journal_tail_of_each_release_is_saved_or_counted() {
     for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"] {
         let shell = Shell::offline();
         shell.ok(&format!("tar -xzmf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
-        let left_out =
-            shell.json(0, &format!("{BACKUP} --notes \"$PWD/notes\""))["left_out"].as_u64().unwrap();
+        let files = || shell.ok("find home/dev/node1 -type f | sort | xargs md5sum");
+        let before = files();
+        let left_out = shell.json(0, BACKUP)["left_out"].as_u64().unwrap();
+        assert_eq!(files(), before, "{release}");
+        let read_only = format!("mount --bind -o ro home/dev/node1 home/dev/node1 && {BACKUP}");
+        shell.ok(&format!("unshare --map-root-user --mount sh -c '{read_only}'"));
         let entries = shell.json(0, "keelway verify n.kwb")["entries"].as_u64().unwrap();
         let written = shell.ok("cat entries.json").lines().count() as u64;
         assert!(
@@ -56,4 +60,20 @@ fn a_file_that_cannot_be_compared_is_kept_under_an_unused_name() {
     shell.ok(&format!("cp {} foreign; {BACKUP}; head -c -1 n.kwb >short", other.path("n.kwb").display()));
     shell.ok(&format!("for old in foreign short; do cp $old n.kwb; {BACKUP}; done 2>said"));
     shell.ok("cmp foreign n.0.kwb; cmp short n.1.kwb; grep 'not of this one' said; grep 'cut short' said");
+}
+
+#[test]
+fn a_link_stays_a_link_and_stopped_backups_leave_nothing() {
+    let shell = killed_after("true");
+    shell.ok("mkdir safe; ln -s safe/real n.kwb; echo private | tee safe/.keelway-draft-{stopped,running}");
+    shell.ok(&format!("flock safe/.keelway-draft-running sh -c '{BACKUP}; {BACKUP}'; test -L n.kwb"));
+    assert_eq!(shell.ok("keelway verify safe/real >&2; ls -A safe"), ".keelway-draft-running\nreal\n");
+}
+
+#[test]
+fn a_pipe_is_refused_with_no_verdict() {
+    let shell = killed_after("true");
+    shell.fails(1, &format!("mkfifo n.kwb; timeout 60 {BACKUP}"), "not a plain file");
+    shell.ok(&format!("test -p n.kwb; rm n.kwb; {BACKUP}"));
+    shell.fails(1, "keelway verify <(cat n.kwb)", "not a plain file");
 }

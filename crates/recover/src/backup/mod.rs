@@ -4,7 +4,7 @@
 //! [`Record::End`]. The roster is the first namespace, and the others ascend by ID. A namespace is a [`Claim`], the
 //! remains of its trimmed entries, and then the rest of them. A [`Gap`] stands for those that are damaged on the node.
 //!
-//! A trim can overtake a backup that runs online. The namespace then starts again, and its last claim counts.
+//! A trim can overtake a backup that runs online. The namespace is then claimed again, and its last claim counts.
 
 pub(crate) mod check;
 mod export;
@@ -35,13 +35,18 @@ const BACKUP: Kind = Kind { magic: *b"keelwayb", name: "backup" };
 pub(crate) enum Record {
     Remains(Box<Remains>),
     Entries(Entries),
-    Start { founding: Arc<FirstPolicy>, origin: Origin },
+    Start {
+        founding: Arc<FirstPolicy>,
+        origin: Origin,
+    },
     Decree(Arc<DecreeProof>),
     Handover(Box<Handover>),
     Ticket(Box<Ticket>),
     Namespace(Box<Claim>),
     End,
     Gap(Gap),
+    /// The next claim is of the same namespace, and its remains go on from those so far.
+    Overtaken,
 }
 
 impl Record {

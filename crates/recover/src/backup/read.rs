@@ -7,6 +7,7 @@ use keelway_format::{Directory, FirstPolicy, NsId, ProofError, Seq, Ticket};
 use keelway_log::audit::CopyError;
 use keelway_store::Remains;
 use std::io::{Read, Seek};
+use std::ops::Range;
 use std::sync::Arc;
 
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +36,9 @@ pub(crate) struct Copy {
     /// In order.
     pub gaps: Vec<Gap>,
     /// The offsets of its frames of data.
-    data: std::ops::Range<u64>,
+    data: Range<u64>,
+    /// Those of the earlier tries whose remains it goes on from.
+    earlier: Range<u64>,
 }
 
 pub(crate) enum Data {
@@ -99,7 +102,9 @@ impl<R: Read + Seek> Reader<R> {
 
     /// Passes over the next namespace, checking only its frames' checksums.
     pub fn next_copy(&mut self) -> Result<Option<Copy>, FileError> {
+        let mut began = None;
         while let Some((claim, from)) = self.ahead.take() {
+            let earlier = began.take().unwrap_or(from)..from;
             self.frames.go_to(from)?;
             let mut gaps = Vec::<Gap>::new();
             let after = loop {
@@ -111,15 +116,17 @@ impl<R: Read + Seek> Reader<R> {
                     {
                         gaps.push(gap)
                     }
+                    Record::Overtaken => began = Some(earlier.start),
                     other => break other,
                 }
             };
-            let copy = Copy { claim: *claim, gaps, data: from..self.frames.at };
+            let copy = Copy { claim: *claim, gaps, data: from..self.frames.at, earlier };
             self.look_ahead(after)?;
             let next = self.ahead.as_ref().map(|(next, _)| place(next.ns, self.network));
             match next.map(|next| next.cmp(&place(copy.claim.ns, self.network))) {
                 Some(std::cmp::Ordering::Less) => return Err(self.frames.damaged()),
                 Some(std::cmp::Ordering::Equal) => {}
+                _ if began.is_some() => return Err(self.frames.damaged()),
                 _ if copy.claim.size == 0 => {}
                 _ => return Ok(Some(copy)),
             }
@@ -146,6 +153,19 @@ impl<R: Read + Seek> Reader<R> {
     ) -> Result<(), E> {
         let blame = |error: FileError| blame(error.into());
         self.frames.go_to(copy.data.start).map_err(blame)?;
+        let earlier = std::mem::take(&mut copy.earlier);
+        if !earlier.is_empty() {
+            let Record::Remains(latest) = self.frames.next().map_err(blame)? else {
+                return Err(blame(self.frames.damaged()));
+            };
+            self.frames.go_to(earlier.start).map_err(blame)?;
+            while self.frames.end < earlier.end {
+                if let Record::Remains(mut part) = self.frames.next().map_err(blame)? {
+                    part.put_before(&latest);
+                    take(Data::Remains(part))?;
+                }
+            }
+        }
         while self.frames.end < copy.data.end {
             match self.frames.next().map_err(blame)? {
                 Record::Remains(part) => take(Data::Remains(part))?,

@@ -38,6 +38,8 @@ pub struct Backup {
     /// How many of its entries the index holds, and the rest of them.
     indexed: Seq,
     later: VecDeque<Entries>,
+    /// How many of its entries the remains in the file stand for.
+    trimmed: Seq,
     tries: u32,
     has_ended: bool,
 }
@@ -74,6 +76,7 @@ impl Backup {
             stage: Stage::Claim,
             indexed: 0,
             later: VecDeque::new(),
+            trimmed: 0,
             tries: 0,
             has_ended: false,
         }
@@ -125,9 +128,8 @@ impl Backup {
     fn go_on(&mut self, disk: &Disk, ns: NsId) -> Result<(), StoreError> {
         let stage = match std::mem::replace(&mut self.stage, Stage::Claim) {
             Stage::Claim => self.claim(disk, ns),
-            Stage::Remains(cursor) => {
-                store::read_remains(disk, ns, 1, Some(cursor)).map(|part| self.put_remains(part))
-            }
+            Stage::Remains(cursor) => store::read_remains(disk, ns, self.trimmed + 1, Some(cursor))
+                .map(|part| self.put_remains(part)),
             Stage::Entries(next) if next <= self.indexed => match self.put_page(disk, ns, next, self.indexed)
             {
                 Err(StoreError::Damaged(_)) => Ok(Stage::Runs(next)),
@@ -139,13 +141,16 @@ impl Backup {
                 Ok(stage)
             }
             _ => {
-                (_, self.tries) = (self.listed.pop_front(), 0);
+                (_, self.trimmed, self.tries) = (self.listed.pop_front(), 0, 0);
                 Ok(Stage::Claim)
             }
         };
         match stage {
             Ok(stage) => self.stage = stage,
-            Err(StoreError::Trimmed { .. } | StoreError::Absent(_)) if self.tries < TRIES => {
+            Err(StoreError::Absent(_)) if self.tries < TRIES => {
+                (self.trimmed, self.tries) = (0, self.tries + 1)
+            }
+            Err(StoreError::Trimmed { .. }) if self.tries < TRIES => {
                 mark("recover.trim_overtook_backup");
                 self.tries += 1;
             }
@@ -162,9 +167,12 @@ impl Backup {
     /// Reads what may only grow in the order of its size: the trimmed entries and the head before the tree.
     fn claim(&mut self, disk: &Disk, ns: NsId) -> Result<Stage, StoreError> {
         let remains = match store::read_runs(disk, ns, 1, 0, 1) {
-            Err(StoreError::Trimmed { .. }) => Some(store::read_remains(disk, ns, 1, None)?),
+            Err(StoreError::Trimmed { .. }) => Some(store::read_remains(disk, ns, self.trimmed + 1, None)?),
             other => other.map(|_| None)?,
         };
+        if self.trimmed > remains.as_ref().map_or(0, |part| part.tree.size()) {
+            return Err(StoreError::Absent(format!("that copy of namespace {ns} any more")));
+        }
         let floor = store::trim_floor(disk, ns)?;
         let head = match store::certified_head(disk, ns) {
             Err(StoreError::Damaged(_)) => None,
@@ -177,6 +185,9 @@ impl Backup {
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
         let head = head.filter(|head| head.item.size <= size);
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable };
+        if self.trimmed > 0 && is_usable {
+            self.file.put(&Record::Overtaken);
+        }
         self.file.put(&Record::Namespace(Box::new(claim)));
         (self.indexed, self.later) = (local.indexed, local.later);
         Ok(match remains {
@@ -195,6 +206,9 @@ impl Backup {
 
     fn put_remains(&mut self, part: Remains) -> Stage {
         let stage = part.next.clone().map_or(Stage::Entries(part.tree.size() + 1), Stage::Remains);
+        if part.next.is_none() {
+            self.trimmed = part.tree.size();
+        }
         self.file.put(&Record::Remains(Box::new(part)));
         stage
     }

@@ -210,3 +210,22 @@ fn a_bad_byte_in_the_index_costs_only_the_namespaces_of_its_block() {
     let Contents { namespaces, damaged, .. } = verify(&holder.backup()).unwrap();
     assert!((2800..3000).contains(&namespaces) && damaged > 0, "{namespaces} {damaged}");
 }
+
+#[test]
+fn steady_trims_have_no_id_written_twice() {
+    const IDS: Seq = 30_000;
+    let history = History::created("old").written(IDS as usize, b"").written(60, &[7; 100_000]);
+    let history = history.changed(Change::Trim { floor: IDS + 60 });
+    let mut holder = Holder::of(&[&history]);
+    let untrimmed = holder.backup();
+    holder.trim(history.ns(), IDS);
+    let (calm, mut backup) = (holder.backup(), holder.begin(Range::new(Prefix::default(), &[])));
+    let mut file = Vec::new();
+    for floor in [20, 40, 55] {
+        (0..2).for_each(|_| file.extend(backup.next(&holder.disk).unwrap().unwrap_or_default()));
+        holder.trim(history.ns(), IDS + floor);
+    }
+    file.extend(holder.finish(backup));
+    assert!(file.len() < calm.len() && export(&file, history.ns()).unwrap().0 > IDS && counts(&file)[0] == 1);
+    assert!(!backup::outlasts(directory().network(), Cursor::new(untrimmed), Cursor::new(file)).unwrap());
+}

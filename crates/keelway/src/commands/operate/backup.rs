@@ -2,7 +2,7 @@
 
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use bytesize::ByteSize;
 use keelway_format::{NsId, Prefix};
 use keelway_log::audit::{self, Chunk};
@@ -12,7 +12,8 @@ use keelway_recover::FileError;
 use keelway_recover::backup::{self, BackupError, Contents, ExportError, Exported, Origin, Task};
 use rayon::prelude::*;
 use serde_json::{Value, json};
-use std::io::BufWriter;
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -32,7 +33,7 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (config, mut output) = (self.flags.load()?, Output::open(&self.file, self.replace)?);
+        let (config, mut output) = (self.flags.load()?, Output::open_large(&self.file, self.replace)?);
         let (prefix, http) = (self.prefix.unwrap_or_default(), Http::new(context.global.timeout));
         let Saved { network, was_running, left_out, damage } =
             keelway_node::backup::save(&config, prefix, http, &mut output.file).await?;
@@ -95,6 +96,16 @@ fn set_aside(network: NsId, output: &Output) -> Result<Option<String>> {
     Ok(Some(name))
 }
 
+pub fn open(path: &Path) -> Result<BufReader<File>> {
+    let is_special = path.metadata().is_ok_and(|found| !found.is_file());
+    ensure!(
+        !is_special,
+        "{} is not a plain file, and a backup is read twice: save it as one first",
+        path.display()
+    );
+    files::open(path)
+}
+
 pub fn in_parallel(tasks: &mut [Task]) {
     tasks.par_iter_mut().for_each(Task::run);
 }
@@ -133,7 +144,7 @@ pub fn blame(path: impl std::fmt::Display, why: &BackupError) -> anyhow::Error {
 }
 
 pub fn verify(network: NsId, path: &Path, out: &mut Out) -> Result<Exit> {
-    match backup::verify(network, files::open(path)?, &in_parallel) {
+    match backup::verify(network, open(path)?, &in_parallel) {
         Ok(contents) => {
             let mut json = describe(&contents);
             json["valid"] = json!(true);
@@ -141,7 +152,7 @@ pub fn verify(network: NsId, path: &Path, out: &mut Out) -> Result<Exit> {
             out.result(&json, text).map(|()| Exit::Done)
         }
         Err(why) => {
-            if out.json {
+            if out.json && !matches!(why, BackupError::File(FileError::Io(_))) {
                 out.json(&json!({"valid": false, "kind": "backup", "message": why.to_string()}))?;
             }
             Err(blame(path.display(), &why))
@@ -151,7 +162,7 @@ pub fn verify(network: NsId, path: &Path, out: &mut Out) -> Result<Exit> {
 
 /// Writes the backup's copy of `ns` as an export, and verifies that.
 pub fn export(network: NsId, path: &Path, ns: NsId, output: &Output) -> Result<Exported> {
-    let exported = backup::export(network, files::open(path)?, ns, BufWriter::new(output.file.as_file()));
+    let exported = backup::export(network, open(path)?, ns, BufWriter::new(output.file.as_file()));
     let exported = exported.map_err(|error| match error {
         ExportError::Backup(why) => blame(path.display(), &why),
         ExportError::Io(_) => error.into(),

@@ -84,10 +84,10 @@ impl Command {
 impl PlanArgs {
     async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (mut output, seed) =
-            (Output::open(&self.out, self.replace)?, Output::open(&seed_of(&self.out), self.replace)?);
+            (Output::open(&self.out, self.replace)?, Output::open_large(&seed_of(&self.out), self.replace)?);
         let (client, network) = (context.client()?, context.network()?);
         let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
-        let backups = self.backups.iter().map(|path| files::open(path)).collect::<Result<Vec<_>>>()?;
+        let backups = self.backups.iter().map(|path| backup::open(path)).collect::<Result<Vec<_>>>()?;
         let mut earlier =
             Vec::from_iter(plans::kept(context, network)?.into_iter().map(|(_, plan)| plan.proof()));
         for path in &self.after {
