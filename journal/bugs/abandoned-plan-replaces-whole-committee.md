@@ -1,10 +1,17 @@
-# A plan that was never applied has a later one replace a whole committee
+# A plan that was never applied had a later one replace a whole committee
 
 Scripts: `abandoned-plan-replaces-whole-committee`
-State: open for lack of time
+State: fixed
 
-A model that tested recoveries found it. The stewards sign a plan for a namespace's three members, which then return and go on, so it is never applied. Later the power fails everywhere, and only the roster's committee loses disks. The new plan replaces the namespace's committee too, though it has all three disks, and the namespace is frozen. No write was lost in two runs.
+A model that tested recoveries found it. The stewards signed a plan for a namespace's three members, which then returned, so it was never applied. Later the power failed everywhere, and only the roster's committee lost disks. The new plan replaced the namespace's committee too, and froze it. No write was lost.
 
-From reading, a decree that only a steward remembers counts as in force unless its committee has a leader. No committee has one while it waits for the roster after a power cut. If the first plan is not signed, the committee is kept.
+A decree that only a steward remembers counted as in force unless its committee had a leader, and none has one while it waits for the roster. Had the decree been applied, keeping the committee would give numbers twice.
 
-The plan errs on the safe side. Had that decree been applied, and its members then lost or put back from images, the nodes would hold the same bytes, and keeping the committee would give numbers twice. Only the stewards know, and they have no command to withdraw a plan.
+| Drop the decree | Verdict |
+|---|---|
+| If one of its members has kept its disk and lacks it | One unmarked image would be enough to reuse numbers |
+| If the planner's home never applied it | Whoever has a copy of the plan can apply it |
+| If it is withdrawn in the roster | The roster is what is lost here |
+| **If the first two both hold** | Chosen |
+
+A home now notes whether it has only signed a plan. Plans that 0.5.0 kept, and those given with `--after`, count as perhaps applied. The test is `a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied`.

@@ -141,6 +141,12 @@ pub enum Event {
     #[error("stored the decree of era {0}, and stopped the committees that it replaces")]
     Decreed(keelway_format::Era),
     #[error(
+        "refused the decree of era {0}, since this node knows of a change of stewards that its signers lack: ask the \
+         stewards. If their recovery lost that change, back this node up, move its data folder away, and start it \
+         with --new-disk"
+    )]
+    DecreeRefused(keelway_format::Era),
+    #[error(
         "kept what a decree replaces in archive/{0}, in the data folder: delete that once no owner needs it"
     )]
     Archived(String),

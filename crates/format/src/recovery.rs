@@ -111,6 +111,8 @@ pub enum Stage {
     Loading { next: Hash },
     /// It holds nothing of the earlier eras there. If it is one of the first members, it has taken its seat.
     Done,
+    /// As `Done`, for a first member that has no seat, since the decree names another disk.
+    OnAnotherDisk,
 }
 
 /// One step, for one node.

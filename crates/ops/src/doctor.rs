@@ -57,7 +57,7 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
     {
         findings.note("roster", listed(config, &client, node).await);
         let survey = async {
-            let survey = survey::take(&client, &http).await?;
+            let survey = survey::take(&client, &http, &[]).await?;
             survey::put_to_trial(&client, &http, survey, |committee| committee.members.contains(&node)).await
         };
         match survey.await {

@@ -39,8 +39,8 @@ pub async fn book(client: &Client, http: &Http) -> Result<Vec<Node>> {
     Ok(http.get::<Book>(&url, &format!("/v1/nodes?limit={}", u32::MAX)).await?.nodes)
 }
 
-/// What the nodes say of themselves.
-pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
+/// What the nodes say of themselves. Those that are silent where the roster has them are sought at `urls`.
+pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Survey> {
     let roster = tokio::time::timeout(ROSTER_PATIENCE, roster::read(client));
     let (mut nodes, roster) = tokio::join!(visit(http, book(client, http).await?), roster);
     let roster = roster.ok().and_then(Result::ok);
@@ -57,6 +57,7 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     };
     let unbooked = unbooked.into_iter().filter_map(listed).collect();
     nodes.extend(visit(http, unbooked).await);
+    find_moved(http, &mut nodes, urls).await;
     // The gateway's copy of the roster may be older.
     for node in &mut nodes {
         let listing = roster.as_ref().and_then(|roster| roster.nodes.get(&node.key));
@@ -67,6 +68,20 @@ pub async fn take(client: &Client, http: &Http) -> Result<Survey> {
     drop(directory);
     add_children(http, &mut survey).await;
     Ok(survey)
+}
+
+async fn find_moved(http: &Http, nodes: &mut [Node], urls: &[String]) {
+    let has_silent = nodes.iter().any(|node| node.seats.is_none());
+    let untried = urls.iter().filter(|url| has_silent && nodes.iter().all(|node| node.url != **url));
+    let untried = Vec::from_iter(untried.cloned());
+    let answers = futures::future::join_all(untried.iter().map(|url| seats(http, url))).await;
+    for (url, found) in untried.into_iter().zip(answers) {
+        if let Ok(found) = found
+            && let Some(node) = nodes.iter_mut().find(|node| node.key == found.node && node.seats.is_none())
+        {
+            (node.url, node.seats) = (url, Some(found));
+        }
+    }
 }
 
 async fn add_children(http: &Http, survey: &mut Survey) {

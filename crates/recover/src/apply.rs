@@ -12,7 +12,7 @@ use crate::seed_file::{Coverage, Seeds};
 use keelway_format::recovery::{Answer, Seat, Stage, Step, Survey};
 use keelway_format::{
     Decree, DecreeProof, Decreed, Directory, Era, Handover, Hash, NodeInfo, Prefix, ProofError, PublicKey,
-    SecretKey, Verdict, encode,
+    SecretKey, Verdict, encode, era_of,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,9 +36,8 @@ struct Run<'a, N, R> {
     directory: Directory,
     seeds: Seeds<R>,
     nodes: Vec<&'a NodeInfo>,
-    /// Who holds something in each new committee's range, and how much of it the seed keeps. None unless this run
-    /// has made the checks.
-    held: Option<BTreeMap<(Prefix, PublicKey), Coverage>>,
+    /// Who holds something in each range that this run has asked about, and how much of that the seed keeps.
+    held: BTreeMap<Prefix, BTreeMap<PublicKey, Coverage>>,
     unfinished: BTreeSet<PublicKey>,
 }
 
@@ -48,8 +47,13 @@ pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Res
     let (decree, mut directory) = (plan.decree(), Directory::new(plan.founding().clone())?);
     let seeds = Seeds::open(seed, decree, &mut directory)?;
     let courier = SecretKey::from_seed(plan.head.courier);
-    let caller =
-        Caller { net, network: plan.network(), courier: Some(&courier), patience: Patience::Tries(2) };
+    let caller = Caller {
+        net,
+        network: plan.network(),
+        courier: Some(&courier),
+        patience: Patience::Tries(2),
+        refusals: None,
+    };
     let nodes = plan.nodes().iter().collect();
     let (held, unfinished) = Default::default();
     let mut run = Run { caller, plan, decree, directory, seeds, nodes, held, unfinished };
@@ -67,15 +71,12 @@ pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Res
         {
             return Err(error);
         }
-        run.held = None;
+        run.held.clear();
     }
     run.caller.patience = Patience::Tries(TRIES);
-    first.iter().try_for_each(|new| run.seed(new))?;
-    if !first.is_empty() {
-        run.record()?;
-    }
-    rest.iter().try_for_each(|new| run.seed(new))?;
-    decree.committees.iter().try_for_each(|new| run.clear_others(new))?;
+    run.caller.refusals = rule("recover.refusals_stop_no_other_node").then(Vec::new);
+    let begun = run.begin(&first, &rest);
+    run.caller.refusals.into_iter().flatten().next().map_or(begun, Err)?;
     Ok(Applied { unfinished: named(plan.nodes().iter().filter(|node| run.unfinished.contains(&node.key))) })
 }
 
@@ -219,14 +220,16 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         if !unheard.0.is_empty() && rule("recover.seeds_are_checked_again") {
             plan_again(format!("no backup in it holds what is on {unheard}"))?;
         }
-        let coverage = |Held { committee, node, digest }| {
-            (
-                (committee, node.key),
-                self.seeds.sources.get(&(committee, digest)).copied().unwrap_or(Coverage::Some),
-            )
-        };
-        self.held = Some(held.into_iter().map(coverage).collect());
+        self.note_holdings(&decree.committees, held);
         Ok(())
+    }
+
+    fn note_holdings(&mut self, asked: &[Decreed], held: Vec<Held>) {
+        self.held.extend(asked.iter().map(|new| (new.committee, BTreeMap::new())));
+        for Held { committee, node, digest } in held {
+            let coverage = self.seeds.sources.get(&(committee, digest)).copied().unwrap_or(Coverage::Some);
+            self.held.entry(committee).or_default().insert(node.key, coverage);
+        }
     }
 
     /// The same for the roster, which must hold this decree in its latest era.
@@ -298,6 +301,16 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
                 }
                 let holders = self.holders_of_rivals(&nodes, &earlier.decree)?;
                 if holders.is_empty() {
+                    // Nodes take no decree from former stewards, and need none that later ones replace.
+                    let mut known = self.directory.clone();
+                    known.learn_decree(&self.plan.proof())?;
+                    let is_by_former = earlier.proof.rotations.len() < self.plan.head.rotations.len();
+                    if is_by_former
+                        && in_force(&earlier.decree, &known).is_none()
+                        && rule("recover.spent_decrees_may_be_refused")
+                    {
+                        break;
+                    }
                     return Err(error);
                 }
                 nodes.retain(|node| !holders.contains(&node.key));
@@ -341,9 +354,56 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         Ok(holders)
     }
 
+    /// Seeds `first`, which is the roster's committee if that is decreed, and then the rest.
+    fn begin(&mut self, first: &[&Decreed], rest: &[&Decreed]) -> Result<(), Error> {
+        first.iter().try_for_each(|new| self.seed(new))?;
+        if !first.is_empty() {
+            self.record()?;
+        }
+        rest.iter().try_for_each(|new| self.seed(new))?;
+        self.decree.committees.iter().try_for_each(|new| self.clear_others(new))
+    }
+
+    /// For a run that has not made the checks: asks what the nodes hold that have yet to touch the range.
+    fn ask_what_is_left(&mut self, new: &Decreed) -> Result<(), Error> {
+        let nodes =
+            Vec::from_iter(self.nodes.iter().copied().filter(|node| !self.unfinished.contains(&node.key)));
+        let step = Step::Stage { era: self.decree.era, committee: new.committee };
+        let (mut untouched, mut clearing) = (Vec::new(), Vec::new());
+        let silent = self.caller.converse(
+            nodes.iter().map(|node| (*node, step.clone())).collect(),
+            |at, answer| {
+                match answer {
+                    Answer::Stage(Stage::Stored) if rule("recover.repeats_ask_for_holdings") => {
+                        untouched.push(nodes[at])
+                    }
+                    Answer::Stage(Stage::Stored | Stage::Clearing) => clearing.push(nodes[at]),
+                    Answer::Stage(_) => {}
+                    _ => return Ok(Next::Unfit),
+                }
+                Ok(Next::Done)
+            },
+        )?;
+        self.unfinished.extend(silent.into_iter().map(|at| nodes[at].key));
+        let (asked, refusals) = (std::slice::from_ref(new), self.caller.refusals.take());
+        match self.caller.holdings(&untouched, asked) {
+            Err(Error::Silent(_) | Error::Refused { .. }) => clearing.extend(untouched),
+            held => self.note_holdings(asked, held?),
+        }
+        self.caller.refusals = refusals;
+        self.held
+            .entry(new.committee)
+            .or_default()
+            .extend(clearing.iter().map(|node| (node.key, Coverage::Some)));
+        Ok(())
+    }
+
     /// Has the members forget the range, and load its seed. Those whose data it holds go last, since they need no
     /// archive once another member has all of it.
     fn seed(&mut self, new: &Decreed) -> Result<(), Error> {
+        if !self.held.contains_key(&new.committee) {
+            self.ask_what_is_left(new)?;
+        }
         let members = self.members(new);
         let is_source = |node: &&NodeInfo| {
             self.coverage(new, node) == Some(Coverage::All) && rule("recover.sources_forget_last")
@@ -352,30 +412,49 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         if first.is_empty() {
             first.extend(sources.pop());
         }
-        self.clear(new, &first, false)?;
-        self.clear(new, &sources, first.iter().any(|node| !self.unfinished.contains(&node.key)))?;
-        if !new.charter(self.decree.era).is_majority(|member| !self.unfinished.contains(&member.node)) {
+        let mut seated = self.clear(new, &first, false)?;
+        seated.extend(self.clear(new, &sources, !seated.is_empty())?);
+        let (era, charter) = (self.decree.era, new.charter(self.decree.era));
+        if charter.is_majority(|member| seated.contains(&member.node)) {
+            return Ok(());
+        }
+        if charter
+            .is_majority(|member| seated.contains(&member.node) || self.unfinished.contains(&member.node))
+        {
             return Err(Error::Silent(named(
                 members.into_iter().filter(|node| self.unfinished.contains(&node.key)),
             )));
         }
-        Ok(())
+        // The committee may have begun long ago, and have taken those disks in one by one.
+        let mut seats = self.survey()?.0.into_values().flat_map(|survey| survey.seats);
+        if seats
+            .any(|seat| (seat.committee, era_of(seat.generation)) == (new.committee, era) && seat.has_leader)
+        {
+            return Ok(());
+        }
+        plan_again(format!("most new members of committee {} have lost their disks", new.committee))
     }
 
     fn clear_others(&mut self, new: &Decreed) -> Result<(), Error> {
         let members = self.members(new);
         let may_hold = |node: &&NodeInfo| self.coverage(new, node).is_some();
         let others = self.nodes.iter().copied().filter(|node| !members.contains(node)).filter(may_hold);
-        self.clear(new, &Vec::from_iter(others), true)
+        self.clear(new, &Vec::from_iter(others), true).map(drop)
     }
 
     /// How much the seed is known to keep of what `node` holds there. None if it holds nothing.
     fn coverage(&self, new: &Decreed, node: &NodeInfo) -> Option<Coverage> {
-        self.held.as_ref().map_or(Some(Coverage::Some), |held| held.get(&(new.committee, node.key)).copied())
+        self.held.get(&new.committee)?.get(&node.key).copied()
     }
 
-    /// Takes these nodes to [`Stage::Done`], or notes them as unfinished. `is_loaded` says that a member has the seed.
-    fn clear(&mut self, new: &Decreed, nodes: &[&NodeInfo], is_loaded: bool) -> Result<(), Error> {
+    /// Returns those of the nodes that it has taken to [`Stage::Done`], and notes the silent ones as unfinished.
+    /// `is_loaded` says that a member has the seed.
+    fn clear(
+        &mut self,
+        new: &Decreed,
+        nodes: &[&NodeInfo],
+        is_loaded: bool,
+    ) -> Result<Vec<PublicKey>, Error> {
         let (era, committee) = (self.decree.era, new.committee);
         let nodes = Vec::from_iter(nodes.iter().copied().filter(|node| !self.unfinished.contains(&node.key)));
         let clear = |node: &&NodeInfo| {
@@ -384,11 +463,15 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         };
         let openings = Vec::from_iter(nodes.iter().map(clear));
         // Members load side by side, so they mostly await the same part.
-        let (seeds, mut last) = (&mut self.seeds, None::<(Hash, Step)>);
+        let (seeds, mut last, mut done) = (&mut self.seeds, None::<(Hash, Step)>, Vec::new());
         let silent =
             self.caller.converse(nodes.iter().copied().zip(openings.clone()).collect(), |at, answer| {
                 Ok(match answer {
-                    Answer::Stage(Stage::Done) => Next::Done,
+                    Answer::Stage(Stage::OnAnotherDisk) => Next::Done,
+                    Answer::Stage(Stage::Done) => {
+                        done.push(nodes[at].key);
+                        Next::Done
+                    }
                     Answer::Stage(Stage::Loading { next }) => {
                         if last.as_ref().is_none_or(|(hash, _)| *hash != next) {
                             let load =
@@ -402,7 +485,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
                 })
             })?;
         self.unfinished.extend(silent.into_iter().map(|at| nodes[at].key));
-        Ok(())
+        Ok(done)
     }
 }
 

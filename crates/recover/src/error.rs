@@ -58,6 +58,11 @@ pub enum Error {
     Silent(Named),
     #[error("no backup holds what is on {0}: run `keelway node backup` there, and add the files")]
     NeedsBackups(Named),
+    #[error(
+        "{by} lists {nodes} as retired, and the roster's backups do not: name them with --lost, and retire them again \
+         right after the recovery. If they are not retired, name {by}"
+    )]
+    SaidRetired { nodes: Named, by: Named },
     #[error("no node that answers can take a seat: start one that the roster lists")]
     NoMembers,
     #[error("the roster's committee does not answer: see `keelway status`, and repeat this once it does")]
@@ -68,7 +73,9 @@ pub enum Error {
         "{0} knows of a change of stewards that this copy of the roster lacks: add a later backup of the roster"
     )]
     FormerStewards(String),
-    #[error("the decree would take {0} bytes, more than an entry holds: recover fewer committees at once")]
+    #[error(
+        "the decree would take {0} bytes, more than an entry holds: start more of the nodes that it names lost"
+    )]
     TooLarge(usize),
     #[error(
         "{needed} of the stewards must sign the plan, and it has {signed}: they run `keelway sign` on it"

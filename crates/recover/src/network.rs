@@ -50,6 +50,8 @@ pub(crate) struct Caller<'a, N> {
     /// Signs every call, if there is one.
     pub courier: Option<&'a SecretKey>,
     pub patience: Patience,
+    /// If this is set, a node that refuses counts as silent, and the others go on.
+    pub refusals: Option<Vec<Error>>,
 }
 
 /// The digest of what one node holds in a new committee's range.
@@ -101,7 +103,11 @@ impl<N: Network> Caller<'_, N> {
                         continue;
                     }
                     Some(Answer::Refused(why)) => {
-                        return Err(Error::Refused { node: node.name.clone(), why });
+                        let refusal = Error::Refused { node: node.name.clone(), why };
+                        let Some(refusals) = &mut self.refusals else { return Err(refusal) };
+                        refusals.push(refusal);
+                        silent.insert(at);
+                        continue;
                     }
                     Some(answer) => hear(at, answer)?,
                     None => Next::Unfit,
@@ -185,18 +191,19 @@ impl<N: Network> Caller<'_, N> {
         )
     }
 
-    /// Shows `take` every node that these nodes' copies of the roster list, after the key of the one that lists it.
+    /// Shows `take` every node that these nodes' copies of the roster list, after the key of the one that lists it,
+    /// and with whether it is retired there.
     pub fn books(
         &mut self,
         nodes: &[&NodeInfo],
-        mut take: impl FnMut(PublicKey, NodeInfo),
+        mut take: impl FnMut(PublicKey, NodeInfo, bool),
     ) -> Result<(), Error> {
         let mut places = vec![None; nodes.len()];
         let openings = nodes.iter().map(|node| (*node, Step::Nodes { after: None })).collect();
         self.converse(openings, |at, answer| {
             let Answer::Nodes(page) = answer else { return Ok(Next::Unfit) };
             let after = page.last().map(|(last, _)| last.key);
-            page.into_iter().for_each(|(node, _)| take(nodes[at].key, node));
+            page.into_iter().for_each(|(node, is_retired)| take(nodes[at].key, node, is_retired));
             Ok(page_on(&mut places[at], after, Step::Nodes { after }))
         })?;
         Ok(())

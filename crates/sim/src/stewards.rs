@@ -9,7 +9,7 @@ use keelway_core::JournalTail;
 use keelway_format::recovery::Call;
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{
-    Action, Change, DecreeProof, Entry, Era, NodeInfo, Prefix, Seq, Verdict, Write, decode, encode,
+    Action, Change, DecreeProof, Entry, Era, NodeInfo, Prefix, PublicKey, Seq, Verdict, Write, decode, encode,
 };
 use keelway_protocol::{Command, Outcome, Read, ReadError};
 use keelway_recover::backup::in_turn;
@@ -40,6 +40,7 @@ pub struct PlanInputs {
     pub lost: Vec<usize>,
     pub replace: Vec<Prefix>,
     pub earlier: Vec<Arc<DecreeProof>>,
+    pub only_signed: Vec<PublicKey>,
 }
 
 /// A plan that the steward has signed.
@@ -78,6 +79,7 @@ pub trait Scene {
             silent_urls: Vec::new(),
             replace: inputs.replace,
             earlier: inputs.earlier,
+            only_signed: inputs.only_signed,
             spread: &in_turn,
         };
         let files = inputs.backups.into_iter().map(|kwb| (kwb.name, Cursor::new(kwb.bytes))).collect();

@@ -30,6 +30,8 @@ fn random_restores_notice_the_loss_of_a_rule() {
         "raft.copies_make_no_quorum",
         "raft.cold_quorums_need_a_clearance",
         "recover.plans_hear_every_node",
+        "recover.retired_nodes_are_awaited",
+        "core.commits_outlast_checkpoints",
         "core.decrees_spread",
         "core.seats_wait_for_clearing",
         "recovered-namespaces-freeze",

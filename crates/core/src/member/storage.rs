@@ -185,8 +185,9 @@ impl Storage {
     pub fn note_commit(&mut self, committee: Prefix, (index, term): (Index, Term), now: Duration) {
         if rule("core.commits_are_journalled") {
             self.commits.insert(committee, (index, term));
-            let due = now + COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
-            self.commits_due = self.commits_due.or(rule("core.commits_are_flushed_soon").then_some(due));
+            let lull = COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
+            let beats_checkpoint = lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon");
+            self.commits_due = self.commits_due.or(beats_checkpoint.then_some(now + lull));
         }
     }
 

@@ -101,6 +101,7 @@ impl Node {
         readings.open(disk, host.directory.network(), roster.size, *held_size)?;
         host.spaces.skipped_0_3 = keelway_store::skipped_0_3(disk)?;
         host.inherit(disk)?;
+        host.doubt_lost_roster();
         host.announce_book();
         let committees = Committees::new(opened.disk_id, recovered.replicas, recovered.tombstones, &mut host);
         let gateway =

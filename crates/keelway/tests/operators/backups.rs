@@ -67,7 +67,7 @@ fn a_link_stays_a_link_and_stopped_backups_leave_nothing() {
     let shell = killed_after("true");
     shell.ok("mkdir safe; ln -s safe/real n.kwb; echo private | tee safe/.keelway-draft-{stopped,running}");
     shell.ok(&format!("flock safe/.keelway-draft-running sh -c '{BACKUP}; {BACKUP}'; test -L n.kwb"));
-    assert_eq!(shell.ok("keelway verify safe/real >&2; ls -A safe"), ".keelway-draft-running\nreal\n");
+    assert_eq!(shell.ok("keelway verify safe/real >&2; ls -A safe"), ".keelway-draft-running\nreal");
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl Load {
     pub async fn until(&self, what: &str, is_so: impl Fn(&Survey) -> bool) -> Survey {
         let (began, http) = (Instant::now(), Http::new(PATIENCE));
         loop {
-            match survey::take(&self.client, &http).await {
+            match survey::take(&self.client, &http, &[]).await {
                 Ok(survey) if is_so(&survey) => {
                     println!("{what}: after {:.1?}", began.elapsed());
                     return survey;

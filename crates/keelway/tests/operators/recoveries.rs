@@ -384,3 +384,16 @@ fn a_nightly_backup_replaces_the_last_one_unless_the_node_has_lost_its_entries()
     eventually(&shell, &backup);
     shell.ok(&format!("{backup}; cmp good node1.*.kwb"));
 }
+
+#[test]
+fn a_member_is_found_at_a_url_that_only_the_profile_has() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create auction");
+    let moved = text(&shell.nodes()[0]["url"]).replace("127.0.0.1", "127.0.0.2");
+    let listen = moved.trim_start_matches("http://");
+    shell.ok("keelway dev stop");
+    let _node = shell.start(&format!(
+        "keelway node run --config home/dev/node1/node.toml --clients-listen {listen} 2>log"
+    ));
+    eventually(&shell, &format!("keelway status --node {moved} --timeout 5s"));
+}

@@ -2,7 +2,9 @@
 
 use super::inquest::Inquest;
 use crate::error::Error;
-use keelway_format::{Charter, Decree, Decreed, Directory, Hash, Member, Prefix, PrefixMap, PublicKey};
+use keelway_format::{
+    Charter, Decree, Decreed, Directory, Hash, Member, NsId, Prefix, PrefixMap, PublicKey, limits,
+};
 use keelway_marks::rule;
 use keelway_roster::placement::{self, Seat, Wishes};
 use keelway_roster::{Roster, Standing};
@@ -64,7 +66,38 @@ pub(super) fn seat(
         };
         new.members = (0..).zip(chosen).map(member).collect();
     }
-    Ok(())
+    // One node's word must not pick the members, so the stewards decide.
+    let members = decree.committees.iter().flat_map(|new| &new.members).map(|(member, _)| &member.node);
+    let witness =
+        |node| inquest.said_retired.get(node)?.iter().copied().find(|by| inquest.surveys.contains_key(by));
+    let Some(by) =
+        members.into_iter().find_map(witness).filter(|_| rule("recover.lost_retirements_are_heeded"))
+    else {
+        return Ok(());
+    };
+    let retired = inquest
+        .surveys
+        .keys()
+        .filter(|node| inquest.said_retired.get(node).is_some_and(|all| all.contains(&by)));
+    Err(Error::SaidRetired { nodes: inquest.name(retired.copied()), by: inquest.name([by]) })
+}
+
+/// Leaves committees of single namespaces to later plans until the decree is small enough, and counts them. A later
+/// plan may have to write the decree to a recovered roster, with its proof.
+pub(super) fn shorten(decree: &mut Decree, network: NsId) -> usize {
+    let (mut bytes, count) = (length(decree), decree.committees.len());
+    decree.committees.retain(|new| {
+        let waits = bytes > limits::PAYLOAD_BYTES / 2
+            && new.committee.bit_len() == Prefix::WHOLE_ID_BITS
+            && !new.committee.covers(network);
+        bytes -= if waits { length(new) } else { 0 };
+        !waits
+    });
+    count - decree.committees.len()
+}
+
+pub(super) fn length(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("it has a length")
 }
 
 /// Whether every node must store the decree. A former committee of the roster may come back and take a roll call.
@@ -80,4 +113,31 @@ pub(super) fn ever_seated(decree: &Decree, directory: &Directory) -> BTreeSet<Pu
     let decreed: Vec<Charter> = directory.decrees().flat_map(|known| known.decree.charters()).collect();
     let replaced = founded.chain(handed).chain(&decreed).filter(|one| decree.replaces(&one.committee));
     replaced.flat_map(Charter::everyone).map(|member| member.node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thousands_of_lost_committees_are_shared_among_decrees_that_fit() {
+        let id = |at: u32| NsId(crate::hash("keelway test", &at).0);
+        let member = Member { number: 0, node: Default::default(), disk: Default::default() };
+        let decreed = |committee: &Prefix| Decreed {
+            committee: *committee,
+            keeps: Vec::new(),
+            members: vec![(member, [0; 16]); 7],
+            seed: Hash::default(),
+        };
+        let mut lost = BTreeSet::from_iter((0..4000).map(id).map(Prefix::whole));
+        for era in 1..=5 {
+            let committees = lost.iter().map(decreed).collect();
+            let mut decree = Decree { era, lost: Vec::new(), courier: Default::default(), committees };
+            let postponed = shorten(&mut decree, id(0));
+            decree.committees.iter().for_each(|new| _ = lost.remove(&new.committee));
+            assert!(length(&decree) < limits::PAYLOAD_BYTES && postponed == lost.len());
+            assert!(!lost.contains(&Prefix::whole(id(0))));
+        }
+        assert!(lost.is_empty());
+    }
 }

@@ -3,7 +3,7 @@
 use crate::error::{Error, Named};
 use crate::network::{Caller, Network};
 use keelway_format::recovery::{Seat, Survey};
-use keelway_format::{Charter, Directory, Era, Member, NodeInfo, Prefix, PublicKey, era_of};
+use keelway_format::{Charter, Decree, Directory, Era, Member, NodeInfo, Prefix, PublicKey, era_of};
 use keelway_marks::rule;
 use keelway_roster::{Roster, Standing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,8 @@ pub(super) struct Inquest {
     /// Every node that is known, at the address where it answered if it did.
     pub nodes: BTreeMap<PublicKey, NodeInfo>,
     pub retired: BTreeSet<PublicKey>,
+    /// The others that some nodes list as retired, each with those nodes. Nothing proves it.
+    pub said_retired: BTreeMap<PublicKey, Vec<PublicKey>>,
     /// Those that answered.
     pub surveys: BTreeMap<PublicKey, Survey>,
     /// Every URL that some source has for each node.
@@ -36,6 +38,7 @@ impl Inquest {
         let mut inquest = Self {
             nodes: roster.nodes.iter().map(|(key, listing)| (*key, listing.info.clone())).collect(),
             retired: retired.map(|one| one.info.key).collect(),
+            said_retired: BTreeMap::new(),
             surveys: BTreeMap::new(),
             tried: BTreeSet::new(),
         };
@@ -51,7 +54,11 @@ impl Inquest {
             let answered = Vec::from_iter(surveys.filter_map(|(node, survey)| Some((node, survey?))));
             let mut news = std::mem::take(&mut untried);
             let listers = Vec::from_iter(answered.iter().map(|(node, _)| *node).filter(|_| !is_current));
-            caller.books(&listers, |by, node| {
+            caller.books(&listers, |by, node, is_retired| {
+                if is_retired && roster.nodes.contains_key(&node.key) && !inquest.retired.contains(&node.key)
+                {
+                    inquest.said_retired.entry(node.key).or_default().push(by);
+                }
                 if news.len() < NEWS_PER_ROUND {
                     believed.extend((by == node.key).then(|| place(&node)));
                     inquest.nodes.entry(node.key).or_insert_with(|| node.clone());
@@ -92,6 +99,15 @@ impl Inquest {
 
     pub fn answering(&self) -> impl Iterator<Item = (&NodeInfo, &Survey)> {
         self.surveys.iter().map(|(key, survey)| (&self.nodes[key], survey))
+    }
+
+    /// Whether a first member of the decree has kept its disk, and so would hold the decree if its era had begun.
+    pub fn would_hold(&self, decree: &Decree) -> bool {
+        decree.committees.iter().flat_map(|new| &new.members).any(|(member, _)| {
+            self.surveys.get(&member.node).is_some_and(|Survey { disk, seats, .. }| {
+                *disk == member.disk && !seats.is_empty() && seats.iter().all(|seat| !seat.is_copy)
+            })
+        })
     }
 
     /// The living committees that would not start by themselves, even if the roster answered.

@@ -49,6 +49,8 @@ pub struct Options<'a> {
     pub replace: Vec<Prefix>,
     /// Every decree that a steward has signed for this network, whether or not it was applied.
     pub earlier: Vec<Arc<DecreeProof>>,
+    /// The couriers of those that this steward is known to have signed, and never to have applied.
+    pub only_signed: Vec<PublicKey>,
     pub spread: Spread<'a>,
 }
 
@@ -61,6 +63,8 @@ pub struct Findings {
     /// The nodes that are named lost, and answer.
     pub answering_lost: Named,
     pub unsettled: Vec<Unsettled>,
+    /// How many lost committees the decree has no room for. The next plan takes them.
+    pub postponed: usize,
 }
 
 /// Entries in one member's log that it does not know to be committed. The plan has them only if another member knew.
@@ -83,8 +87,13 @@ pub fn plan(
     let live = net.read_roster()?.map(|entries| RosterCopy::new(&entries, &directory));
     let saved_entries = backups.roster(&directory, options.spread)?;
     let saved = RosterCopy::new(&saved_entries, &directory);
-    let mut caller =
-        Caller { net, network: directory.network(), courier: None, patience: Patience::Tries(TRIES) };
+    let mut caller = Caller {
+        net,
+        network: directory.network(),
+        courier: None,
+        patience: Patience::Tries(TRIES),
+        refusals: None,
+    };
     let mut inquest =
         Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
     let lost = options.lost.iter().filter(|text| !options.silent_urls.contains(text));
@@ -99,7 +108,7 @@ pub fn plan(
         let charter = directory.owner(directory.network());
         led.insert((charter.committee, charter.era()));
     }
-    let era = remember(&options.earlier, &led, &mut directory);
+    let era = remember(&options, &inquest, &led, &mut directory);
     let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
@@ -131,11 +140,12 @@ pub fn plan(
     lost.extend(silent);
     decree.lost.extend(&lost);
     decree::seat(&mut decree, &inquest, &roster.fold, directory.genesis().settings.members.into())?;
+    let postponed = decree::shorten(&mut decree, directory.network());
     concerned.extend(decree.committees.iter().flat_map(|new| &new.members).map(|(member, _)| member.node));
     let nodes = Vec::from_iter(
         inquest.answering().map(|(node, _)| node).filter(|node| concerned.contains(&node.key)),
     );
-    let bytes = borsh::object_length(&decree).expect("a decree has a length");
+    let bytes = decree::length(&decree);
     if bytes >= limits::PAYLOAD_BYTES {
         return Err(Error::TooLarge(bytes));
     }
@@ -166,7 +176,7 @@ pub fn plan(
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),
-        Findings { origins, taken, answering_lost: inquest.name(answering_lost), unsettled },
+        Findings { origins, taken, answering_lost: inquest.name(answering_lost), unsettled, postponed },
     ))
 }
 
@@ -187,13 +197,19 @@ fn learn(
 }
 
 /// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
-/// replace still has a leader.
-fn remember(earlier: &[Arc<DecreeProof>], led: &BTreeSet<(Prefix, Era)>, directory: &mut Directory) -> Era {
+/// replace still has a leader, or both this steward and one of its members show that it was never applied.
+fn remember(
+    options: &Options,
+    inquest: &Inquest,
+    led: &BTreeSet<(Prefix, Era)>,
+    directory: &mut Directory,
+) -> Era {
     let mut last = directory.decrees().map(|known| known.decree.era).max().unwrap_or(0);
-    for proof in earlier.iter().filter(|_| rule("recover.stewards_remember")) {
+    for proof in options.earlier.iter().filter(|_| rule("recover.stewards_remember")) {
         let Some(decree) = Decree::of(&proof.write) else { continue };
         last = last.max(decree.era);
-        if led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
+        let is_dropped = options.only_signed.contains(&decree.courier) && inquest.would_hold(&decree);
+        if is_dropped || led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
             mark("recover.decree_was_abandoned");
         } else {
             _ = directory.learn_decree(proof);

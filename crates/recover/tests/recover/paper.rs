@@ -177,7 +177,7 @@ pub struct Planned {
 }
 
 pub fn options() -> Options<'static> {
-    let (lost, urls, silent_urls, replace, earlier) = Default::default();
+    let (lost, urls, silent_urls, replace, earlier, only_signed) = Default::default();
     let founding = directory().founding().clone();
     Options {
         founding,
@@ -188,6 +188,7 @@ pub fn options() -> Options<'static> {
         silent_urls,
         replace,
         earlier,
+        only_signed,
         spread: &in_turn,
     }
 }

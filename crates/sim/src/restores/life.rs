@@ -1,12 +1,13 @@
 //! Ordinary life, which goes on before, during and after each recovery. No step of it harms a disk.
 
-use super::seats::is_most;
+use super::seats::{is_most, prefix_of, replicas_of};
 use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::{Dice, ms};
 use crate::trace::say;
-use crate::world::World;
-use keelway_core::Command;
+use crate::world::{Failure, World};
+use keelway_core::{Command, Lane};
 use keelway_format::{Action, Change, NsId, Prefix, Retention};
+use keelway_marks::mark;
 use keelway_protocol::Draft;
 
 #[derive(Clone, Copy, Debug)]
@@ -116,6 +117,7 @@ impl Run {
             Step::Transfer => {
                 _ = self.world.command_leader(committee, Command::Transfer { committee, to: None })
             }
+            Step::Restart if self.dice.chance(0.3) => self.stop_in_mid_replay(node)?,
             Step::Restart => self.restart(&[node]),
             Step::Blackout => self.restart(&Vec::from_iter(0..NODES)),
             Step::SwitchOff => self.world.cut_power(node),
@@ -198,6 +200,29 @@ impl Run {
         say!(self.world, Story, "-- {committee} is to move to {nodes:?}");
         let keys = nodes.iter().map(|node| self.world.key_of(*node)).collect();
         self.world.command_leader(committee, Command::Move { committee, nodes: keys });
+    }
+
+    /// Restarts a node twice, with a checkpoint but no checked batch between. It must then know of the same commits.
+    fn stop_in_mid_replay(&mut self, node: usize) -> Verdict {
+        self.world.hold(node, Lane::Cpu);
+        self.restart(&[node]);
+        let known = replicas_of(&self.world, node);
+        self.world.command(node, Command::Checkpoint);
+        let pause = self.dice.scale(ms(1), ms(500));
+        self.wait(pause)?;
+        self.restart(&[node]);
+        self.world.release(node);
+        for (was, now) in
+            known.iter().filter_map(|was| Some((was, self.world.replica(node, prefix_of(was))?)))
+        {
+            if was.commit > was.applied && now.generation == was.generation && now.last_index > 0 {
+                mark("sim.stop_in_mid_replay");
+                if now.commit < was.commit {
+                    return Err(Failure::Tool(format!("n{node} has forgotten commits of {}", was.committee)));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn restart(&mut self, nodes: &[usize]) {

@@ -10,7 +10,7 @@ use crate::stewards::{PlanInputs, Scene, SignedPlan};
 use crate::world::{Failure, World};
 use keelway_core::Command;
 use keelway_format::recovery::{self, Call};
-use keelway_format::{Decree, NodeInfo, Prefix};
+use keelway_format::{Decree, NodeInfo, Prefix, PublicKey};
 use keelway_marks::mark;
 use keelway_recover::Error;
 use std::time::Duration;
@@ -26,6 +26,8 @@ pub struct Stewards {
     pub files: Vec<File>,
     /// Every plan that they have signed, with its backups.
     plans: Vec<(SignedPlan, Vec<File>)>,
+    /// The couriers of those that they have yet to try.
+    only_signed: Vec<PublicKey>,
     /// The position of the one that is being applied.
     applying: Option<usize>,
     /// Whether the last has yet to be applied to its end, or found to be out of date.
@@ -222,7 +224,7 @@ impl Run {
     }
 
     /// Gives the plan some of the old backups, and fresh ones of all nodes or only of those that it asks for.
-    fn plan(&mut self, lost: Vec<usize>, mut replace: Vec<Prefix>) -> Result<Result<(), Error>, Failure> {
+    fn plan(&mut self, mut lost: Vec<usize>, mut replace: Vec<Prefix>) -> Result<Result<(), Error>, Failure> {
         let chance = self.dice.pick(&[0.0, 0.3, 1.0]);
         let mut files =
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
@@ -238,11 +240,16 @@ impl Run {
                 lost: lost.clone(),
                 replace: replace.clone(),
                 earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
+                only_signed: self.stewards.only_signed.clone(),
             };
             tries += 1;
             wanted = match self.plan_recovery(inputs)? {
                 Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
                     nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key))
+                }
+                Err(Error::SaidRetired { nodes, .. }) => {
+                    lost.extend(nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key)));
+                    Nodes::new()
                 }
                 // A child whose birth no node has on record goes with its parent.
                 Err(Error::NoSuchCommittee(child)) if replace.iter().any(|other| other.is_above(&child)) => {
@@ -254,6 +261,8 @@ impl Run {
                 }
                 Err(error) => return Ok(Err(error)),
                 Ok(signed) => {
+                    self.passes_over_no_founder(&signed)?;
+                    self.stewards.only_signed.push(signed.plan.decree().courier);
                     self.ledger.signed_era = signed.plan.decree().era;
                     self.stewards.plans.push((signed, files));
                     self.stewards.is_unfinished = true;
@@ -261,6 +270,20 @@ impl Run {
                 }
             };
         }
+    }
+
+    /// Each first member of a replaced committee must be stopped or named lost. No plan can be unaware of those.
+    fn passes_over_no_founder(&self, SignedPlan { plan, .. }: &SignedPlan) -> Verdict {
+        let (decree, founded) = (plan.decree(), &self.world.plan.committees);
+        let out = nodes_of(
+            &self.world,
+            plan.nodes().iter().map(|node| node.key).chain(decree.lost.iter().copied()),
+        );
+        let is_replaced = |(at, _): &(_, _)| decree.replaces(&Prefix::nth(*at, founded.len().ilog2() as u16));
+        let mut founders = (0..).zip(founded).filter(is_replaced).flat_map(|(_, members)| members);
+        founders.find(|node| !out.contains(node)).map_or(Ok(()), |node| {
+            Err(Failure::Tool(format!("a plan neither stops n{node} nor names it lost")))
+        })
     }
 
     /// The last decree must replace no committee whose majority answers unharmed, unless an earlier one has.
@@ -278,6 +301,8 @@ impl Run {
     }
 
     fn apply(&mut self, at: usize) -> Result<Result<(), Error>, Failure> {
+        let courier = self.stewards.plans[at].0.plan.decree().courier;
+        self.stewards.only_signed.retain(|other| *other != courier);
         let outer = self.stewards.applying.replace(at);
         self.stewards.struck.retain(|_| outer.is_some());
         let applied = self.apply_plan(&self.stewards.plans[at].0.clone())?;

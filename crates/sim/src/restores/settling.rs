@@ -20,6 +20,7 @@ const TRIES: usize = 6;
 impl Run {
     pub(super) fn settle(&mut self) -> Verdict {
         self.world.tell("the operators see it through");
+        self.retire_in_haste()?;
         self.recover()?;
         let mut late = &self.outage.away - &self.gone;
         if self.gone.len() + late.len() <= (NODES - self.world.plan.members()) / 2 && self.dice.chance(0.3) {
@@ -50,6 +51,21 @@ impl Run {
         self.await_rosters()?;
         self.world.await_quiet()?;
         self.outage = Outage { away: self.gone.clone(), ..Outage::default() };
+        Ok(())
+    }
+
+    /// An operator may give up a node that is away before the recovery, while it still has its seats.
+    fn retire_in_haste(&mut self) -> Verdict {
+        let has_room = self.gone.len() < (NODES - self.world.plan.members()) / 2;
+        let away = self.dice.shuffled(&self.outage.away - &self.gone).pop();
+        let Some(node) = away.filter(|_| has_room && self.dice.chance(0.3)) else { return Ok(()) };
+        mark("sim.member_is_retired_in_haste");
+        self.world.cut_power(node);
+        self.gone.insert(node);
+        let user = self.world.user(&self.present(), false);
+        self.world.post_standing(user, node, Standing::Retired);
+        self.wait(ms(2_000))?;
+        self.world.dismiss(user);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 pub(super) struct History {
     /// How many entries had been read when their root was last worked out, and that root.
     pub root: Option<(Seq, Hash)>,
-    /// Whether a neighbour's copy is shorter than this one, or differs. Nearly always it is only behind.
+    /// Whether a neighbour's copy is shorter than this one, or differs, or a decree has replaced the roster.
     pub is_doubted: bool,
     /// The size of the last shorter copy that each neighbour has named. One that stays behind is no reason to read again.
     shorter: BTreeMap<PublicKey, Seq>,
@@ -52,6 +52,10 @@ impl Folded {
             Ordering::Equal => differs,
             Ordering::Greater => false,
         };
+    }
+
+    pub fn doubt(&mut self) {
+        self.history.is_doubted = true;
     }
 
     /// Where a lost history has the nodes that the roster has elsewhere.

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use keelway_flow::{Budget, Rate};
 use keelway_format::recovery::{Answer, Call, SignedAnswer, Stage, Step};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Era, Hash, Hashed, Prefix, decode};
+use keelway_format::{Decline, DiskId, Era, Hash, Hashed, Prefix, decode};
 use keelway_marks::{mark, rule};
 use keelway_recover::{Range, SeedPart};
 use keelway_roster::Standing;
@@ -157,22 +157,25 @@ impl Desk {
                 self.working = Some((caller, Some((host.storage.hurry(), task))));
                 return Ok(None);
             }
-            Step::Stage { era, committee } => {
-                check_range((era, committee), host).map(|()| stage((era, committee), host))?
+            Step::Stage { era, committee } => check_range((era, committee), host)
+                .map(|()| stage((era, committee), committees.disk, host))?,
+            Step::Clear { era, committee, archive } => {
+                self.clear((era, committee), committees.disk, archive, host)?
             }
-            Step::Clear { era, committee, archive } => self.clear((era, committee), archive, host)?,
-            Step::Load { era, committee, part } => return self.load(caller, (era, committee), &part, host),
+            Step::Load { era, committee, part } => {
+                return self.load(caller, (era, committee), committees.disk, &part, host);
+            }
         }))
     }
 
-    fn clear(&mut self, id: RangeId, archive: bool, host: &mut Host) -> Result<Answer, String> {
+    fn clear(&mut self, id: RangeId, disk: DiskId, archive: bool, host: &mut Host) -> Result<Answer, String> {
         match (host.restore.decrees.progress(id), &self.archivist.failure) {
             (None, _) if archive => host.advance(id, Progress::Archiving),
             (None | Some(Progress::Archiving), _) if !archive => host.advance(id, Progress::Forgetting),
             (Some(Progress::Archiving), Some((why, _))) => return Err(why.clone()),
             _ => {}
         }
-        Ok(match stage(id, host) {
+        Ok(match stage(id, disk, host) {
             Answer::Stage(Stage::Clearing) => Answer::Wait,
             answer => answer,
         })
@@ -182,11 +185,12 @@ impl Desk {
         &mut self,
         caller: Caller,
         id: RangeId,
+        disk: DiskId,
         part: &Bytes,
         host: &mut Host,
     ) -> Result<Option<Answer>, String> {
         let Some(Progress::Loading { next, time }) = host.restore.decrees.progress(id) else {
-            return Ok(Some(stage(id, host)));
+            return Ok(Some(stage(id, disk, host)));
         };
         if self.loading.is_some() {
             return Ok(Some(Answer::Wait));
@@ -194,7 +198,7 @@ impl Desk {
         let part: SeedPart = decode(part).map_err(|_| bad_seed("it is malformed"))?;
         if part.hash() != next {
             mark("core.seed_part_out_of_turn");
-            return Ok(Some(stage(id, host)));
+            return Ok(Some(stage(id, disk, host)));
         }
         if host.is_full() {
             return Err("the disk is too full for the seed: free some space, and apply the plan again".into());
@@ -240,12 +244,12 @@ impl Desk {
         self.archivist.poll(host);
         clearing::finish_forgetting(committees.disk, host);
         if let Some((caller, mut loading)) = self.loading.take() {
-            let id = loading.id;
+            let (id, disk) = (loading.id, committees.disk);
             let is_wanted = matches!(host.restore.decrees.progress(id), Some(Progress::Loading { .. }));
             match check_range(id, host).and_then(|()| Ok(!is_wanted || loading.poll(host).map_err(bad_seed)?))
             {
                 Ok(false) => self.loading = Some((caller, loading)),
-                Ok(true) => caller.answer(stage(id, host), host),
+                Ok(true) => caller.answer(stage(id, disk, host), host),
                 Err(why) => caller.answer(Answer::Refused(why), host),
             }
         }
@@ -321,12 +325,16 @@ fn stored(host: &Host) -> Answer {
 }
 
 /// A seed's last part is answered by `Wait`, until the seat has been taken and that is on disk.
-fn stage(id: RangeId, host: &Host) -> Answer {
+fn stage(id: RangeId, disk: DiskId, host: &Host) -> Answer {
     let Some(range) = host.restore.decrees.ranges.get(&id) else { return Answer::Stage(Stage::Stored) };
+    let mut members = decreed(&host.directory, id).into_iter().flat_map(|new| &new.members);
+    let has_lost_its_seat = members.any(|(member, _)| member.node == host.out.me && member.disk != disk)
+        && rule("core.members_on_new_disks_say_so");
+    let end = if has_lost_its_seat { Stage::OnAnotherDisk } else { Stage::Done };
     match range.progress {
         Progress::Archiving | Progress::Forgetting => Answer::Stage(Stage::Clearing),
         Progress::Loading { next, .. } => Answer::Stage(Stage::Loading { next }),
-        Progress::Done if range.epoch <= host.storage.synced => Answer::Stage(Stage::Done),
+        Progress::Done if range.epoch <= host.storage.synced => Answer::Stage(end),
         Progress::Loaded { .. } | Progress::Done => Answer::Wait,
     }
 }

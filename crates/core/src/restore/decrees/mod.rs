@@ -49,6 +49,8 @@ pub(crate) struct Decrees {
     stored_at: u64,
     /// The peers that have been told which decrees this node holds.
     told: BTreeSet<PublicKey>,
+    /// Whether the operator has been told of a decree by former stewards.
+    has_refused_one: bool,
     pub unsettled: Unsettled,
     /// What the replaced replicas had yet to apply.
     pub unapplied: keelway_recover::Unapplied,

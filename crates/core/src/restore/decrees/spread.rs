@@ -27,6 +27,7 @@ impl Host {
         self.storage.put(Row::Decree(decree.era), proof);
         self.learned.extend(decree.committees.iter().map(|new| new.committee));
         self.control.folded.news = true;
+        self.doubt_lost_roster();
         let decrees = &mut self.restore.decrees;
         decrees.fresh.push(decree.era);
         decrees.stored_at = self.storage.sync();
@@ -56,6 +57,13 @@ impl Host {
         let is_unproved = recorded.eras.iter().any(|era| self.directory.decree(*era).is_none());
         (is_unproved || (era > 0 && !recorded.eras.contains(&era)))
             && rule("core.rosters_wait_for_their_decree")
+    }
+
+    /// Has the roster read again if this node's copy is from before its recovery. Neighbours may all have the same.
+    pub fn doubt_lost_roster(&mut self) {
+        if self.lacks_own_decree() && rule("core.decrees_cast_doubt_on_the_roster") {
+            self.control.folded.doubt();
+        }
     }
 
     pub fn tell_eras(&mut self, node: PublicKey) {
@@ -91,9 +99,16 @@ impl Host {
 
     pub fn hear_decree(&mut self, proof: &DecreeProof) {
         if Decree::of(&proof.write).is_some_and(|decree| self.directory.decree(decree.era).is_none())
-            && proof.check(self.directory.founding()).and_then(|proven| self.take_decree(&proven)).is_err()
+            && let Err(why) =
+                proof.check(self.directory.founding()).and_then(|proven| self.take_decree(&proven))
         {
             mark("core.decree_refused");
+            if let ProofError::FormerStewards { era } = why
+                && !std::mem::replace(&mut self.restore.decrees.has_refused_one, true)
+            {
+                mark("core.refused_decree_is_reported");
+                self.out.event(Event::DecreeRefused(era));
+            }
         }
     }
 

@@ -105,3 +105,9 @@ impl Operator {
 fn http(context: &Context) -> Http {
     Http::new(context.global.timeout.min(HTTP_PATIENCE))
 }
+
+/// The URLs that the flags and the profile give.
+fn known_urls(context: &Context) -> Vec<String> {
+    let saved = context.profile.iter().flat_map(|(_, profile)| &profile.nodes);
+    context.global.node.iter().chain(saved).cloned().collect()
+}

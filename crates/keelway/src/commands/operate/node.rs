@@ -110,7 +110,7 @@ impl Command {
             Self::Retire(target) => target.set(Standing::Retired, context, out).await,
             Self::OkToStop { nodes } => {
                 let (client, http) = (context.client()?, http(context));
-                let survey = survey::take(client, &http).await?;
+                let survey = survey::take(client, &http, &super::known_urls(context)).await?;
                 let mut keys = Vec::new();
                 for name in &nodes {
                     keys.extend(survey::find_all(survey.nodes.values(), name)?.iter().map(|node| node.key));

@@ -10,6 +10,10 @@ use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 
+/// The extension of the file that says what this home has done with a plan. 0.5.0 wrote none.
+const FATE: &str = "fate";
+const SIGNED: &str = "signed\n";
+
 pub fn load(path: &Path, network: Option<NsId>) -> Result<Plan> {
     let (bytes, file) = (fs::read(path), path.display());
     let plan = Plan::decode(&bytes.with_context(|| format!("cannot read {file}"))?);
@@ -33,10 +37,18 @@ pub fn kept(context: &Context, network: NsId) -> Result<Vec<(PathBuf, Plan)>> {
     Ok(plans)
 }
 
-pub fn keep(context: &Context, plan: &Plan) -> Result<()> {
+/// Whether this home has signed the plan that it keeps at `path`, and has never begun to apply it.
+pub fn is_only_signed(path: &Path) -> bool {
+    fs::read(path.with_extension(FATE)).is_ok_and(|fate| fate == SIGNED.as_bytes())
+}
+
+pub fn keep(context: &Context, plan: &Plan, applies: bool) -> Result<()> {
     let folder = context.home.folder(&format!("plans/{}", plan.network()))?;
     let (decree, mut all) = (plan.decree(), plan.clone());
     let path = folder.join(format!("era-{}-{}.plan", decree.era, hex::encode(&decree.courier.0[..8])));
+    if applies || !path.exists() {
+        files::replace(&path.with_extension(FATE), if applies { "applied\n" } else { SIGNED })?;
+    }
     if path.exists() {
         all.join(&load(&path, None)?);
     }
@@ -60,7 +72,7 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
         let why =
             format!("{} is not a steward's key in this plan's roster: pick another with --key", signer.name);
         ensure!(plan.sign(&signer.key), Exit::Refused.because(why));
-        keep(context, &plan)?;
+        keep(context, &plan, false)?;
         files::replace(path, plan.encode())?;
     }
     if out.json { out.json(&describe(&plan)) } else { show(&plan, out) }.map(|()| Exit::Done)

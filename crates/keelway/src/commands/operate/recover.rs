@@ -41,7 +41,7 @@ pub struct PlanArgs {
     /// Where a node answers, if the roster lists another URL
     #[arg(long, value_name = "NODE=URL", value_parser = node_and_url)]
     at: Vec<(String, String)>,
-    /// A plan that a steward has signed elsewhere, whether or not it was applied
+    /// A plan that a steward has signed or applied elsewhere
     #[arg(long, value_name = "PLAN")]
     after: Vec<PathBuf>,
     /// Where to save the plan. Its data goes beside it, in FILE.seed
@@ -88,17 +88,20 @@ impl PlanArgs {
         let (client, network) = (context.client()?, context.network()?);
         let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
         let backups = self.backups.iter().map(|path| backup::open(path)).collect::<Result<Vec<_>>>()?;
-        let mut earlier =
-            Vec::from_iter(plans::kept(context, network)?.into_iter().map(|(_, plan)| plan.proof()));
+        let kept = plans::kept(context, network)?;
+        let only_signed = kept.iter().filter(|(path, _)| plans::is_only_signed(path));
+        let mut only_signed = Vec::from_iter(only_signed.map(|(_, plan)| plan.decree().courier));
+        let mut earlier = Vec::from_iter(kept.iter().map(|(_, plan)| plan.proof()));
         for path in &self.after {
-            earlier.push(plans::load(path, Some(network))?.proof());
+            let plan = plans::load(path, Some(network))?;
+            only_signed.retain(|courier| *courier != plan.decree().courier);
+            earlier.push(plan.proof());
         }
         if client.trust().directory().is_none() {
             client.ready().await?;
         }
-        let known =
-            context.global.node.iter().chain(context.profile.iter().flat_map(|(_, profile)| &profile.nodes));
-        let (greeted, silent_urls) = recovery::contacts(known, context.global.timeout).await;
+        let (greeted, silent_urls) =
+            recovery::contacts(super::known_urls(context).iter(), context.global.timeout).await;
         let options = Options {
             founding: context.directory()?.founding().clone(),
             courier: keelway_client::new_key(),
@@ -108,6 +111,7 @@ impl PlanArgs {
             silent_urls,
             replace: self.give_up,
             earlier,
+            only_signed,
             spread: &backup::in_parallel,
         };
         let (mut sockets, to) =
@@ -130,6 +134,12 @@ impl PlanArgs {
                 "Named lost, but answering: {nodes}. The plan gives them no seat, and takes nothing from them."
             ));
         }
+        if findings.postponed > 0 {
+            let count = findings.postponed;
+            print::note(format_args!(
+                "The decree has no room for {count} more lost committees. Plan again once it is applied."
+            ));
+        }
         let file = self.out.display();
         print::note(format_args!(
             "Nothing has changed yet. Stewards run `keelway sign {file}`, then `keelway recover apply {file}`."
@@ -140,7 +150,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost, unsettled }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled, postponed }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -159,6 +169,7 @@ fn describe(
     let unsettled = unsettled.iter().map(|Unsettled { node, committee, entries }| {
         json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
     });
+    json["postponed"] = json!(postponed);
     json["unsettled"] = unsettled.collect();
     json["answering_lost"] =
         answering_lost.0.iter().map(|(key, name)| json!({"key": key, "name": name})).collect();
@@ -230,7 +241,7 @@ impl ApplyArgs {
         let timeout = context.global.timeout;
         let client = Client::start(keelway_client::Options { timeout, believe_founders: true, ..options })?;
         if plan.signers().next().is_some() {
-            plans::keep(context, &plan)?;
+            plans::keep(context, &plan, true)?;
         }
         let mut sockets = Sockets::new(client, timeout);
         let applied =
@@ -258,9 +269,11 @@ fn explain(error: Error) -> anyhow::Error {
         Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
-        Error::NeedsBackups(_) | Error::NoMembers | Error::FormerStewards(_) | Error::Unsigned { .. } => {
-            Exit::NotYet
-        }
+        Error::NeedsBackups(_)
+        | Error::SaidRetired { .. }
+        | Error::NoMembers
+        | Error::FormerStewards(_)
+        | Error::Unsigned { .. } => Exit::NotYet,
         Error::Certifies(_)
         | Error::NothingLost
         | Error::RosterRefuses(_)

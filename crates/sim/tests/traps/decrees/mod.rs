@@ -7,6 +7,7 @@ mod histories;
 mod latecomers;
 mod leftovers;
 mod losses;
+mod repeats;
 mod replays;
 mod rosters;
 mod seating;

@@ -69,3 +69,40 @@ fn until_its_own_decree_follows_them_it_clears_nobody() {
         (0..2).try_for_each(after_a_move_that_the_seed_lacks)
     });
 }
+
+#[test]
+fn a_node_that_was_retired_after_the_backups_gets_no_seat() {
+    needs("recover.lost_retirements_are_heeded", "the plan stops", || {
+        let mut stage = staged(Plan::calm(5, &[&[A, B, C]]), root())?;
+        let (backups, user) = (stage.backups(&[A])?, stage.via(E));
+        stage.post_standing(user, D, keelway_roster::Standing::Retired);
+        stage
+            .demand("E hears of it", |world| world.status(E).is_some_and(|status| status.roster_size >= 2))?;
+        stage.lose(&[B, C])?;
+        stage.renew(&[A])?;
+        let inputs = |lost| PlanInputs { backups: backups.clone(), lost, ..Default::default() };
+        let planned = stage.world.plan_recovery(inputs(Vec::new()))?;
+        expect(matches!(planned, Err(keelway_recover::Error::SaidRetired { .. })), "the plan stops")?;
+        let disbelieving = stage.plan_with(inputs(vec![E]))?;
+        expect(stage.heirs(&disbelieving, root()).contains(&D), "one node's word decides nothing")?;
+        let plan = stage.plan_with(inputs(vec![D]))?;
+        expect(!stage.heirs(&plan, root()).contains(&D), "D has no seat")
+    });
+}
+
+#[test]
+fn nodes_that_all_hold_the_lost_roster_give_it_up_for_an_empty_one() {
+    needs("core.decrees_cast_doubt_on_the_roster", "the recovered roster", || {
+        let mut stage = staged(Plan::calm(6, &[&[A, B, C]]), root())?;
+        let user = stage.via(A);
+        (0..9).for_each(|_| stage.post_standing(user, A, keelway_roster::Standing::Serving));
+        stage.move_to(root(), &[D, E, F])?;
+        stage.run_for(ms(60_000))?;
+        let lost_size = stage.status(A).map(|status| status.roster_size);
+        stage.lose(&[D, E, F])?;
+        stage.recover()?;
+        stage.run_for(ms(60_000))?;
+        let has_let_go = |node| stage.status(node).map(|status| status.roster_size) < lost_size;
+        expect([A, B, C].into_iter().all(has_let_go), "each goes by the recovered roster")
+    });
+}

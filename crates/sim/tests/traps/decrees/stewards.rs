@@ -88,3 +88,77 @@ fn stewards_that_no_backup_knows_recover_the_roster() {
         stage.end()
     });
 }
+
+/// A plan is signed while B and C are down, and dropped as they return.
+fn with_a_dropped_plan(plan: Plan, roster: Prefix) -> Result<(Stage, SignedPlan), Failure> {
+    let mut stage = staged(plan, roster)?;
+    stage.lose(&[B, C])?;
+    let dropped = stage.plan_with(PlanInputs::default())?;
+    [B, C].into_iter().for_each(|node| stage.start(node));
+    stage.bid(A, "second")?;
+    Ok((stage, dropped))
+}
+
+impl Stage {
+    fn rotate_stewards(&mut self) -> Verdict {
+        let (user, roster, successor) = (self.via(A), self.roster.clone(), self.new_key());
+        let rotation = Action::change(Change::SetOwners(Owners::one(successor.public())));
+        self.save(user, roster.ns, &roster.owner, rotation)?;
+        self.roster.owner = successor;
+        self.run_for(ms(30_000))
+    }
+}
+
+#[test]
+fn a_dropped_plan_of_former_stewards_bars_no_recovery() {
+    needs("recover.spent_decrees_may_be_refused", "had been replaced", || {
+        let (mut stage, dropped) = with_a_dropped_plan(Plan::calm(3, &[&[A, B, C]]), root())?;
+        stage.rotate_stewards()?;
+        stage.renew(&[B, C])?;
+        stage.recover_with(PlanInputs { earlier: vec![dropped.plan.proof()], ..Default::default() })?;
+        stage.end_in(2, A, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied() {
+    let is_replaced = |is_only_signed: bool, is_unwitnessed: bool| {
+        let (mut stage, dropped) = with_a_dropped_plan(two_committees(7), right())?;
+        let backups = stage.backups(&[D])?;
+        stage.nodes().for_each(|node| stage.cut_power(node));
+        let heirs = stage.heirs(&dropped, left()).into_iter().filter(|_| is_unwitnessed);
+        stage.renew(&Vec::from_iter(heirs.chain([D, E, F])))?;
+        stage.nodes().for_each(|node| stage.start(node));
+        stage.run_for(ms(3_000))?;
+        let only_signed = Vec::from_iter(is_only_signed.then_some(dropped.plan.decree().courier));
+        let inputs =
+            PlanInputs { backups, earlier: vec![dropped.plan.proof()], only_signed, ..Default::default() };
+        Ok::<_, Failure>(stage.plan_with(inputs)?.plan.decree().replaces(&left()))
+    };
+    holds(|| {
+        expect(!is_replaced(true, false)?, "the auction's committee is kept")?;
+        expect(is_replaced(false, false)? && is_replaced(true, true)?, "in doubt it is replaced")
+    });
+}
+
+#[test]
+fn a_node_that_knows_of_a_lost_change_of_stewards_says_so_and_can_rejoin_on_a_new_disk() {
+    holds(|| {
+        let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
+        let (backups, founder) = (stage.backups(&[B])?, stage.roster.owner.clone());
+        stage.rotate_stewards()?;
+        stage.roster.owner = founder;
+        stage.lose(&[A])?;
+        stage.renew(&[B, C])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.start(A);
+        stage.run_for(ms(30_000))?;
+        expect(
+            keelway_marks::take_marks().contains("core.refused_decree_is_reported"),
+            "A tells its operator",
+        )?;
+        stage.renew(&[A])?;
+        stage.move_to(root(), &[A, B, C])?;
+        stage.end_in(1, A, &["first"])
+    });
+}

@@ -1,0 +1,74 @@
+//! An `apply` whose nodes are not as its plan or its first run found them.
+
+use super::*;
+use keelway_recover::Error;
+
+const RESERVE: u64 = 1 << 20;
+
+/// The auction is to be seated on A, which survives, and on the two nodes that this returns.
+fn planned() -> Result<(Stage, SignedPlan, Vec<usize>), Failure> {
+    let mut plan = two_committees(7);
+    plan.tuning.reserve_bytes = RESERVE;
+    let mut stage = staged(plan, right())?;
+    stage.lose(&[B, C])?;
+    let plan = stage.plan_with(PlanInputs::default())?;
+    let mut others = stage.heirs(&plan, left());
+    others.retain(|node| *node != A);
+    expect(others.len() == 2, "the survivor has a seat")?;
+    Ok((stage, plan, others))
+}
+
+fn leave_free(stage: &Stage, node: usize, bytes: u64) {
+    let memory = &stage.hosts[node].memory;
+    memory.set_capacity(memory.used_bytes().saturating_add(bytes));
+}
+
+#[test]
+fn an_era_has_not_begun_if_most_members_have_lost_their_disks_again() {
+    needs("core.members_on_new_disks_say_so", "plan again", || {
+        let (mut stage, plan, others) = planned()?;
+        stage.apply_until(&plan, is_clear)?;
+        let mut unswapped = others.clone();
+        let swap = |world: &mut World, steps: &[&Step]| {
+            for node in unswapped.extract_if(.., |_| is_clear(steps)) {
+                world.wipe(node);
+                world.start(node);
+                world.run_for(ms(15_000))?;
+            }
+            Ok(true)
+        };
+        let first = Meddler(&mut stage, swap).apply_plan(&plan)?;
+        for applied in [first, stage.world.apply_plan(&plan)?] {
+            expect(matches!(applied, Err(Error::PlanAgain(_))), "it says to plan again")?;
+        }
+        expect(stage.has_archived(A, "first"), "the survivor forgets nothing unarchived")?;
+        stage.recover()?;
+        stage.end_in(2, G, &["first"])
+    });
+}
+
+#[test]
+fn a_repeat_needs_no_archive_that_the_first_run_did_not() {
+    needs("recover.repeats_ask_for_holdings", "cannot archive", || {
+        let (mut stage, plan, _) = planned()?;
+        stage.apply_until(&plan, |steps| steps.iter().any(|step| matches!(step, Step::Load { .. })))?;
+        leave_free(&stage, A, RESERVE * 3 / 4);
+        stage.apply(&plan)?;
+        leave_free(&stage, A, u64::MAX);
+        stage.end_in(1, G, &["first"])
+    });
+}
+
+#[test]
+fn a_member_with_no_room_for_the_seed_holds_up_no_other() {
+    needs("recover.refusals_stop_no_other_node", "are seated", || {
+        let (mut stage, plan, others) = planned()?;
+        leave_free(&stage, others[0], RESERVE / 3);
+        stage.restart(others[0]);
+        let applied = stage.world.apply_plan(&plan)?;
+        expect(matches!(applied, Err(Error::Refused { .. })), "the refusal is reported")?;
+        let is_seated = |node| stage.replica(node, left()).is_some();
+        expect(is_seated(A) && is_seated(others[1]), "the other two are seated")?;
+        stage.reopen(A, 1)
+    });
+}
