@@ -7,7 +7,7 @@ import subprocess
 import psycopg
 import pytest
 
-from rig import BOOKED, House, open_house
+from rig import BOOKED, House, open_house, until
 from test_settle import await_books
 
 TABLES = {
@@ -47,11 +47,15 @@ def test_what_a_restore_undoes_is_booked_again(kind: str) -> None:
             await_books(house, kind, bids, workers=1)
 
 
+def start_hasty_pipe(house: House) -> None:
+    command = [*house.command(*PIPE, house.database, "--follow", "--lease", "1m")[:-1], "3s"]
+    house.stack.callback(house.stack.enter_context(subprocess.Popen(command)).kill)
+
+
 def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
     with open_house() as house:
         lots = house.create(range(1))
-        command = [*house.command(*PIPE, house.database, "--follow", "--lease", "1m")[:-1], "3s"]
-        house.stack.callback(house.stack.enter_context(subprocess.Popen(command)).kill)
+        start_hasty_pipe(house)
         bids = house.bid(lots)
         await_books(house, "pipe", bids, workers=1)
         house.db.execute(f"select pg_terminate_backend(pid) {SESSIONS}".encode())
@@ -65,6 +69,26 @@ def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
         finally:
             for session in sessions:
                 os.kill(session, signal.SIGCONT)
+
+
+def test_pipe_leaves_no_session_waiting_for_a_lock() -> None:
+    with open_house() as house:
+        lots = house.create(range(1))
+        house.cli(*PIPE, house.database)
+        bids = house.bid(lots)
+        with psycopg.connect(house.database) as blocker:
+            blocker.execute("lock table keelway_entries")
+            start_hasty_pipe(house)
+            seen: set[int] = set()
+
+            def has_tried_twice() -> bool:
+                waiting = house.db.execute(f"select pid {SESSIONS} and wait_event_type = 'Lock'".encode())
+                seen.update(pid for (pid,) in waiting)
+                return len(seen) >= 2
+
+            until(has_tried_twice)
+            until(lambda: house.count(f"select {SESSIONS} and pid in {(*seen,)}") == 0)
+        await_books(house, "pipe", bids, workers=1)
 
 
 def test_pipe_uses_the_tables_of_0_5_0_with_no_right_to_create_and_no_named_statement() -> None:

@@ -227,25 +227,29 @@ impl Worker {
 
     /// Says that the last batch is dealt with, and asks for no other.
     pub async fn commit(&mut self) -> Result<(), GroupError> {
-        if self.has_asked {
-            return Ok(());
-        }
+        self.ask_to_commit();
         let (done, committed) = oneshot::channel();
-        drop(self.asks.send(Ask::Commit(done)));
-        match committed.await {
-            Ok(()) => Ok(()),
-            Err(_) => self.turns.recv().await.transpose().map(drop),
-        }
+        drop(self.asks.send(Ask::Flush(done)));
+        if committed.await.is_ok() { Ok(()) } else { Self::ending(&mut self.turns).await }
     }
 
     /// Commits the last batch and leaves. Unlike a follow's [`Worker::commit`], it does not wait out an outage.
     pub async fn finish(mut self) -> Result<(), GroupError> {
-        if !self.has_asked {
-            drop(self.asks.send(Ask::Commit(oneshot::channel().0)));
-        }
+        self.ask_to_commit();
         drop(self.asks);
+        Self::ending(&mut self.turns).await
+    }
+
+    /// A request for the next turn has done so, and that turn's batch must not count.
+    fn ask_to_commit(&self) {
+        if !self.has_asked {
+            drop(self.asks.send(Ask::Commit));
+        }
+    }
+
+    async fn ending(turns: &mut mpsc::UnboundedReceiver<Result<Turn, GroupError>>) -> Result<(), GroupError> {
         let mut result = Ok(());
-        while let Some(turn) = self.turns.recv().await {
+        while let Some(turn) = turns.recv().await {
             result = result.and(turn.map(drop));
         }
         result
@@ -254,7 +258,7 @@ impl Worker {
     /// As dropping it, but waits until the others can take its shares.
     pub async fn leave(mut self) {
         drop(self.asks);
-        while self.turns.recv().await.is_some() {}
+        let _ = Self::ending(&mut self.turns).await;
     }
 }
 

@@ -22,7 +22,9 @@ const LEASES_PER_SNAPSHOT: u32 = 6;
 pub(super) enum Ask {
     Next,
     Resume(Vec<Cursor>),
-    Commit(oneshot::Sender<()>),
+    Commit,
+    /// It is answered once the earlier ones are carried out.
+    Flush(oneshot::Sender<()>),
 }
 
 /// How far the worker has come with a claim.
@@ -103,7 +105,7 @@ impl Seat {
         let mut result = self.serve().await;
         // The caller may have finished its batch while a record was on its way.
         while let Ok(ask) = self.asks.try_recv() {
-            if let Ask::Next | Ask::Commit(_) = ask {
+            if let Ask::Next | Ask::Commit = ask {
                 self.take_back();
             }
         }
@@ -150,10 +152,8 @@ impl Seat {
                     self.commit().await?;
                     self.is_wanted = true;
                 }
-                Some(Ask::Commit(done)) => {
-                    self.commit().await?;
-                    let _ = done.send(());
-                }
+                Some(Ask::Commit) => self.commit().await?,
+                Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(places)) => self.resume(places),
                 None => {}
             },

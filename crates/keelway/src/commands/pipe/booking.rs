@@ -40,7 +40,11 @@ impl Booking {
         };
         let mut feed = Feed::of_group(worker);
         let drained = self.drain(&mut feed, &mut session).await;
-        feed.end(drained).await
+        let ended = feed.end(drained).await;
+        if ended.as_ref().is_err_and(anyhow::Error::is::<Passing>) {
+            session.cancel().await;
+        }
+        ended
     }
 
     async fn drain(&mut self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {

@@ -55,6 +55,8 @@ pub struct Passing(String);
 
 pub struct Database {
     config: Config,
+    /// It always checks the server's certificate, so it is used only if the URL requires TLS.
+    tls: Option<MakeRustlsConnect>,
     /// Quoted.
     table: String,
     group: String,
@@ -63,20 +65,20 @@ pub struct Database {
 
 impl Database {
     pub fn new(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
-        let config = url
+        let config: Config = url
             .parse()
             .map_err(|why: Error| Exit::Usage.because(format_args!("--to: {:#}", anyhow!(why))))?;
         let parts = Vec::from_iter(table.split('.').map(|name| format!("\"{}\"", name.replace('"', "\"\""))));
-        Ok(Self { config, table: parts.join("."), group: group.to_string(), timeout })
+        let tls = (config.get_ssl_mode() == SslMode::Require).then(MakeRustlsConnect::with_native_certs);
+        let tls =
+            tls.transpose().map_err(|why| anyhow!("no root certificates: {why:?}"))?.map(|(tls, _)| tls);
+        Ok(Self { config, tls, table: parts.join("."), group: group.to_string(), timeout })
     }
 
-    /// Over TLS the server's certificate is always checked, so TLS is used only if the URL requires it.
     pub async fn connect(&self) -> Result<Session<'_>> {
         let mut task = JoinSet::new();
-        let client = if self.config.get_ssl_mode() == SslMode::Require {
-            let (tls, _) = MakeRustlsConnect::with_native_certs()
-                .map_err(|why| anyhow!("no root certificates: {why:?}"))?;
-            let (client, connection) = self.answer(self.config.connect(tls)).await?;
+        let client = if let Some(tls) = &self.tls {
+            let (client, connection) = self.answer(self.config.connect(tls.clone())).await?;
             task.spawn(connection);
             client
         } else {
@@ -92,7 +94,7 @@ impl Database {
 
     async fn answer<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T> {
         let answer = tokio::time::timeout(self.timeout, call).await;
-        answer.map_err(|_| Passing("no answer came in time".into()))?.map_err(|error| {
+        answer.map_err(|_| Passing("no answer came within --timeout".into()))?.map_err(|error| {
             let (can_pass, why) = (can_pass(&error), format!("{:#}", anyhow!(error)));
             if can_pass { Passing(why).into() } else { anyhow!("PostgreSQL: {why}") }
         })
@@ -131,6 +133,16 @@ impl Session<'_> {
 
     async fn is(&self, question: &str, values: Values<'_>) -> Result<bool> {
         Ok(self.database.answer(self.client.query_typed_one(question, values)).await?.try_get(0)?)
+    }
+
+    /// The server does not notice a closed socket while a statement waits for a lock, so each try would leave a
+    /// session there.
+    pub async fn cancel(self) {
+        let token = self.client.cancel_token();
+        let _ = match &self.database.tls {
+            Some(tls) => self.database.answer(token.cancel_query(tls.clone())).await,
+            None => self.database.answer(token.cancel_query(NoTls)).await,
+        };
     }
 
     async fn prepare(&mut self) -> Result<()> {

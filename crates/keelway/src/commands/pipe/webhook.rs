@@ -32,6 +32,10 @@ impl Webhook {
         Ok(Self { http, url, timeout, follow, body_bytes: BODY_BYTES })
     }
 
+    fn tries(&self) -> Tries {
+        Tries::new(self.follow, self.timeout)
+    }
+
     /// Posts all the lines in order, or as many as it gets through while the batch `is_owed`.
     pub async fn post(
         &mut self,
@@ -40,7 +44,8 @@ impl Webhook {
         stop: &CancellationToken,
         is_owed: impl Fn() -> bool,
     ) -> Result<()> {
-        let mut tries = Tries::new(self.follow, self.timeout);
+        // They count from the first failure, which may itself take the whole time-out.
+        let mut tries = None;
         while !lines.is_empty() && is_owed() {
             let body = lines.slice(..first_lines(&lines, self.body_bytes));
             let mut request =
@@ -53,13 +58,14 @@ impl Webhook {
                 Err(error) => {
                     // A URL may hold a secret.
                     let trouble = anyhow!("the webhook did not answer: {:#}", anyhow!(error.without_url()));
-                    super::pause(&mut tries, trouble, Duration::ZERO, stop).await?;
+                    super::pause(tries.get_or_insert_with(|| self.tries()), trouble, Duration::ZERO, stop)
+                        .await?;
                     continue;
                 }
             };
             let status = answer.status();
             if status.is_success() {
-                (lines, tries) = (lines.slice(body.len()..), Tries::new(self.follow, self.timeout));
+                (lines, tries) = (lines.slice(body.len()..), None);
             } else if status == StatusCode::PAYLOAD_TOO_LARGE && first_lines(&body, 0) < body.len() {
                 self.body_bytes = body.len() / 2;
             } else {
@@ -71,7 +77,7 @@ impl Webhook {
                     .get(header::RETRY_AFTER)
                     .and_then(|value| value.to_str().ok()?.parse().ok());
                 let asked = Duration::from_secs(seconds.unwrap_or(0)).min(LONGEST_ASKED);
-                super::pause(&mut tries, trouble, asked, stop).await?;
+                super::pause(tries.get_or_insert_with(|| self.tries()), trouble, asked, stop).await?;
             }
         }
         Ok(())

@@ -48,8 +48,11 @@ impl Workers {
 
     async fn leave(&self, id: &str) {
         let Some(seat) = self.all().remove(id) else { return };
-        if let Some(seat) = seat.lock().await.take() {
-            seat.worker.leave().await;
+        match seat.lock().await.take() {
+            // The call that said `done` may have ended before it asked for the next turn.
+            Some(Seat { worker, in_hand: None, .. }) => drop(worker.finish().await),
+            Some(seat) => seat.worker.leave().await,
+            None => {}
         }
     }
 
