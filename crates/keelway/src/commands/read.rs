@@ -2,12 +2,15 @@
 
 use super::feed::{Feed, Line};
 use crate::print::{self, Escaped, Out};
-use crate::{context::Context, exit::Exit, values};
+use crate::{context::Context, exit::Exit, signals, values};
 use anyhow::{Context as _, Result, ensure};
 use keelway_client::{Access, Read, Start};
 use keelway_format::{Entry, Seq};
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use tokio_util::sync::CancellationToken;
+
+const STDOUT: &str = "/dev/stdout";
 
 /// What to read, and where to keep the place.
 #[derive(clap::Args)]
@@ -92,12 +95,18 @@ impl Args {
         }
         let mut feed = self.source.open(context, self.to).await?;
         let has_cursor = self.source.cursor.is_some();
+        let mut stop = CancellationToken::new();
+        if let Some(file) = fs::metadata(STDOUT).ok().filter(|output| has_cursor && output.is_file()) {
+            end_torn_line(out, file.len())?;
+            stop = signals::defer()?;
+        }
         loop {
             if has_cursor {
                 // The place must not outlast the entries before it.
                 out.sync()?;
             }
-            let Some(batch) = print::unless_closed(feed.next()).await?? else { return feed.finish().await };
+            let next = stop.run_until_cancelled(print::unless_closed(feed.next())).await;
+            let Some(batch) = next.transpose()?.transpose()?.flatten() else { return feed.finish().await };
             ensure!(
                 !(has_cursor && out.is_piped()?),
                 Exit::Usage.because(
@@ -121,6 +130,21 @@ impl Args {
         }
         out.flush()
     }
+}
+
+/// A full disk or a crash may have cut an earlier run's last line short. Its entry is printed again, and must begin a
+/// line. The fragment stays, since it could as well be a whole line that an editor has saved with no end.
+fn end_torn_line(out: &mut Out, size: u64) -> Result<()> {
+    let mut last = *b"\n";
+    // Standard output itself is open only for writing, and its user may have no other right.
+    if let (1.., Ok(file)) = (size, fs::File::open(STDOUT)) {
+        file.read_at(&mut last, size - 1).context("cannot read the output's end")?;
+    }
+    if last != *b"\n" {
+        print::note("warning: the output's last line had no end, and may be only a part of an entry");
+        out.raw(b"\n")?;
+    }
+    Ok(())
 }
 
 fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool) -> Result<()> {

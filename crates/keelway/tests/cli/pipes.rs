@@ -14,6 +14,14 @@ fn a_cursor_passes_nothing_that_only_reached_a_pipe() {
 }
 
 #[test]
+fn a_resumed_read_begins_a_line_of_its_own() {
+    let shell = with_bids();
+    let read = "keelway read bids --raw --cursor place >> got";
+    shell.ok(&format!("{read} --to 99; printf 9 >> got; {read}; {read}"));
+    assert_eq!(shell.ok("tail -n 4 got"), "98\n9\n99\n100");
+}
+
+#[test]
 fn the_place_moves_only_when_the_command_succeeds() {
     let shell = with_bids();
     let pipe = |command: &str| format!("keelway pipe bids --cursor place --exec '{command}'");
