@@ -10,6 +10,8 @@ use keelway_protocol::{Access, Answer, Cursor, Question, Read, ReadError, Recove
 
 /// How many namespaces are looked at at once.
 pub(crate) const LOOKS_IN_FLIGHT: usize = 1024;
+/// Looks share one budget. Callers number their groups of reads from 0, and readers of apps have the upper half.
+const LOOKS_GROUP: u32 = u32::MAX / 2;
 /// The size of a namespace that did not answer. It is the largest number that JavaScript holds exactly.
 pub(crate) const ANY_SIZE: Seq = (1 << 53) - 1;
 
@@ -87,7 +89,12 @@ impl Client {
             Start::After(cursor) => cursor.seq.saturating_add(1),
             Start::Earliest | Start::Last | Start::Next => unreachable!("the start is fixed"),
         };
-        let one = Read { access: read.access.clone(), timeout: read.timeout, ..Read::new(read.ns) };
+        let one = Read {
+            access: read.access.clone(),
+            timeout: read.timeout,
+            group: Some(LOOKS_GROUP),
+            ..Read::new(read.ns)
+        };
         let mut reader = self.read(one.start(from).to(first)).await?;
         let batch = reader.next_batch().await.transpose()?;
         Ok((reader.head().clone(), batch.and_then(|batch| batch.entries.into_iter().next())))
