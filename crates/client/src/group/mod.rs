@@ -263,19 +263,14 @@ impl Worker {
 }
 
 impl Client {
-    /// Joins a group, which is created if need be. A follow waits out an outage, once it has reached a node.
+    /// Joins a group, which is created if need be. A follow waits out an outage.
     pub async fn join(&self, group: Group) -> Result<Worker, GroupError> {
         let mut tries = Tries::new(group.follow, self.timeout);
-        let mut opened = group.open(self).await;
-        if let Err(GroupError::Read(ReadError::Timeout(Doubt::Unreachable))) = opened {
-            tries.end();
-        }
         let (log, reader) = loop {
-            match opened {
+            match group.open(self).await {
                 Ok(both) => break both,
                 Err(error) => error.wait_out(&group, &mut tries).await?,
             }
-            opened = group.open(self).await;
         };
         let ((asks, asked), (gives, turns)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (id, seat) = (group.id(self), Seat::new(self.clone(), group, log, reader, asked, gives));
