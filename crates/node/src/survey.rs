@@ -7,7 +7,7 @@ use crate::peers::PROTOCOL;
 use crate::seats::{Seat, Seats};
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
-use keelway_format::{Charter, Member, Prefix, PublicKey};
+use keelway_format::{Charter, Directory, Member, Prefix, PublicKey};
 use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,6 +133,8 @@ pub struct Survey {
     /// None if it could not be read.
     pub roster: Option<Roster>,
     shared_names: BTreeSet<String>,
+    /// The size that the network gives its committees.
+    usual_members: usize,
 }
 
 /// A committee that cannot commit.
@@ -239,7 +241,14 @@ impl Survey {
             committees,
             roster,
             shared_names,
+            usual_members: 0,
         }
+    }
+
+    /// The same for a network whose directory is known.
+    pub fn of(nodes: Vec<Node>, directory: &Directory, roster: Option<Roster>) -> Self {
+        let usual_members = directory.genesis().settings.members.into();
+        Self { usual_members, ..Self::new(nodes, directory.charters(), roster) }
     }
 
     /// Adds a committee, unless a member or a charter has shown it already.
@@ -323,10 +332,19 @@ impl Survey {
         self.committees.iter().filter_map(waits).collect()
     }
 
+    /// Whether a committee has fewer seats than it should, as after a recovery onto few nodes. One that a namespace
+    /// has to itself may have asked for as few as three.
+    pub(crate) fn is_small(&self, prefix: &Prefix, committee: &Committee) -> bool {
+        let is_own = *prefix == Prefix::whole(*prefix.ids().start());
+        committee.members.len() < if is_own { self.usual_members.min(3) } else { self.usual_members }
+    }
+
     /// How many committees lack a member. An outgoing one counts, since quorums need that half until the move ends.
     pub fn degraded(&self) -> usize {
-        let lacks = |one: &&Committee| one.everyone().any(|member| self.is_gated(one, member).is_none());
-        self.committees.values().filter(lacks).count()
+        let lacks = |(prefix, one): &(&Prefix, &Committee)| {
+            self.is_small(prefix, one) || one.everyone().any(|member| self.is_gated(one, member).is_none())
+        };
+        self.committees.iter().filter(lacks).count()
     }
 
     /// The committees that have no quorum, or would have none without the `stopped` nodes, now or when a move ends.

@@ -4,7 +4,7 @@ use crate::survey::{self, Survey};
 use crate::{Http, roster};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_client::{Client, Options, Trust};
-use keelway_format::{Directory, PublicKey};
+use keelway_format::{Directory, NsId, PublicKey};
 use keelway_node::{Config, founding, keyfile, seats::Seats};
 use keelway_roster::{Ignored, Standing};
 use serde::Serialize;
@@ -63,7 +63,7 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
         match survey.await {
             Ok(survey) => {
                 findings.note("clock", clock(&survey, &http, node).await);
-                findings.note("peers", peers(&survey, node, timeout).await);
+                findings.note("peers", peers(&survey, directory.network(), node, timeout).await);
                 findings.note("committees", committees(&survey, node));
             }
             Err(error) => drop(findings.note::<()>("committees", Err(error))),
@@ -193,7 +193,7 @@ fn skew_from_most(mut others: Vec<Duration>) -> Option<Duration> {
 }
 
 /// Dials the peer ports of the running nodes that sit with this one, and its own.
-async fn peers(survey: &Survey, node: PublicKey, timeout: Duration) -> Result<((), String)> {
+async fn peers(survey: &Survey, network: NsId, node: PublicKey, timeout: Duration) -> Result<((), String)> {
     let roster = survey.roster.as_ref().context("the roster cannot be read")?;
     let shared = survey.committees.values().filter(|committee| committee.members.contains(&node));
     let mut keys: Vec<_> = shared.flat_map(|committee| committee.members.clone()).chain([node]).collect();
@@ -202,13 +202,14 @@ async fn peers(survey: &Survey, node: PublicKey, timeout: Duration) -> Result<((
     keys.retain(|key| survey.nodes.get(key).is_some_and(|node| node.seats.is_some()));
     let dial = async |key: &PublicKey| {
         let info = &roster.nodes.get(key)?.info;
-        let dialled = tokio::time::timeout(timeout, keelway_client::tcp::connect(&info.address, None)).await;
-        (!matches!(dialled, Ok(Ok(_)))).then(|| format!("{} ({})", info.name, info.address))
+        let dialled = tokio::time::timeout(timeout, keelway_node::check_peer(info, network)).await;
+        let why = dialled.context("no answer came in time").flatten().err()?;
+        Some(format!("{} at {} ({why})", info.name, info.address))
     };
     let closed: Vec<_> =
         futures::future::join_all(keys.iter().map(dial)).await.into_iter().flatten().collect();
     ensure!(closed.is_empty(), "cannot dial {}: check firewalls and peers.advertise", closed.join(", "));
-    Ok(((), format!("{} peer ports answer", keys.len())))
+    Ok(((), format!("{} nodes prove their keys at their peer ports", keys.len())))
 }
 
 fn committees(survey: &Survey, node: PublicKey) -> Result<((), String)> {

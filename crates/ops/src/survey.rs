@@ -64,7 +64,7 @@ pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Surve
         node.retired = listing.map_or(node.retired, |listing| listing.standing == Standing::Retired);
     }
     let directory = client.trust().directory().context("no node has been reached")?;
-    let mut survey = Survey::new(nodes, directory.charters(), roster);
+    let mut survey = Survey::of(nodes, &directory, roster);
     drop(directory);
     add_children(http, &mut survey).await;
     Ok(survey)
@@ -146,7 +146,7 @@ pub async fn put_to_trial(
         nodes.extend(visit(http, asked).await);
         let directory = client.trust().directory().context("no node has been reached")?;
         let earlier = survey.committees;
-        survey = Survey::new(nodes, directory.charters(), survey.roster);
+        survey = Survey::of(nodes, &directory, survey.roster);
         survey.follow(earlier);
         trials.retain(|prefix, _| survey.committees.get(prefix).is_some_and(Committee::is_on_trial));
     }

@@ -38,6 +38,31 @@ fn a_member_that_answers_and_stores_nothing_counts_toward_no_quorum() {
 }
 
 #[test]
+fn doctor_finds_something_else_at_a_peer_address() {
+    let shell = Shell::with_network(3);
+    let settings = keelway_node::Config::read(&shell.path("home/dev/node3/node.toml")).unwrap();
+    cut_off(&shell, "node3");
+    let squatter = std::net::TcpListener::bind(settings.address().unwrap()).unwrap();
+    let found = shell.exits(1, "keelway node doctor --timeout 3s --config home/dev/node1/node.toml").stdout;
+    assert!(found.contains("cannot dial node3"), "{found}");
+    drop(squatter);
+}
+
+#[test]
+fn a_committee_that_is_recovered_onto_one_node_lacks_members() {
+    let shell = Shell::with_network(3);
+    assert_eq!(shell.json(0, "keelway status")["degraded"], 0);
+    shell.ok("keelway node backup all.kwb --config home/dev/node1/node.toml");
+    kill(&shell, "node2");
+    kill(&shell, "node3");
+    shell.ok("cp home/dev/keys/steward.key home/keys
+              keelway recover plan all.kwb --lost node2,node3 --out plan --timeout 10s
+              keelway sign plan --key steward; keelway recover apply plan");
+    let status = shell.json(0, "keelway status");
+    assert_eq!(status["degraded"], status["committees"].as_array().unwrap().len());
+}
+
+#[test]
 fn a_member_with_no_room_for_data_counts_toward_no_quorum() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create room; mkdir small");

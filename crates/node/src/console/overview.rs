@@ -95,7 +95,7 @@ pub fn render(
     if let Some((nodes, directory)) =
         book.iter().map(answered).collect::<Option<_>>().zip(api.trust.directory())
     {
-        let mut survey = Survey::new(nodes, directory.charters(), None);
+        let mut survey = Survey::of(nodes, &directory, None);
         parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
         unseen.iter().for_each(|child| survey.add(child.clone()));
         overview["warnings"] = json!(survey.warnings());
@@ -116,7 +116,7 @@ fn committees(survey: &Survey) -> (Value, Value) {
             fault => committee.everyone().any(|member| fault.node() == Some(*member)),
         })
     };
-    let judge = |(prefix, committee)| match health(survey, committee, stalls.contains_key(prefix)) {
+    let judge = |(prefix, committee)| match health(survey, prefix, committee, stalls.contains_key(prefix)) {
         Health::Healthy if has_wrong_clock(prefix, committee) => (Health::WrongClock, prefix, committee),
         health => (health, prefix, committee),
     };
@@ -152,12 +152,14 @@ fn committees(survey: &Survey) -> (Value, Value) {
     (json!(counts), judged.iter().take(LISTED_COMMITTEES).map(describe).collect())
 }
 
-fn health(survey: &Survey, committee: &Committee, is_stalled: bool) -> Health {
+fn health(survey: &Survey, prefix: &Prefix, committee: &Committee, is_stalled: bool) -> Health {
     if is_stalled {
         Health::NoQuorum
     } else if survey.is_leaderless(committee) {
         Health::NoLeader
-    } else if committee.everyone().any(|member| survey.is_gated(committee, member) != Some(false)) {
+    } else if survey.is_small(prefix, committee)
+        || committee.everyone().any(|member| survey.is_gated(committee, member) != Some(false))
+    {
         Health::Degraded
     } else {
         Health::Healthy

@@ -126,6 +126,12 @@ impl Link {
     }
 }
 
+/// Fails unless `node` proves its key at its address. The caller needs no key that the network knows.
+pub async fn check_peer(node: &NodeInfo, network: NsId) -> Result<()> {
+    let stream = tcp::connect_in_turn(&node.address, None, 0).await?;
+    tls::Tls::new(&keelway_client::new_key(), network)?.connect(stream, node.key).await.map(drop)
+}
+
 impl Peers {
     pub fn new(key: &SecretKey, network: NsId, config: &Config, sockets: Arc<Sockets>) -> Result<Self> {
         Ok(Self {
