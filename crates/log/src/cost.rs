@@ -192,12 +192,16 @@ impl Policy {
         self.size.all_items
     }
 
+    /// Whether a revocation would take anything from this key. `falls` says that its grants would all fall.
+    pub fn can_lose(&self, key: &PublicKey, falls: bool) -> bool {
+        self.keys.table.get(key).is_some_and(|record| record.can_lose(falls))
+    }
+
     /// Whether this is a revocation that takes something from at least half of the keys that it lists.
     /// The grants in the log bound how many of these there can be.
     pub fn takes_rights_away(&self, action: &Action) -> bool {
         let Some(Change::Revoke { keys, grants }) = guard(action) else { return false };
-        let falls = *grants == Grants::Fall;
-        let loses = |key: &&PublicKey| self.keys.table.get(key).is_some_and(|record| record.can_lose(falls));
+        let loses = |key: &&PublicKey| self.can_lose(key, *grants == Grants::Fall);
         let mut losers: Vec<&PublicKey> = keys.iter().filter(loses).collect();
         losers.sort_unstable();
         losers.dedup();

@@ -7,7 +7,7 @@
 use crate::table::{Row, Table};
 use keelway_format::{Grants, PublicKey, Role, Seq};
 use smallvec::SmallVec;
-use std::num::NonZeroU64;
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 /// How many issuers' grants of one role a key can hold at once. It bounds the work of a check.
 pub const GRANTS_PER_ROLE: usize = 4;
@@ -63,7 +63,7 @@ struct Grant {
     at: Seq,
     issuer: Issuer,
     role: Role,
-    /// Whether its issuer has made it only by an invitation.
+    /// Whether an invitation made it.
     is_invited: bool,
 }
 
@@ -75,12 +75,20 @@ pub(crate) struct Record {
     trusted_until: Seq,
     /// Whether it was an owner before a rotation.
     pub former_owner: bool,
+    /// Whether this is a catalog that has given it a role in its app.
+    pub has_app_role: bool,
     grants: SmallVec<[Grant; 1]>,
 }
 
 impl Default for Record {
     fn default() -> Self {
-        Self { revoked_at: None, trusted_until: Seq::MAX, former_owner: false, grants: SmallVec::new() }
+        Self {
+            revoked_at: None,
+            trusted_until: Seq::MAX,
+            former_owner: false,
+            has_app_role: false,
+            grants: SmallVec::new(),
+        }
     }
 }
 
@@ -91,7 +99,7 @@ impl Record {
 
     /// Whether a revocation would take anything from this key. `falls` says that its grants would all fall.
     pub fn can_lose(&self, falls: bool) -> bool {
-        (self.former_owner || !self.grants.is_empty())
+        (self.former_owner || self.has_app_role || !self.grants.is_empty())
             && (self.revoked_at.is_none() || (falls && self.trusted_until > 0))
     }
 }
@@ -101,6 +109,8 @@ pub(crate) struct Keys {
     pub table: Table<Record>,
     /// Whether an invitation has ever made a grant.
     pub has_guests: bool,
+    /// The grants to guests that recorded nothing. They give no right, but lift a guest's limits while they stand.
+    freed: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
 }
 
 impl Keys {
@@ -117,6 +127,7 @@ impl Keys {
     pub fn writes_uninvited(&self, key: &PublicKey) -> bool {
         let lets = |grant: &Grant| !grant.is_invited && grant.role != Role::Reader && self.stands(grant);
         self.table.get(key).is_some_and(|record| record.grants.iter().any(lets))
+            || self.freed.get(key).is_some_and(|grants| grants.iter().any(lets))
     }
 
     /// The grants to this key that stand, oldest first.
@@ -146,17 +157,27 @@ impl Keys {
     pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq, is_invited: bool) {
         self.has_guests |= is_invited;
         let row = self.table.row(key);
-        let mut grants: SmallVec<[Grant; 1]> =
-            self.table[row].grants.iter().filter(|grant| self.stands(grant)).copied().collect();
-        let held = || grants.iter().filter(|grant| grant.role == role);
-        if held().count() < GRANTS_PER_ROLE && held().all(|grant| grant.issuer.row() != issuer.row()) {
-            grants.reserve_exact(1);
-            grants.push(Grant { at, issuer, role, is_invited });
+        let (grant, held) = (Grant { at, issuer, role, is_invited }, &self.table[row].grants);
+        if let Some(grants) = self.with(held, grant) {
             self.table[row].grants = grants;
-        } else if !is_invited {
-            let is_repeated = |grant: &&mut Grant| grant.role == role && grant.issuer.row() == issuer.row();
-            self.table[row].grants.iter_mut().filter(is_repeated).for_each(|grant| grant.is_invited = false);
+        } else if !is_invited
+            && held.iter().any(|held| held.is_invited && held.role == role)
+            && let Some(grants) = self.with(self.freed.get(key).map_or(&[], |grants| grants), grant)
+        {
+            self.freed.insert(*key, grants);
         }
+    }
+
+    /// The grants that stand and a new one, unless that records nothing beside them.
+    fn with(&self, grants: &[Grant], new: Grant) -> Option<SmallVec<[Grant; 1]>> {
+        let mut grants = SmallVec::from_iter(grants.iter().filter(|grant| self.stands(grant)).copied());
+        let held = || grants.iter().filter(|grant: &&Grant| grant.role == new.role);
+        if held().count() >= GRANTS_PER_ROLE || held().any(|grant| grant.issuer.row() == new.issuer.row()) {
+            return None;
+        }
+        grants.reserve_exact(1);
+        grants.push(new);
+        Some(grants)
     }
 
     pub fn revoke(&mut self, key: &PublicKey, grants: Grants, at: Seq) {

@@ -303,7 +303,13 @@ impl Policy {
             self.extends_after = self.extends_after.min(seq);
         }
         match change {
-            Change::AppGrant { .. } => self.is_catalog = true,
+            Change::AppGrant { keys, .. } => {
+                self.is_catalog = true;
+                for key in keys {
+                    let row = self.keys.table.row(key);
+                    self.keys.table[row].has_app_role = true;
+                }
+            }
             Change::Grant { keys, .. } | Change::GrantRoles { keys, .. } => {
                 let mut signers = write.signatures();
                 let issuer = match (signers.next(), signers.next()) {

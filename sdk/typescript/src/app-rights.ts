@@ -1,78 +1,195 @@
-/** An app's roles and bans, and the entries that bring them to one of its namespaces. */
+/**
+ * An app's roles and bans, and the changes that one of its namespaces lacks.
+ * `vectors/apps.json` holds it to the Rust client's answers.
+ */
 
-import type { Entry } from "./format/page.js";
-import { grantOf, settingsOf } from "./format/settings.js";
-import { type Change, LIMITS, type Role } from "./format/types.js";
+import { type Given, type History, least, RANK, type Revoked } from "./app-history.js";
+import { grantOf, inOrder } from "./format/settings.js";
+import { type Change, type Grants, LIMITS, type Role } from "./format/types.js";
 
-const changesOf = ({ write: { action } }: Entry): Change[] =>
-  action.kind === "data" ? [] : action.kind === "create" ? action.policy.changes : [action.change];
+/** One grant or ban, as a caller asks for it. A ban has no roles. */
+export interface Asked {
+  keys: Set<string>;
+  roles?: Role[];
+  grantsFall?: boolean;
+}
+
+/** A key, with the last entry whose grants by it may stand. */
+type Ban = [key: string, trusted: number];
 
 /** The keys of each kind, in lists that fit one entry. */
-function* inLists(all: [key: string, kind: string][]): Generator<[kind: string, keys: string[]]> {
+function* inLists<K>(all: [key: string, kind: K][]): Generator<[kind: K, keys: string[]]> {
   const kinds = new Map(all.map(([, kind]) => [kind, [] as string[]]));
   for (const [key, kind] of all) kinds.get(kind)!.push(key);
   for (const [kind, keys] of kinds)
-    while (keys.length > 0) yield [kind, keys.splice(0, LIMITS.keysPerChange)];
+    for (keys.sort(); keys.length > 0;) yield [kind, keys.splice(0, LIMITS.keysPerChange)];
 }
 
-export class Rights {
-  /** Every key that the catalog has revoked, and the last entry whose grants by that key stand. */
-  private readonly bans = new Map<string, number>();
-  private readonly roles = new Map<string, Role[]>();
-  /** Whether the app has ever had an inviter or an admin, and so its namespaces take its invitations. */
-  private invites = false;
+/** The keys that lose something go first and apart, since no quota or block stops such a list. */
+function revocations(lot: History, bans: Ban[]): Change[] {
+  const grantsOf = (seq: number): Grants =>
+    seq === 0 ? { kind: "fall" } : seq === Infinity ? { kind: "stand" } : { kind: "fall_after", seq };
+  const lists = (loses: boolean) =>
+    inLists(bans.filter(([key, seq]) => lot.canLose(key, seq === 0) === loses));
+  return [true, false]
+    .flatMap((loses) => [...lists(loses)].sort(([a], [b]) => a - b || 0))
+    .map(([trusted, keys]) => ({ kind: "revoke", keys, grants: grantsOf(trusted) }));
+}
 
-  constructor(
-    private readonly catalog: string,
-    policy: Entry[],
-  ) {
-    for (const change of policy.flatMap(changesOf)) {
-      if (change.kind !== "revoke") continue;
-      const { grants } = change;
-      const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
-      for (const key of change.keys) this.bans.set(key, Math.min(trusted, this.bans.get(key) ?? Infinity));
-    }
-    for (const entry of policy) for (const change of changesOf(entry)) this.takeGrant(entry, change);
+const tighten = (bans: Map<string, number>, [key, trusted]: Ban) =>
+  bans.set(key, Math.min(trusted, bans.get(key) ?? Infinity));
+
+export class Rights {
+  constructor(readonly catalog: History) {}
+
+  /** The ban of the first key that a grant names in vain. */
+  bars({ keys, roles }: Asked): number | undefined {
+    return roles && [...keys].sort().flatMap((key) => this.bans(key))[0]?.seq;
   }
 
-  private takeGrant({ seq, signer, write: { signers } }: Entry, change: Change): void {
-    if (change.kind !== "app_grant") return;
-    this.invites ||= change.roles.includes("inviter") || change.roles.includes("admin");
-    const isByOne = signers.kind === "key" || signers.shares.length === 1;
-    if (isByOne && (this.bans.get(signer) ?? Infinity) < seq) return;
-    for (const key of change.keys.filter((key) => !this.bans.has(key)))
-      this.roles.set(key, [...new Set([...(this.roles.get(key) ?? []), ...change.roles])].sort());
+  /** What `me` must add to the catalog. */
+  unrecorded(me: string, { keys, roles, grantsFall }: Asked): Change[] {
+    if (!roles) {
+      const [trusted, isOwner] = [grantsFall ? 0 : Infinity, this.catalog.rank(me) === RANK.owner];
+      const lacks = (key: string) => this.bans(key, isOwner).every((ban) => trusted < ban.trusted);
+      return revocations(
+        this.catalog,
+        [...keys].filter(lacks).map((key) => [key, trusted]),
+      );
+    }
+    const lacks = (key: string) =>
+      roles.some((role) => !this.standing(key).some((given) => given.role === role && given.issuer === me));
+    const lists = inLists([...keys].filter(lacks).map((key) => [key, roles]));
+    return [...lists].map(([roles, keys]) => ({ kind: "app_grant", roles, keys }));
+  }
+
+  /** What a namespace lacks that `me` has just listed. The catalog's owners become admins, so that bans reach it. */
+  missingToJoin(lot: History, me: string): Change[] {
+    const { threshold, keys } = this.catalog.owners;
+    const others = keys.filter((key) => threshold === 1 && lot.rank(me) === RANK.owner && !lot.isOwner(key));
+    return this.missing(lot, me, { keys: new Set(others), roles: ["admin"] });
   }
 
   /**
-   * The changes that a namespace with these policy entries lacks, in the order in which they must land.
-   * What it has had once is not given again, so that a repeat undoes no later change.
+   * The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
+   * that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
+   *
+   * After a revocation that makes grants fall, more may be missing.
    */
-  missing(policy: Entry[]): Change[] {
-    const [bans, roles] = [new Map(this.bans), new Map(this.roles)];
-    const { action } = policy[0]!.write;
-    let [owners, invites] = [action.kind === "create" ? action.policy.owners.keys : [], this.invites];
-    for (const change of policy.flatMap(changesOf)) {
-      if ("owners" in change) owners = change.owners.keys;
-      if (change.kind === "revoke")
-        for (const key of change.keys) [bans, roles].forEach((all) => all.delete(key));
-      if (change.kind === "grant" || change.kind === "grant_roles") {
-        const given = change.kind === "grant" ? [change.role] : change.roles;
-        for (const key of change.keys.filter((key) => roles.has(key)))
-          roles.set(
-            key,
-            roles.get(key)!.filter((role) => !given.includes(role)),
-          );
-      }
-      invites &&= settingsOf(change).app === undefined;
+  missing(lot: History, me: string, asked: Asked): Change[] {
+    const [{ catalog }, rank] = [this, lot.rank(me)];
+    const mayBan = ([key]: Ban) =>
+      rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
+    const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
+    const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
+    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan))))
+      if (mayBan(ban) || asked.grantsFall) tighten(bans, ban);
+    const allowed = new Map([...bans].filter(mayBan));
+
+    const copies = rank === RANK.owner || (rank === RANK.admin && catalog.isOwner(me));
+    const roles = new Map<string, Role[]>();
+    const give = (key: string, role: Role) => {
+      const lasts = ({ issuer }: Given) => issuer === undefined || issuer === me || lot.isOwner(issuer);
+      const isBarred = allowed.has(key) || lot.revoked.has(key) || this.bans(key).length > 0;
+      if (!isBarred && !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given)))
+        roles.set(key, inOrder([...(roles.get(key) ?? []), role]));
+    };
+    for (const key of copies ? catalog.appGiven.keys() : [])
+      for (const { role } of this.standing(key))
+        if (rank > RANK[role] && !this.hasHad(lot, me, key, role)) give(key, role);
+    for (const key of asked.keys) for (const role of asked.roles ?? []) give(key, role);
+
+    const invites = () => [...catalog.appGiven.values()].flat().some(({ role }) => RANK[role] > 0);
+    const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
+    const setting: Change = { kind: "set", settings: [{ kind: "app", value: catalog.entries[0]!.ns }] };
+    const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
+    return [
+      ...revocations(lot, [...allowed]),
+      ...[...grants].map(([names, keys]) => grantOf(names.split(",") as Role[], keys)),
+      ...(takesGuests ? [setting] : []),
+      ...revocations(
+        lot,
+        [...bans].filter((ban) => !mayBan(ban)),
+      ),
+    ];
+  }
+
+  /**
+   * The catalog's revocations of a key that ban it. Whoever copies one lends it its own rank. So an inviter's is no
+   * ban, and an admin's is none for an admin of the app, or where `needsOwner`.
+   */
+  private bans(key: string | undefined, needsOwner = false): Revoked[] {
+    const wasAdmin = (at: number) =>
+      this.catalog.appGiven.of(key).some(({ role, seq }) => role === "admin" && seq < at);
+    return this.catalog.revoked
+      .of(key)
+      .filter(
+        ({ rank, seq }) => rank === RANK.owner || (rank === RANK.admin && !needsOwner && !wasAdmin(seq)),
+      );
+  }
+
+  private hasFallen({ issuer, seq }: Given): boolean {
+    return least(this.bans(issuer)) < seq;
+  }
+
+  /** An owner makes itself an inviter only so that its invitations count, which ends with its ownership. */
+  private standing(key: string): Given[] {
+    const hasLapsed = ({ role, issuer }: Given) =>
+      role === "inviter" && issuer === key && !this.catalog.isOwner(key);
+    return this.catalog.appGiven.of(key).filter((given) => !this.hasFallen(given) && !hasLapsed(given));
+  }
+
+  /** Time stamps join the two logs' numbers. */
+  private missingBans(lot: History, asked: Asked): Ban[] {
+    const missing = new Map<string, number>();
+    const ban = (key: string, trusted: number) =>
+      lot.revoked.of(key).every((soFar) => trusted < soFar.trusted) && tighten(missing, [key, trusted]);
+    const inLot = (trusted: number) => {
+      if (trusted === 0 || trusted === Infinity) return trusted;
+      const until = this.catalog.entries.findLast(({ seq }) => seq <= trusted)!.time;
+      return lot.entries.findLast(({ time }) => time <= until)?.seq ?? 0;
+    };
+    for (const key of this.catalog.revoked.keys()) {
+      const bans = this.bans(key, lot.governors.has(key));
+      if (bans.length > 0) ban(key, inLot(least(bans)));
     }
-    for (const key of owners) bans.delete(key);
-    const missing: Change[] = [];
-    for (const [kind, keys] of inLists([...bans].map(([key, trusted]) => [key, trusted ? "stand" : "fall"])))
-      missing.push({ kind: "revoke", keys, grants: { kind: kind as "stand" | "fall" } });
-    for (const [names, keys] of inLists([...roles].map(([key, lacked]) => [key, lacked.join()])))
-      if (names) missing.push(grantOf(names.split(",") as Role[], keys));
-    if (invites) missing.push({ kind: "set", settings: [{ kind: "app", value: this.catalog }] });
-    return missing;
+    for (const key of asked.roles ? [] : asked.keys) ban(key, asked.grantsFall ? 0 : Infinity);
+    return [...missing];
+  }
+
+  /**
+   * The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
+   * the original. Only a revocation of its holder ends it, unless that copier's own grants are `falling`.
+   */
+  private *fallenCopies(lot: History, falling: Map<string, number>): Generator<Ban> {
+    for (const [key, all] of this.catalog.appGiven) {
+      if (lot.isOwner(key) || this.catalog.isOwner(key)) continue;
+      const isCovered = (fallen: Role) =>
+        this.standing(key).some(
+          ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
+        );
+      const isLastingCopy = (given: Given) =>
+        given.issuer !== undefined &&
+        (given.rank === RANK.owner || this.catalog.governors.has(given.issuer)) &&
+        given.seq <= (falling.get(given.issuer) ?? Infinity) &&
+        lot.stands(key, given);
+      const held = all.filter(
+        (given) =>
+          this.hasFallen(given) && !isCovered(given.role) && lot.given(key, given.role).some(isLastingCopy),
+      );
+      if (held.length > 0) yield [key, held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity];
+    }
+  }
+
+  /**
+   * A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
+   * hold if the app's own ban of the copier makes it fall.
+   */
+  private hasHad(lot: History, me: string, key: string, role: Role): boolean {
+    return lot
+      .given(key, role)
+      .some(
+        ({ rank, issuer }) => (rank === RANK.owner || issuer === me) && least(this.bans(issuer)) === Infinity,
+      );
   }
 }

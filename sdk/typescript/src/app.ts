@@ -6,17 +6,32 @@
  */
 
 import pLimit from "p-limit";
-import { Rights } from "./app-rights.js";
+import { History, RANK } from "./app-history.js";
+import { listedBy } from "./app-reader.js";
+import { type Asked, Rights } from "./app-rights.js";
 import type { Client } from "./client.js";
+import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
 import { inOrder } from "./format/settings.js";
-import { LIMITS, type Role } from "./format/types.js";
-import type { Signer } from "./format/write.js";
-import { invite, type Terms } from "./key.js";
-import { saved } from "./outcome.js";
+import type { Change, Role } from "./format/types.js";
+import { parseId, printId, type Signer } from "./format/write.js";
+import { checkPublic, invite, type Terms } from "./key.js";
+import { ReadError, saved, type Written } from "./outcome.js";
+import type { Reader } from "./reader.js";
 
 /** One policy may be tens of megabytes. */
 const IN_FLIGHT = 64;
+const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
+
+type Listing = Pick<Entry, "ns" | "signer" | "time">;
+
+function keysOf(given: string | string[]): Set<string> {
+  checkPublic([given].flat());
+  return new Set([given].flat().map(parseKey));
+}
+
+/** The last entry that has been trimmed, or 0, for a reader that has just begun at the earliest. */
+const trimmedOf = (reader: Reader): number => parseInt(reader.cursor().split(":")[1]!);
 
 /** One key's handle on an app. Each call is safe to repeat, and throws the first `WriteError` or `ReadError`. */
 export class App {
@@ -31,36 +46,48 @@ export class App {
   async create(name: string, { acceptEra }: { acceptEra?: number } = {}): Promise<string> {
     const { client, catalog, as } = this;
     const ns = await client.create(name, { ...as, acceptEra });
-    const list = async (id: string) =>
-      saved(await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id }));
-    const [first, trimmed] = await Promise.all([list(`catalog/${ns}`), this.trimmed()]);
-    for (let seq = first; seq <= trimmed;) seq = await list(`catalog/${ns}/after-${seq}`);
-    await this.complete(ns, await this.rights());
+    const [before, trimmed] = await Promise.all([this.history(catalog), this.trimmed()]);
+    // Another app lists this catalog, and its guests must not list namespaces here.
+    if (before.app && before.appGiven.size === 0) saved(await client.change(catalog, NO_GUESTS, as));
+    for (let id = `catalog/${ns}`; ;) {
+      const written = await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id });
+      const isTaken = written.outcome === "refused" && written.reason === "conflict";
+      if (!isTaken && saved(written) > trimmed) break;
+      id = `catalog/${ns}/after-${isTaken ? written.at : saved(written)}`;
+    }
+    // A ban that makes a role fall may look at the namespace before its copy has landed.
+    for (
+      let rights = await this.rights(), lastFall;
+      lastFall !== rights.catalog.lastFall;
+      rights = await this.rights()
+    ) {
+      ({ lastFall } = rights.catalog);
+      await this.complete(ns, (lot) => rights.missingToJoin(lot, as.key.public));
+    }
     return ns;
   }
 
   /** Gives keys one role or several in all the app's namespaces, later ones too. It takes an owner of the catalog. */
   async grant(keys: string | string[], { role = "writer" }: { role?: Role | Role[] } = {}): Promise<void> {
-    const [all, roles] = [[...new Set([keys].flat().map(parseKey))], inOrder([role].flat())];
-    do {
-      const keys = all.splice(0, LIMITS.keysPerChange);
-      saved(await this.client.change(this.catalog, { kind: "app_grant", roles, keys }, this.as));
-    } while (all.length > 0);
-    const rights = await this.rights();
-    await this.inEach((ns) => this.complete(ns, rights));
+    const asked = { keys: keysOf(keys), roles: inOrder([role].flat()) };
+    const recorded = await this.record(asked);
+    if (recorded) saved(recorded);
+    await this.inEach(asked);
   }
 
-  /** Bars keys from the catalog and all the app's namespaces, later ones too. */
+  /**
+   * Bars keys from the catalog and all the app's namespaces, later ones too.
+   * If listings may have been trimmed, it reaches the rest and then throws `trimmed`.
+   */
   async revoke(
     keys: string | string[],
     { grants = "stand" }: { grants?: "stand" | "fall" } = {},
   ): Promise<void> {
-    const revoke = (ns: string) => this.client.revoke(ns, keys, { ...this.as, grants: { kind: grants } });
-    saved(await revoke(this.catalog));
-    await this.inEach(async (ns) => {
-      const written = await revoke(ns);
-      if (written.outcome !== "refused" || written.reason !== "deleted") saved(written);
-    });
+    if (!["stand", "fall"].includes(grants)) throw new TypeError('`grants` is "stand" or "fall"');
+    const asked = { keys: keysOf(keys), grantsFall: grants === "fall" };
+    const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
+    if (recorded) saved(recorded);
+    if (trimmed > 0) throw new ReadError("trimmed", this.catalog, { floor: trimmed + 1 });
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
@@ -68,46 +95,91 @@ export class App {
     return invite(this.as.key, this.catalog, guest, { ...terms, app: true });
   }
 
-  /** The catalog's last entry that has been trimmed, or 0. */
+  private kept(ns: string): Promise<Reader> {
+    return this.client.read(ns, { ...this.as, from: "earliest" });
+  }
+
   private async trimmed(): Promise<number> {
-    const reader = await this.client.read(this.catalog, { ...this.as, from: "earliest" });
+    const reader = await this.kept(this.catalog);
     reader.close();
-    return parseInt(reader.cursor().split(":")[1]!);
+    return trimmedOf(reader);
+  }
+
+  private async history(ns: string): Promise<History> {
+    return new History(await this.client.policy(ns, this.as));
   }
 
   private async rights(): Promise<Rights> {
-    return new Rights(this.catalog, await this.client.policy(this.catalog, this.as));
+    return new Rights(await this.history(this.catalog));
   }
 
-  /** A namespace that fails holds up no other. */
-  private async inEach(work: (ns: string) => Promise<void>): Promise<void> {
-    const [listed, inTurn] = [new Set<string | undefined>(), pLimit(IN_FLIGHT)];
-    for await (const { text } of await this.client.read(this.catalog, { ...this.as, from: "earliest" }))
-      listed.add(listedBy(text));
-    const others = [...listed].filter((ns) => ns !== undefined).filter((ns) => ns !== this.catalog);
-    for (const result of await Promise.allSettled(others.map((ns) => inTurn(work, ns))))
-      if (result.status === "rejected") throw result.reason;
+  /** Puts a change in the catalog, unless it is there. */
+  private async record(asked: Asked): Promise<Written | undefined> {
+    if (asked.keys.size === 0 || asked.roles?.length === 0)
+      return { outcome: "refused", reason: "malformed" };
+    const [rights, me] = [await this.rights(), this.as.key.public];
+    const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
+    if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };
+    // The catalog would take its revocation of a guest, but that is no ban.
+    if (changes.length > 0 && rights.catalog.rank(me) === RANK.inviter)
+      return { outcome: "not_yet", reason: "not_entitled" };
+    return this.sendAll(this.catalog, changes);
   }
 
-  private async complete(ns: string, rights: Rights): Promise<void> {
-    if (ns === this.catalog) return;
-    for (const change of rights.missing(await this.client.policy(ns, this.as))) {
-      const written = await this.client.change(ns, change, this.as);
-      const refusal = written.outcome === "refused" && written.reason;
-      if (refusal === "deleted") return;
-      // A key has been revoked meanwhile, and the next round leaves it out.
-      if (refusal === "names_revoked_key") return this.complete(ns, rights);
-      saved(written);
+  /** The first that is not saved, or else the last. */
+  private async sendAll(ns: string, changes: Change[]): Promise<Written | undefined> {
+    let last;
+    for (const change of changes) {
+      last = await this.client.change(ns, change, this.as);
+      if (last.outcome !== "saved") break;
     }
+    return last;
   }
-}
 
-/** The namespace that a catalog's entry lists, if it lists one. */
-export function listedBy(text: string): string | undefined {
-  try {
-    const { ns } = JSON.parse(text) as { ns: unknown };
-    return typeof ns === "string" && /^[0-9a-f]{64}$/i.test(ns) ? ns.toLowerCase() : undefined;
-  } catch {
-    return undefined;
+  /** A namespace that fails holds up no other. Returns the catalog's last entry that has been trimmed, or 0. */
+  private async inEach(asked: Asked): Promise<number> {
+    const [rights, reader, me] = [await this.rights(), await this.kept(this.catalog), this.as.key.public];
+    const [trimmed, listings, inTurn] = [trimmedOf(reader), [] as Listing[], pLimit(IN_FLIGHT)];
+    for await (const entry of reader) {
+      const ns = listedBy(entry);
+      if (ns !== undefined) listings.push({ ns, signer: entry.signer, time: entry.time });
+    }
+    const apply = (listing: Listing) =>
+      this.complete(listing.ns, (lot) => {
+        const membership = listing.signer === me ? "full" : lot.membership(this.catalog, listing);
+        if (membership === "full") return rights.missing(lot, me, asked);
+        if (membership === "bans_only" && !asked.roles)
+          return rights.missing(lot, me, asked).filter(({ kind }) => kind === "revoke");
+        console.warn(`skipped ${listing.ns}, as none of its owners or admins listed it`);
+        return [];
+      });
+    for (const result of await Promise.allSettled(listings.map((listing) => inTurn(apply, listing))))
+      if (result.status === "rejected" && (result.reason as ReadError).code !== "no_namespace")
+        throw result.reason;
+    return trimmed;
+  }
+
+  private async complete(ns: string, missing: (lot: History) => Change[]): Promise<void> {
+    if (ns === this.catalog) return;
+    const lot = await this.history(ns);
+    const changes = lot.isDeleted ? [] : missing(lot);
+    // What else is missing depends on which grants fall.
+    const felling = changes.findIndex((change) => change.kind === "revoke" && change.grants.kind !== "stand");
+    if (felling >= 0) changes.length = felling + 1;
+    const setting = changes.findIndex(({ kind }) => kind === "set");
+    if (setting >= 0 && (await this.isCatalog(ns))) changes[setting] = NO_GUESTS;
+    const written = await this.sendAll(ns, changes);
+    const refusal = written?.outcome === "refused" && written.reason;
+    if (!written || refusal === "deleted") return;
+    // A key has been revoked meanwhile, and the next round leaves it out.
+    if (refusal !== "names_revoked_key") saved(written);
+    if (refusal || felling >= 0) return this.complete(ns, missing);
+  }
+
+  /** Whether its first data is a creation's listing. Nothing in a policy need show that. */
+  private async isCatalog(ns: string): Promise<boolean> {
+    for await (const entry of await this.kept(ns))
+      if (entry.kind === "data") return entry.id === printId(parseId(`catalog/${listedBy(entry)}`, 0));
+    return false;
   }
 }

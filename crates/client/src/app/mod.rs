@@ -6,30 +6,31 @@
 //! A creation lists its namespace and then reads the rights. A change of rights goes into the catalog and then reads
 //! the list. The catalog orders the two, so whichever comes second sees the other, and no namespace is missed.
 
+mod history;
+mod listing;
 mod rights;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
-pub use sweep::AppChange;
+pub use listing::Listing;
+pub use rights::AppChange;
+pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;
-use keelway_format::{Action, Change, Entry, Invitation, NsId, PublicKey, Refusal, SecretKey, Seq, Time};
+use history::History;
+use keelway_format::{
+    Action, Body, Certified, Change, Entry, FirstPolicy, Hash, Head, Invitation, NotYet, NsId, PublicKey,
+    Refusal, SecretKey, Seq, Setting, Signature, Signers, Time, Write, WriteId,
+};
 use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start, Written};
 use rights::Rights;
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tokio::sync::{Mutex, OnceCell, Semaphore};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use tokio::sync::{Mutex, Semaphore};
 
 /// One policy may be tens of megabytes.
 const POLICIES_IN_FLIGHT: usize = 64;
-
-/// The payload of a catalog's entry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Listing {
-    pub ns: NsId,
-    pub name: String,
-    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
-    pub seq: Option<Seq>,
-}
 
 /// The first step that failed, and its namespace. It is safe to repeat the whole call.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -41,11 +42,20 @@ pub enum AppError {
 }
 
 impl AppError {
-    /// As the outcome of the write that it stopped. A read that timed out leaves that unknown.
+    /// As the outcome of the write that it stopped. A read that timed out leaves that unknown, and whoever may not
+    /// read a policy may not change it.
     pub fn written(self) -> Result<Written, ReadError> {
         match self {
             Self::Write(_, written) => Ok(*written),
             Self::Read(_, ReadError::Timeout(why)) => Ok(Written::bare(Outcome::Unknown(why))),
+            Self::Read(_, ReadError::NotReader) => Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled))),
+            Self::Read(_, ReadError::NotFound) => Ok(Written::bare(Outcome::NotYet(NotYet::NoNamespace))),
+            Self::Read(_, ReadError::Frozen { era }) => {
+                Ok(Written::bare(Outcome::NotYet(NotYet::Frozen { era })))
+            }
+            Self::Read(_, ReadError::Deleted { at }) => {
+                Ok(Written::bare(Outcome::Refused(Refusal::Deleted { at })))
+            }
             Self::Read(_, error) => Err(error),
         }
     }
@@ -55,16 +65,44 @@ fn saved(ns: NsId, written: Written) -> Result<Seq, AppError> {
     written.saved().map_err(|_| AppError::Write(ns, written.into()))
 }
 
+/// A read that calls which run together share. Each gets the answer of one that began after it asked.
+#[derive(Debug)]
+struct Shared<T> {
+    begun: AtomicU64,
+    last: Mutex<Option<(u64, Result<T, AppError>)>>,
+}
+
+impl<T: Clone> Shared<T> {
+    fn new() -> Self {
+        Self { begun: AtomicU64::new(0), last: Mutex::new(None) }
+    }
+
+    /// `read` is given the answer before.
+    async fn get<F: Future<Output = Result<T, AppError>>>(
+        &self,
+        read: impl FnOnce(Option<T>) -> F,
+    ) -> Result<T, AppError> {
+        let asked = self.begun.load(SeqCst);
+        let mut last = self.last.lock().await;
+        match last.clone() {
+            Some((number, answer)) if number >= asked => answer,
+            before => {
+                let number = self.begun.fetch_add(1, SeqCst);
+                last.insert((number, read(before.and_then(|(_, answer)| answer.ok())).await)).1.clone()
+            }
+        }
+    }
+}
+
 /// One key's handle on an app.
 #[derive(Debug)]
 pub struct App {
     client: Client,
     catalog: NsId,
     key: Arc<SecretKey>,
-    /// The catalog's last entry that has been trimmed, or 0.
-    trimmed: OnceCell<Seq>,
-    /// Creations that run together share a read.
-    rights: Mutex<Arc<Rights>>,
+    trimmed: Shared<Seq>,
+    /// With the hash of the policy entries that they come from.
+    rights: Shared<(Hash, Arc<Rights>)>,
     policies: Semaphore,
 }
 
@@ -73,7 +111,7 @@ impl Client {
     pub fn app(&self, catalog: NsId, key: &SecretKey) -> App {
         let (client, key, policies) =
             (self.clone(), Arc::new(key.clone()), Semaphore::new(POLICIES_IN_FLIGHT));
-        App { client, catalog, key, trimmed: OnceCell::new(), rights: Mutex::default(), policies }
+        App { client, catalog, key, trimmed: Shared::new(), rights: Shared::new(), policies }
     }
 }
 
@@ -87,7 +125,8 @@ impl App {
     pub async fn create(&self, name: &str) -> Result<NsId, AppError> {
         let (ns, created) = self.client.create(&self.key, name);
         saved(ns, created.await)?;
-        self.copy_rights(ns, self.list(ns, name).await?).await.map(|_| ns)
+        self.list(ns, name).await?;
+        self.copy_rights(ns, 2).await.map(|_| ns)
     }
 
     /// Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin.
@@ -96,91 +135,112 @@ impl App {
     }
 
     /// Lists a namespace once, however often this is called, and again if that listing has been trimmed.
-    pub async fn list(&self, ns: NsId, name: &str) -> Result<Seq, AppError> {
-        let payload =
-            serde_json::to_vec(&Listing { ns, name: name.into(), seq: None }).expect("a listing is JSON");
-        let (draft, mut last) = (Draft::shared(self.catalog, self.key.clone(), Action::data(payload)), None);
-        while let Some(id) = self.listing_id(ns, last).await? {
-            last = Some(saved(self.catalog, self.client.send(draft.clone().id(id)).await)?);
+    /// A key that may not read the app's bans lists nothing.
+    pub async fn list(&self, ns: NsId, name: &str) -> Result<(), AppError> {
+        let (rights, trimmed) = futures::try_join!(self.rights(), self.trimmed())?;
+        // Another app lists this catalog, and its guests must not list namespaces here.
+        if rights.catalog.policy.app().is_some() {
+            let no_guests = self.draft(self.catalog, Change::set([Setting::App(None)]));
+            saved(self.catalog, self.client.send(no_guests).await)?;
         }
-        Ok(last.expect("a namespace's first listing has an ID"))
+        let draft = Draft::shared(self.catalog, self.key.clone(), Action::data(Listing::payload(ns, name)));
+        let mut last = None;
+        loop {
+            let written = self.client.send(draft.clone().id(Self::listing_id(ns, last))).await;
+            match written.outcome {
+                Outcome::Refused(Refusal::Conflict { at }) => last = Some(at),
+                Outcome::Saved(at) if at <= trimmed => last = Some(at),
+                _ => return saved(self.catalog, written).map(drop),
+            }
+        }
     }
 
-    /// The name under which a namespace is listed, after its listing at `last`. None unless that has been trimmed.
-    pub async fn listing_id(&self, ns: NsId, last: Option<Seq>) -> Result<Option<String>, AppError> {
-        let Some(last) = last else { return Ok(Some(format!("catalog/{ns}"))) };
-        let find = async || match self.client.read(self.listings()).await {
-            Ok(mut reader) => Ok(reader.cursor().seq),
-            // A key that may only write cannot learn it.
-            Err(ReadError::NotReader) => Ok(0),
-            Err(error) => Err(AppError::Read(self.catalog, error)),
+    /// The name under which a namespace is listed, once the entry at `last` has used up the name before.
+    pub fn listing_id(ns: NsId, last: Option<Seq>) -> String {
+        last.map_or_else(|| format!("catalog/{ns}"), |last| format!("catalog/{ns}/after-{last}"))
+    }
+
+    /// The catalog's last entry that has been trimmed, or 0.
+    pub async fn trimmed(&self) -> Result<Seq, AppError> {
+        let read = |_| async {
+            let reader = self.client.read(self.kept(self.catalog)).await;
+            reader.map(|mut reader| reader.cursor().seq).map_err(|error| AppError::Read(self.catalog, error))
         };
-        Ok((last <= *self.trimmed.get_or_try_init(find).await?).then(|| format!("catalog/{ns}/after-{last}")))
+        self.trimmed.get(read).await
     }
 
-    /// Gives the app's bans and roles to this key's namespace, which the catalog lists at `listed_at`.
-    /// Returns its next number if it is new, and so has no other entries.
-    pub async fn copy_rights(&self, ns: NsId, listed_at: Seq) -> Result<Seq, AppError> {
-        let (rights, mut next) = (self.rights(listed_at).await?, 2);
-        for change in rights.missing(&[self.key.public()], &[]).into_iter().filter(|_| ns != self.catalog) {
+    /// Gives the app's bans and roles to a namespace that this key has listed, and makes the catalog's other owners
+    /// its admins. If it is new, `next` is its next number, and the one after these entries is returned.
+    pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
+        let (mut rights, me) = (self.rights().await?, self.key.public());
+        let changes = rights.missing_to_join(&self.new_history(), &me);
+        if changes.is_empty() || ns == self.catalog {
+            return Ok(next);
+        }
+        let mut is_whole = true;
+        for change in changes {
             let written = self.client.send(self.draft(ns, change).expect_seq(next)).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
                 written.outcome
             {
-                return self.complete(ns, &rights).await.map(|()| next);
+                is_whole = false;
+                break;
             }
             next = saved(ns, written)? + 1;
         }
-        Ok(next)
-    }
-
-    /// Whether a namespace that the catalog lists at `listed_at` has all the app's bans and roles.
-    pub async fn has_rights(&self, ns: NsId, listed_at: Seq) -> Result<bool, AppError> {
-        Ok(self.missing(ns, &*self.rights(listed_at).await?).await?.is_empty())
-    }
-
-    /// Gives a namespace with any history the rights that it lacks.
-    async fn complete(&self, ns: NsId, rights: &Rights) -> Result<(), AppError> {
-        // Each further round is for a key that was revoked during the last, and leaves that key out.
-        'round: loop {
-            for change in self.missing(ns, rights).await? {
-                let written = self.client.send(self.draft(ns, change)).await;
-                if let Outcome::Refused(Refusal::NamesRevokedKey { .. }) = written.outcome {
-                    continue 'round;
+        // A ban that makes a role fall may have looked at the namespace before its copy landed.
+        loop {
+            if !is_whole {
+                let sweep = Sweep { app: self, asked: &AppChange::default(), rights: rights.clone() };
+                if let Swept::Written(written) = sweep.complete(ns, None).await? {
+                    saved(ns, *written)?;
                 }
-                saved(ns, written)?;
             }
-            return Ok(());
+            let now = self.rights().await?;
+            if now.catalog.last_fall == rights.catalog.last_fall {
+                return Ok(next);
+            }
+            (rights, is_whole) = (now, false);
         }
     }
 
-    async fn missing(&self, ns: NsId, rights: &Rights) -> Result<Vec<Change>, AppError> {
-        if ns == self.catalog || rights.missing(&[], &[]).is_empty() {
-            return Ok(Vec::new());
-        }
-        let _turn = self.policies.acquire().await;
-        let entries = self.policy(ns).await?.entries;
-        let names_owners =
-            |entry: &&Entry| matches!(entry.write.body.action.kind(), "create" | "set_owners" | "recover");
-        let owners = entries.iter().rfind(names_owners).map(|entry| entry.write.body.action.keys());
-        Ok(rights.missing(owners.unwrap_or_default(), &entries))
+    /// Whether [`App::copy_rights`] has nothing left to do.
+    pub async fn has_rights(&self, ns: NsId) -> Result<bool, AppError> {
+        let (rights, (lot, _), me) = (self.rights().await?, self.history(ns).await?, self.key.public());
+        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me).is_empty())
     }
 
-    /// As of the catalog's entry `since`, or later.
-    async fn rights(&self, since: Seq) -> Result<Arc<Rights>, AppError> {
-        let mut known = self.rights.lock().await;
-        if known.size < since {
-            *known = Arc::new(Rights::new(&self.policy(self.catalog).await?));
-        }
-        Ok(known.clone())
+    /// As of now, or later.
+    async fn rights(&self) -> Result<Arc<Rights>, AppError> {
+        let read = |known: Option<(Hash, Arc<Rights>)>| async {
+            if let Some(known) = known {
+                let head = self.client.head(self.catalog, Access::Key(self.key.clone())).await;
+                if head.map_err(|error| AppError::Read(self.catalog, error))?.item.policy_hash == known.0 {
+                    return Ok(known);
+                }
+            }
+            let (catalog, head) = self.history(self.catalog).await?;
+            Ok((head.item.policy_hash, Arc::new(Rights { catalog })))
+        };
+        Ok(self.rights.get(read).await?.1)
     }
 
-    async fn policy(&self, ns: NsId) -> Result<keelway_format::PolicyPage, AppError> {
-        self.client.policy(ns, Access::Key(self.key.clone())).await.map_err(|error| AppError::Read(ns, error))
+    async fn history(&self, ns: NsId) -> Result<(History, Certified<Head>), AppError> {
+        let page = self.client.policy(ns, Access::Key(self.key.clone())).await;
+        page.and_then(|page| Ok((History::new(page.entries).ok_or(ReadError::NotFound)?, page.head)))
+            .map_err(|error| AppError::Read(ns, error))
     }
 
-    fn listings(&self) -> Read {
-        Read::new(self.catalog).key(&self.key).start(Start::Earliest)
+    /// That of any namespace which this key has just created.
+    fn new_history(&self) -> History {
+        let first = FirstPolicy::plain(self.client.network(), self.key.public(), "");
+        let body = Body::new(first.id(), WriteId::from_text("", Time(0)), Action::Create(first.into()));
+        let write = Write { body, signers: Signers::Key(self.key.public(), Signature([0; 64])) };
+        History::new(vec![Entry { seq: 1, time: Time(u64::MAX), write }]).expect("it has a first policy")
+    }
+
+    fn kept(&self, ns: NsId) -> Read {
+        Read::new(ns).key(&self.key).start(Start::Earliest)
     }
 
     fn draft(&self, ns: NsId, change: Change) -> Draft {

@@ -1,86 +1,253 @@
-//! An app's roles and bans, and the entries that bring them to one of its namespaces.
+//! An app's roles and bans, and the changes that one of its namespaces lacks. It is pure, and
+//! `vectors/apps.json` holds the TypeScript client to the same answers.
 
-use keelway_format::{Change, Entry, Grants, NsId, PolicyPage, PublicKey, Role, Seq, Setting, limits};
+use super::history::{Given, History, Rank, Revoked};
+use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, limits};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// What a catalog's policy entries say of its app.
-#[derive(Debug, Default)]
+/// The grants of a key that is trusted until this time all stand.
+const FOR_EVER: Time = Time(u64::MAX);
+
+/// One grant or ban, as a caller asks for it.
+#[derive(Clone, Debug, Default)]
+pub struct AppChange {
+    pub(super) keys: BTreeSet<PublicKey>,
+    /// None for a ban.
+    pub(super) roles: Option<BTreeSet<Role>>,
+    pub(super) grants_fall: bool,
+}
+
+impl AppChange {
+    pub fn grant(keys: &[PublicKey], roles: &[Role]) -> Self {
+        Self { roles: Some(roles.iter().copied().collect()), ..Self::revoke(keys, false) }
+    }
+
+    /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
+    pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
+        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall }
+    }
+
+    pub fn is_revocation(&self) -> bool {
+        self.roles.is_none()
+    }
+
+    fn banned(&self) -> impl Iterator<Item = &PublicKey> {
+        self.keys.iter().filter(|_| self.is_revocation())
+    }
+
+    fn granted(&self) -> impl Iterator<Item = (&PublicKey, Role)> {
+        self.keys.iter().flat_map(|key| self.roles.iter().flatten().map(move |role| (key, *role)))
+    }
+
+    /// The last entry that made this change in a namespace. A grant has none if all its keys are revoked there.
+    pub(super) fn made_at(&self, lot: &History) -> Option<Seq> {
+        let granted = self.granted().filter(|(key, _)| !lot.revoked.contains_key(key));
+        let grants = granted.flat_map(|(key, role)| lot.given(key, role).map(|given| given.seq));
+        self.banned().flat_map(|key| lot.revocations(key).map(|one| one.seq)).chain(grants).max()
+    }
+}
+
+/// What a catalog's policy says of its app.
+#[derive(Debug)]
 pub(super) struct Rights {
-    catalog: NsId,
-    /// The catalog's size when they were read.
-    pub size: Seq,
-    /// Every key that the catalog has revoked, and the last entry whose grants by that key stand.
-    bans: BTreeMap<PublicKey, Seq>,
-    roles: BTreeMap<PublicKey, BTreeSet<Role>>,
-    /// Whether the app has ever had an inviter or an admin, and so its namespaces take its invitations.
-    invites: bool,
-}
-
-pub(super) fn may_invite(roles: &[Role]) -> bool {
-    roles.iter().any(|role| *role >= Role::Inviter)
-}
-
-fn changes(entries: &[Entry]) -> impl Iterator<Item = (&Entry, &Change)> {
-    entries
-        .iter()
-        .flat_map(|entry| entry.write.body.action.changes().iter().map(move |change| (entry, change)))
+    pub catalog: History,
 }
 
 impl Rights {
-    pub fn new(PolicyPage { entries, head, .. }: &PolicyPage) -> Self {
-        let mut rights = Self { catalog: head.item.ns, size: head.item.size, ..Self::default() };
-        for (_, change) in changes(entries) {
-            let Change::Revoke { keys, grants } = change else { continue };
-            let trusted = match *grants {
-                Grants::Stand => Seq::MAX,
-                Grants::Fall => 0,
-                Grants::FallAfter(seq) => seq,
-            };
-            for key in keys {
-                let until = rights.bans.entry(*key).or_insert(trusted);
-                *until = trusted.min(*until);
-            }
-        }
-        for (entry, change) in changes(entries) {
-            let Change::AppGrant { roles, keys } = change else { continue };
-            rights.invites |= may_invite(roles);
-            let signers = Vec::from_iter(entry.write.signatures());
-            if matches!(signers[..], [(issuer, _)] if rights.bans.get(&issuer).is_some_and(|until| *until < entry.seq))
-            {
-                continue;
-            }
-            for key in keys.iter().filter(|key| !rights.bans.contains_key(key)) {
-                rights.roles.entry(*key).or_default().extend(roles);
-            }
-        }
-        rights
+    fn all_given(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
+        self.catalog.app_given.get(key).into_iter().flatten()
     }
 
-    /// The changes that a namespace with these owners and policy entries lacks, in the order in which they must land.
-    /// What it has had once is not given again, so that a repeat undoes no later change.
-    pub fn missing(&self, owners: &[PublicKey], entries: &[Entry]) -> Vec<Change> {
-        let (mut bans, mut roles, mut invites) = (self.bans.clone(), self.roles.clone(), self.invites);
-        bans.retain(|key, _| !owners.contains(key));
-        for (_, change) in changes(entries) {
-            for key in change.listed_keys() {
-                if matches!(change, Change::Revoke { .. }) {
-                    bans.remove(key);
-                    roles.remove(key);
-                } else if let Some(lacked) = roles.get_mut(key) {
-                    lacked.retain(|role| !change.roles().contains(role));
-                }
-            }
-            invites &= !change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
-        }
-        let bans = in_lists(bans.into_iter().map(|(key, until)| (key, until == 0)));
-        let roles = in_lists(roles.into_iter().filter(|(_, roles)| !roles.is_empty()));
-        let bans = bans.map(|(falls, keys)| Change::Revoke {
-            keys,
-            grants: if falls { Grants::Fall } else { Grants::Stand },
-        });
-        let grants = roles.map(|(roles, keys)| Change::grant(roles, keys));
-        bans.chain(grants).chain(invites.then(|| Change::set([Setting::App(Some(self.catalog))]))).collect()
+    /// The catalog's revocations of a key that ban it. Whoever copies one lends it its own rank. So an inviter's is no
+    /// ban, and an admin's is none for an admin of the app, or where `needs_owner`.
+    fn bans(&self, key: &PublicKey, needs_owner: bool) -> impl Iterator<Item = &Revoked> {
+        let was_admin = |seq| self.all_given(key).any(|given| given.role == Role::Admin && given.seq < seq);
+        self.catalog.revocations(key).filter(move |ban| {
+            ban.rank == Rank::Owner || (ban.rank == Rank::Admin && !needs_owner && !was_admin(ban.seq))
+        })
     }
+
+    /// If a key is banned, the catalog's last entry whose grants by that key stand.
+    fn trusted(&self, key: &PublicKey, needs_owner: bool) -> Option<Seq> {
+        self.bans(key, needs_owner).map(|ban| ban.trusted).min()
+    }
+
+    fn has_fallen(&self, given: &Given) -> bool {
+        given.issuer.and_then(|issuer| self.trusted(&issuer, false)).is_some_and(|until| until < given.seq)
+    }
+
+    /// An owner makes itself an inviter only so that its invitations count, which ends with its ownership.
+    fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
+        let has_lapsed = |given: &Given| {
+            given.role == Role::Inviter && given.issuer == Some(*key) && !self.catalog.policy.is_owner(key)
+        };
+        self.all_given(key).filter(move |given| !self.has_fallen(given) && !has_lapsed(given))
+    }
+
+    /// The ban of the first key that a grant names in vain.
+    pub fn bars(&self, asked: &AppChange) -> Option<Seq> {
+        asked.granted().find_map(|(key, _)| self.bans(key, false).next()).map(|ban| ban.seq)
+    }
+
+    /// What `me` must add to the catalog.
+    pub fn unrecorded(&self, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
+        let Some(roles) = &asked.roles else {
+            let trusted = if asked.grants_fall { 0 } else { Seq::MAX };
+            let is_owner = self.catalog.rank(me) == Rank::Owner;
+            let keys = asked
+                .keys
+                .iter()
+                .filter(|key| self.trusted(key, is_owner).is_none_or(|so_far| trusted < so_far));
+            return revocations(&self.catalog, keys.map(|key| (*key, trusted)));
+        };
+        let lacks =
+            |key, role| !self.standing(key).any(|given| given.role == role && given.issuer == Some(*me));
+        let keys = asked.keys.iter().filter(|key| roles.iter().any(|role| lacks(key, *role)));
+        let record = |((), keys)| Change::AppGrant { roles: roles.iter().copied().collect(), keys };
+        in_lists(keys.map(|key| (*key, ()))).map(record).collect()
+    }
+
+    /// The catalog's last entry that records this change.
+    pub fn recorded_at(&self, asked: &AppChange) -> Option<Seq> {
+        if asked.is_revocation() {
+            return asked.made_at(&self.catalog);
+        }
+        let given =
+            asked.granted().flat_map(|(key, role)| self.standing(key).filter(move |one| one.role == role));
+        given.map(|given| given.seq).max()
+    }
+
+    /// What a namespace of `me` needs so that later bans reach it.
+    fn oversight(&self, lot: &History, me: &PublicKey) -> AppChange {
+        let owners = self.catalog.policy.owners();
+        let is_due = owners.threshold == 1 && lot.rank(me) == Rank::Owner;
+        let others = owners.keys.iter().filter(|key| is_due && !lot.policy.is_owner(key));
+        AppChange::grant(&Vec::from_iter(others.copied()), &[Role::Admin])
+    }
+
+    /// What a namespace lacks that `me` has just listed.
+    pub fn missing_to_join(&self, lot: &History, me: &PublicKey) -> Vec<Change> {
+        self.missing(lot, me, &self.oversight(lot, me))
+    }
+
+    /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
+    /// that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
+    ///
+    /// After a revocation that makes grants fall, more may be missing.
+    pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
+        let rank = lot.rank(me);
+        let may_ban = |key: &PublicKey| match rank {
+            Rank::Owner => !lot.policy.is_owner(key),
+            _ => rank == Rank::Admin && !lot.governors.contains(key),
+        };
+        let is_asked = |key: &PublicKey| asked.is_revocation() && asked.keys.contains(key);
+        let mut bans = self.missing_bans(lot, asked);
+        bans.retain(|key, _| may_ban(key) || is_asked(key));
+        // The copies that those keys made will fall with them.
+        let falling = BTreeMap::from_iter(bans.clone().into_iter().filter(|(key, _)| may_ban(key)));
+        for (key, trusted) in
+            self.fallen_copies(lot, &falling).filter(|(key, _)| may_ban(key) || asked.grants_fall)
+        {
+            bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
+        }
+        let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
+        let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));
+
+        let copies = rank == Rank::Owner || (rank == Rank::Admin && self.catalog.policy.is_owner(me));
+        let mut roles = BTreeMap::<PublicKey, BTreeSet<Role>>::new();
+        let keys = self.catalog.app_given.keys().filter(|_| copies);
+        let of_app = keys.flat_map(|key| self.standing(key).map(move |given| (key, given.role)));
+        let of_app =
+            of_app.filter(|(key, role)| rank > Rank::from(*role) && !self.has_had(lot, me, key, *role));
+        for (key, role) in of_app.chain(asked.granted()) {
+            let lasts = |given: &Given| {
+                given.issuer.is_none_or(|issuer| issuer == *me || lot.policy.is_owner(&issuer))
+            };
+            let is_barred =
+                barred.contains(key) || lot.revoked.contains_key(key) || self.trusted(key, false).is_some();
+            if !is_barred && !lot.given(key, role).any(|given| lasts(given) && lot.stands(key, given)) {
+                roles.entry(*key).or_default().insert(role);
+            }
+        }
+
+        let invites = || self.catalog.app_given.values().flatten().any(|given| given.role >= Role::Inviter);
+        let takes_guests = copies && !lot.names_app && lot.app_given.is_empty() && invites();
+        let mut changes = revocations(lot, allowed.into_iter());
+        changes.extend(in_lists(roles.into_iter()).map(|(roles, keys)| Change::grant(roles, keys)));
+        changes.extend(takes_guests.then(|| Change::set([Setting::App(Some(self.catalog.ns()))])));
+        changes.extend(revocations(lot, beyond.into_iter()));
+        changes
+    }
+
+    /// Each key with the namespace's last entry whose grants by it may stand. Time stamps join the two logs' numbers.
+    fn missing_bans(&self, lot: &History, asked: &AppChange) -> BTreeMap<PublicKey, Seq> {
+        let of_app = self.catalog.revoked.keys().filter_map(|key| {
+            Some(match self.trusted(key, lot.governors.contains(key))? {
+                Seq::MAX => (key, FOR_EVER),
+                seq => (key, self.catalog.entry(seq).map_or(Time(0), |entry| entry.time)),
+            })
+        });
+        let asked = asked.banned().map(|key| (key, if asked.grants_fall { Time(0) } else { FOR_EVER }));
+        let mut bans = BTreeMap::<_, Seq>::new();
+        for (key, time) in of_app.chain(asked) {
+            let trusted =
+                if time == FOR_EVER { Seq::MAX } else { lot.until(time).last().map_or(0, |last| last.seq) };
+            if lot.revocations(key).all(|so_far| trusted < so_far.trusted) {
+                bans.entry(*key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
+            }
+        }
+        bans
+    }
+
+    /// The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
+    /// the original. Only a revocation of its holder ends it.
+    fn fallen_copies(
+        &self,
+        lot: &History,
+        falling: &BTreeMap<PublicKey, Seq>,
+    ) -> impl Iterator<Item = (PublicKey, Seq)> {
+        let keys = self.catalog.app_given.keys();
+        keys.filter(|key| !lot.policy.is_owner(key) && !self.catalog.policy.is_owner(key)).filter_map(
+            move |key| {
+                let is_covered = |role| {
+                    self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role))
+                };
+                let is_lasting_copy = |given: &Given| {
+                    let will_fall = |issuer| falling.get(&issuer).is_some_and(|trusted| *trusted < given.seq);
+                    let may_have_copied =
+                        |issuer| given.rank == Rank::Owner || self.catalog.governors.contains(&issuer);
+                    given.issuer.is_some_and(|issuer| may_have_copied(issuer) && !will_fall(issuer))
+                        && lot.stands(key, given)
+                };
+                let fallen =
+                    self.all_given(key).filter(|given| self.has_fallen(given)).map(|given| given.role);
+                let held = fallen
+                    .filter(|role| !is_covered(*role) && lot.given(key, *role).any(is_lasting_copy))
+                    .max()?;
+                Some((*key, if held >= Role::Inviter { 0 } else { Seq::MAX }))
+            },
+        )
+    }
+
+    /// A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
+    /// hold if the app's own ban of the copier makes it fall.
+    fn has_had(&self, lot: &History, me: &PublicKey, key: &PublicKey, role: Role) -> bool {
+        let is_trusted = |issuer| self.trusted(&issuer, false).is_none_or(|until| until == Seq::MAX);
+        lot.given(key, role).any(|given| {
+            (given.rank == Rank::Owner || given.issuer == Some(*me)) && given.issuer.is_none_or(is_trusted)
+        })
+    }
+}
+
+/// The keys that lose something go first and apart, since no quota or block stops such a list.
+fn revocations(lot: &History, bans: impl Iterator<Item = (PublicKey, Seq)>) -> Vec<Change> {
+    let kinds = bans.map(|(key, trusted)| (key, (!lot.policy.can_lose(&key, trusted == 0), trusted)));
+    let revoke = |((_, trusted), keys)| match trusted {
+        0 => Change::Revoke { keys, grants: Grants::Fall },
+        Seq::MAX => Change::Revoke { keys, grants: Grants::Stand },
+        seq => Change::Revoke { keys, grants: Grants::FallAfter(seq) },
+    };
+    in_lists(kinds).map(revoke).collect()
 }
 
 /// The keys of each kind, in lists that fit one entry.

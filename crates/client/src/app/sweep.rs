@@ -1,167 +1,285 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
-use super::{App, AppError, Listing, rights::may_invite, saved};
-use crate::Changes;
+use super::history::{History, Membership, Rank};
+use super::rights::{AppChange, Rights};
+use super::{App, AppError, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
-use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Refusal, Role, Seq, encode};
-use keelway_log::{Log, Policy, Right};
+use keelway_format::{Change, Grants, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId};
 use keelway_protocol::{Outcome, ReadError, Written};
-use sha2::{Digest, Sha256};
+use std::sync::Arc;
 
-/// These bound the changes in flight, each of which holds its own copy of the keys.
 const IN_FLIGHT: usize = 8192;
-const BYTES_IN_FLIGHT: usize = 32 << 20;
+/// Changes that name more keys keep their policy's turn, which bounds their memory.
+const KEYS_WITHOUT_A_TURN: usize = 128;
 
-/// One grant or revocation. Its ID is its hash, so a second run finds the first run's entries and adds none.
-#[derive(Clone, Debug)]
-pub struct AppChange {
-    changes: Vec<Change>,
-    id: String,
-    bytes: usize,
+/// Brings listed namespaces up to the app's rights as they were when it began.
+#[derive(Debug)]
+pub struct Sweep<'a> {
+    pub(super) app: &'a App,
+    pub(super) rights: Arc<Rights>,
+    pub(super) asked: &'a AppChange,
 }
 
-impl AppChange {
-    pub fn grant(keys: &[PublicKey], roles: &[Role]) -> Self {
-        Self::new(&Changes::of_keys(keys, |keys| Change::grant(roles.iter().copied(), keys)))
-    }
+/// What became of one listed namespace.
+#[derive(Debug)]
+pub enum Swept {
+    /// The first write that is not saved, or else the entry that made the change.
+    Written(Box<Written>),
+    /// There was nothing to ask of it, and it lacks nothing.
+    Settled,
+    Skipped(Skip),
+}
 
-    /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
-    pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        let grants = if grants_fall { Grants::Fall } else { Grants::Stand };
-        Self::new(&Changes::of_keys(keys, |keys| Change::Revoke { keys, grants }))
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Skip {
+    #[error("it is deleted")]
+    Deleted,
+    #[error("it does not exist, or a recovery lost it whole: `keelway ns create` makes it anew")]
+    Absent,
+    #[error("none of its owners or admins listed it")]
+    Foreign,
+    #[error("it has revoked the keys")]
+    Revoked,
+}
 
-    fn new(changes: &Changes) -> Self {
-        let (encoded, changes) = (encode(changes.list()), changes.list().to_vec());
-        // Under 0.3.0, `app/` named the first of several entries, and an ID now names the last.
-        let kind = if changes.len() == 1 { "app" } else { "app-whole" };
-        let hash = keelway_format::Hash(Sha256::digest(&encoded).into());
-        Self { changes, id: format!("{kind}/{hash}"), bytes: encoded.len() }
+impl From<Written> for Swept {
+    fn from(written: Written) -> Self {
+        match written.outcome {
+            Outcome::Refused(Refusal::Deleted { .. }) => Self::Skipped(Skip::Deleted),
+            _ => Self::Written(written.into()),
+        }
     }
+}
 
-    pub fn is_revocation(&self) -> bool {
-        matches!(self.changes[0], Change::Revoke { .. })
-    }
-
-    /// How many namespaces to change at once.
-    pub fn in_flight(&self) -> usize {
-        (BYTES_IN_FLIGHT / self.bytes).clamp(1, IN_FLIGHT)
+fn earlier(history: &History, seq: Seq) -> Written {
+    Written {
+        write: history.entry(seq).map(|entry| entry.write.clone()),
+        ..Written::bare(Outcome::Saved(seq))
     }
 }
 
 impl App {
     /// Gives keys these roles in all the app's namespaces, later ones too. It takes an owner of the catalog.
     pub async fn grant(&self, keys: &[PublicKey], roles: &[Role]) -> Result<(), AppError> {
-        self.change(&AppChange::grant(keys, roles)).await
+        let change = AppChange::grant(keys, roles);
+        saved(self.catalog, self.record(&change).await?)?;
+        self.in_each(&change).await.map(drop)
     }
 
-    /// Bars keys from the catalog and all the app's namespaces, later ones too.
+    /// Bars keys from the catalog and all the app's namespaces, later ones too. If listings may have been trimmed, it
+    /// reaches the rest and then fails with [`ReadError::Trimmed`].
     pub async fn revoke(&self, keys: &[PublicKey], grants_fall: bool) -> Result<(), AppError> {
-        self.change(&AppChange::revoke(keys, grants_fall)).await
+        let change = AppChange::revoke(keys, grants_fall);
+        let (recorded, swept) = (self.record(&change).await?, self.in_each(&change).await);
+        match saved(self.catalog, recorded).and(swept)? {
+            0 => Ok(()),
+            trimmed => Err(AppError::Read(self.catalog, ReadError::Trimmed { floor: trimmed + 1 })),
+        }
     }
 
     /// As an owner, makes this key an inviter of the app, so that all its namespaces take the app's invitations.
     /// Once that is finished, a repeat is one question.
     pub async fn take_invitations(&self) -> Result<(), AppError> {
-        let (keys, roles) = (vec![self.key.public()], vec![Role::Inviter]);
-        let change = AppChange::grant(&keys, &roles);
-        let finished = self.draft(self.catalog, Change::AppGrant { roles, keys }).id("app/takes-invitations");
+        let (keys, roles) = ([self.key.public()], [Role::Inviter]);
+        let finished = Change::AppGrant { roles: roles.into(), keys: keys.into() };
+        let finished = self.draft(self.catalog, finished).id("app/takes-invitations");
         if self.client.send(finished.clone().question()).await.saved().is_err() {
-            self.change(&change).await?;
-            saved(self.catalog, self.client.send(finished).await)?;
+            self.grant(&keys, &roles).await?;
+            // It only spares the next call its sweep.
+            drop(self.client.send(finished).await);
         }
         Ok(())
     }
 
-    /// A namespace that fails holds up no other.
-    async fn change(&self, change: &AppChange) -> Result<(), AppError> {
-        let recorded_at = saved(self.catalog, self.record(change).await)?;
-        let unread = |error| AppError::Read(self.catalog, error);
-        let listed = |entry: Entry| serde_json::from_slice::<Listing>(entry.write.payload()?).ok();
-        let listings = self.client.read(self.listings()).await.map_err(unread)?;
-        let listings: Vec<Listing> =
-            listings.try_filter_map(|entry| future::ok(listed(entry))).try_collect().await.map_err(unread)?;
-        let results = futures::stream::iter(listings).map(|Listing { ns, .. }| async move {
-            let written = self.apply(ns, change, Some(recorded_at)).await?;
-            if let Outcome::Refused(Refusal::Deleted { .. }) = written.outcome {
-                Ok(())
-            } else {
-                saved(ns, written).map(drop)
+    /// A namespace that fails holds up no other. Returns the catalog's last entry that has been trimmed, or 0.
+    async fn in_each(&self, change: &AppChange) -> Result<Seq, AppError> {
+        let (sweep, unread) = (&self.sweep(change).await?, |error| AppError::Read(self.catalog, error));
+        let mut entries = self.client.read(self.kept(self.catalog)).await.map_err(unread)?;
+        let trimmed = entries.cursor().seq;
+        let listings: Vec<Listing> = entries
+            .try_filter_map(|entry| future::ok(Listing::of(&entry)))
+            .try_collect()
+            .await
+            .map_err(unread)?;
+        let results = futures::stream::iter(listings).map(|listing| async move {
+            match sweep.apply(&listing).await? {
+                Swept::Written(written) => drop(saved(listing.ns, *written)?),
+                Swept::Skipped(why @ Skip::Foreign) => tracing::warn!("skipped {}, as {why}", listing.ns),
+                Swept::Skipped(_) | Swept::Settled => {}
             }
+            Ok(trimmed)
         });
         results
-            .buffer_unordered(change.in_flight())
-            .fold(Ok(()), |first, next| future::ready(first.and(next)))
+            .buffer_unordered(IN_FLIGHT)
+            .fold(Ok(trimmed), |first, next| future::ready(first.and(next)))
             .await
     }
 
+    /// Whether the key is one of the catalog's owners.
+    pub async fn is_owner(&self) -> Result<bool, AppError> {
+        Ok(self.rights().await?.catalog.policy.is_owner(&self.key.public()))
+    }
+
     /// The first step of a change: puts it in the catalog, from which later namespaces copy it.
-    pub async fn record(&self, change: &AppChange) -> Written {
-        let for_catalog = |change: &Change| match change {
-            Change::Revoke { .. } => change.clone(),
-            grant => Change::AppGrant { roles: grant.roles().into(), keys: grant.listed_keys().into() },
-        };
-        let changes = Changes::new(change.changes.iter().map(for_catalog).collect());
-        self.client.change_all(self.catalog, &self.key, &changes.named(Some(change.id.clone()))).await
+    pub async fn record(&self, change: &AppChange) -> Result<Written, AppError> {
+        let (rights, me) = (self.rights().await?, self.key.public());
+        if let Some(at) = rights.bars(change) {
+            return Ok(Written::bare(Outcome::Refused(Refusal::NamesRevokedKey { at })));
+        }
+        let changes = rights.unrecorded(&me, change);
+        // The catalog would take its revocation of a guest, but that is no ban.
+        if !changes.is_empty() && rights.catalog.rank(&me) == Rank::Inviter {
+            return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
+        }
+        let written = self.send_all(self.catalog, changes).await;
+        let written = written.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
+        Ok(written.unwrap_or_else(|| Written::bare(Outcome::Refused(Refusal::Malformed))))
     }
 
-    /// The second step, for each listed namespace. `recorded_at` is the number that the first step got.
-    pub async fn apply(
-        &self,
-        ns: NsId,
-        change: &AppChange,
-        recorded_at: Option<Seq>,
-    ) -> Result<Written, AppError> {
-        if ns == self.catalog {
-            return Ok(self.record(change).await);
-        }
-        let written = self.make_stand(ns, change).await?;
-        if let Some(seq) =
-            recorded_at.filter(|_| written.saved().is_ok() && may_invite(change.changes[0].roles()))
-        {
-            self.complete(ns, &*self.rights(seq).await?).await?;
-        }
-        Ok(written)
+    /// The second step. It must begin before the listings are read.
+    pub async fn sweep<'a>(&'a self, asked: &'a AppChange) -> Result<Sweep<'a>, AppError> {
+        Ok(Sweep { app: self, rights: self.rights().await?, asked })
     }
 
-    /// An earlier run's grant may have fallen since. It is then made anew, under an ID that names the fallen one.
-    async fn make_stand(&self, ns: NsId, change: &AppChange) -> Result<Written, AppError> {
-        let (mut id, mut checked_to) = (change.id.clone(), Seq::MAX);
-        loop {
-            let named = Changes::new(change.changes.clone()).named(Some(id));
-            let written = self.client.change_all(ns, &self.key, &named).await;
-            let Some(seq) = written.saved().ok().filter(|seq| !change.is_revocation() && *seq <= checked_to)
-            else {
-                return Ok(written);
-            };
-            let _turn = self.policies.acquire().await;
-            match self.policy(ns).await {
-                Ok(page) => {
-                    let log = Log::restore(self.client.network(), ns, Default::default(), page.entries);
-                    if log.policy().is_none_or(|policy| stand(policy, &change.changes, seq)) {
-                        return Ok(written);
-                    }
-                    checked_to = page.head.item.size;
-                }
-                // A key that may not read the policy may not grant either, and the committee will say so.
-                Err(AppError::Read(
-                    _,
-                    ReadError::NotFound | ReadError::NotReader | ReadError::Deleted { .. },
-                )) => {}
-                Err(error) => return Err(error),
+    /// The first that is not saved, or else the last.
+    async fn send_all(&self, ns: NsId, changes: Vec<Change>) -> Option<Written> {
+        let mut last = None;
+        for change in changes {
+            if last.insert(self.client.send(self.draft(ns, change)).await).saved().is_err() {
+                break;
             }
-            id = format!("{}/after-{seq}", change.id);
         }
+        last
+    }
+
+    /// Whether its first data is a creation's listing. Nothing in a policy need show that.
+    async fn is_catalog(&self, ns: NsId) -> Result<bool, ReadError> {
+        let entries = self.client.read(self.kept(ns)).await?;
+        let first =
+            entries.try_filter(|entry| future::ready(entry.write.payload().is_some())).try_next().await?;
+        Ok(first.is_some_and(|entry| {
+            let id = entry.write.body.id;
+            Listing::of(&entry)
+                .is_some_and(|one| id == WriteId::from_text(&Self::listing_id(one.ns, None), id.deadline()))
+        }))
     }
 }
 
-/// Whether every key still has its role from entry `seq` or earlier. A revoked key can never have it again.
-fn stand(policy: &Policy, changes: &[Change], seq: Seq) -> bool {
-    let has = |key: &PublicKey, role: &Role| {
-        let gives = |right: Right| right.role == *role && right.granted_at <= seq;
-        policy.rights(key).any(gives) || policy.revoked_at(key).is_some()
-    };
-    changes.iter().all(|change| {
-        change.granted_keys().iter().all(|key| change.roles().iter().all(|role| has(key, role)))
-    })
+/// What one namespace lacks.
+struct Plan<'a> {
+    changes: Vec<Change>,
+    /// The result if that is nothing.
+    otherwise: Swept,
+    is_frozen: bool,
+    _turn: Option<tokio::sync::SemaphorePermit<'a>>,
+}
+
+impl Sweep<'_> {
+    /// Gives a listed namespace the change that was asked for, and whatever else of the app's rights it lacks.
+    pub async fn apply(&self, listing: &Listing) -> Result<Swept, AppError> {
+        self.complete(listing.ns, Some(listing)).await
+    }
+
+    /// As [`crate::Client::resume`]. A namespace that lacks some of the app's rights stays shut until it has them.
+    pub async fn resume(&self, listing: &Listing, open: bool) -> Result<Swept, AppError> {
+        let (App { client, key, .. }, ns) = (self.app, listing.ns);
+        let resume =
+            async |open| client.resume(ns, key, open).await.map_err(|error| AppError::Read(ns, error));
+        let (is_whole, is_frozen) = match self.plan(ns, Some(listing)).await? {
+            Plan { otherwise: skipped @ Swept::Skipped(_), .. } => return Ok(skipped),
+            plan => (plan.changes.is_empty(), plan.is_frozen),
+        };
+        let mut last = Swept::Settled;
+        if !is_whole {
+            if is_frozen && let Some(failed) = resume(false).await?.filter(|shut| shut.saved().is_err()) {
+                return Ok(failed.into());
+            }
+            last = self.apply(listing).await?;
+            if matches!(&last, Swept::Written(written) if written.saved().is_err()) {
+                return Ok(last);
+            }
+        }
+        Ok(resume(open).await?.map_or(last, Swept::from))
+    }
+
+    /// With no listing, the caller has put the namespace into the app.
+    pub(super) async fn complete(&self, ns: NsId, listing: Option<&Listing>) -> Result<Swept, AppError> {
+        let mut last = None::<Written>;
+        loop {
+            let plan = match (self.plan(ns, listing).await, &last) {
+                (Err(AppError::Read(_, ReadError::Timeout(why))), Some(last)) => {
+                    return Ok(
+                        Written { write: last.write.clone(), ..Written::bare(Outcome::Unknown(why)) }.into()
+                    );
+                }
+                (plan, _) => plan?,
+            };
+            let fells =
+                |one: &Change| matches!(one, Change::Revoke { grants, .. } if *grants != Grants::Stand);
+            let (mut changes, mut looks_again) = (plan.changes, false);
+            // What else is missing depends on which grants fall.
+            if let Some(at) = changes.iter().position(fells) {
+                changes.truncate(at + 1);
+                looks_again = true;
+            }
+            let Some(written) = self.app.send_all(ns, changes).await else {
+                return Ok(match plan.otherwise {
+                    Swept::Settled => last.map_or(Swept::Settled, Swept::from),
+                    other => other,
+                });
+            };
+            match written.outcome {
+                // A key has been revoked meanwhile, and the next round leaves it out.
+                Outcome::Refused(Refusal::NamesRevokedKey { .. }) => {}
+                Outcome::Saved(_) if looks_again => last = Some(written),
+                Outcome::Saved(_) if matches!(plan.otherwise, Swept::Skipped(_)) => return Ok(plan.otherwise),
+                _ => return Ok(written.into()),
+            }
+        }
+    }
+
+    async fn plan(&self, ns: NsId, listing: Option<&Listing>) -> Result<Plan<'_>, AppError> {
+        let (Self { app, rights, asked }, me) = (self, self.app.key.public());
+        let nothing = |otherwise| Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, _turn: None });
+        if ns == app.catalog {
+            return nothing(Swept::Settled);
+        }
+        let turn = app.policies.acquire().await.ok();
+        let (lot, head) = match app.history(ns).await {
+            Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
+            read => read?,
+        };
+        let anothers = listing.filter(|listing| listing.signer != me);
+        let membership = anothers.map_or(Membership::Full, |listing| lot.membership(app.catalog, listing));
+        if lot.policy.deleted_at().is_some() {
+            return nothing(Swept::Skipped(Skip::Deleted));
+        }
+        if membership == Membership::None || (membership == Membership::BansOnly && !asked.is_revocation()) {
+            return nothing(Swept::Skipped(Skip::Foreign));
+        }
+        let mut changes = if listing.is_some() {
+            rights.missing(&lot, &me, asked)
+        } else {
+            rights.missing_to_join(&lot, &me)
+        };
+        changes.retain(|change| membership == Membership::Full || matches!(change, Change::Revoke { .. }));
+        let takes_guests = Change::set([Setting::App(Some(app.catalog))]);
+        if changes.contains(&takes_guests)
+            && app.is_catalog(ns).await.map_err(|error| AppError::Read(ns, error))?
+        {
+            changes
+                .iter_mut()
+                .filter(|one| **one == takes_guests)
+                .for_each(|one| *one = Change::set([Setting::App(None)]));
+        }
+        let is_in_vain = !asked.is_revocation() && asked.keys.iter().all(|key| lot.revoked.contains_key(key));
+        let otherwise = match asked.made_at(&lot).filter(|_| changes.is_empty()) {
+            Some(seq) => earlier(&lot, seq).into(),
+            None if is_in_vain && !asked.keys.is_empty() => Swept::Skipped(Skip::Revoked),
+            None => Swept::Settled,
+        };
+        let keys: usize = changes.iter().map(|change| change.listed_keys().len()).sum();
+        let is_frozen = lot.policy.is_frozen(head.certificate.statement.era());
+        Ok(Plan { changes, otherwise, is_frozen, _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN) })
+    }
 }

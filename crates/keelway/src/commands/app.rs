@@ -1,16 +1,16 @@
 //! `keelway app`: commands for all the namespaces in an app's catalog.
 
-use super::catalog::listings;
+use super::catalog::{Said, Tally, kept, listings, unread};
 use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
 use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out, report::Report};
+use crate::{print, print::Out};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Start};
-use keelway_format::{Grants, NotYet, NsId, PublicKey, Refusal, Seq};
+use keelway_client::{AppChange, AppError, Outcome, Read, Start, Swept};
+use keelway_format::{Grants, NotYet, NsId, PublicKey, Seq};
 
 /// One policy may be tens of megabytes.
 const POLICIES_IN_FLIGHT: usize = 64;
@@ -55,7 +55,10 @@ impl Command {
                 while let Some(ready) = print::unless_closed(listings.next()).await? {
                     for listing in ready {
                         let listing = listing?;
-                        out.result(&listing, format_args!("{}  {}", listing.ns, listing.name))?;
+                        out.result(
+                            &listing,
+                            format_args!("{}  {}", listing.ns, print::Escaped(listing.name.as_bytes())),
+                        )?;
                     }
                     out.flush()?;
                 }
@@ -87,10 +90,6 @@ impl Command {
     }
 }
 
-fn kept(catalog: NsId) -> Read {
-    Read { from: Start::Earliest, ..Read::new(catalog) }
-}
-
 /// Reads the app's policies until each key has turned up in one.
 async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
     let listed = listings(context, kept(catalog)).await?.map_ok(|listing| listing.ns);
@@ -99,9 +98,6 @@ async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> 
         .map(|ns| async move { revocable::policy(context, ns?).await })
         .buffer_unordered(POLICIES_IN_FLIGHT);
     let (mut policies, mut ungranted, mut unread) = (std::pin::pin!(policies), Ungranted::new(keys), None);
-    if let Ok(page) = context.client()?.policy(catalog, context.access()?).await {
-        page.entries.iter().for_each(|entry| ungranted.strike_keys(entry.write.body.action.keys()));
-    }
     while !ungranted.is_empty()
         && let Some(policy) = policies.next().await
     {
@@ -122,48 +118,42 @@ async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> 
 async fn change_all(context: &Context, out: &mut Out, name: String, change: &AppChange) -> Result<Exit> {
     let (signer, catalog) = (&context.signer()?, context.ns(&name)?);
     let app = &context.client()?.app(catalog, &signer.key);
-    let recorded = app.record(change).await;
-    let recorded_at = recorded.saved().ok();
+    let (recorded, mut tally) = (app.record(change).await.or_else(AppError::written)?, Tally::default());
+    let is_refused = matches!(recorded.outcome, Outcome::Refused(_));
     // A revoked key loses the catalog too. A grant gives nothing there, so only its failure is a result.
     let is_a_result = match recorded.outcome {
         _ if change.is_revocation() => true,
-        Outcome::NotYet(NotYet::NotEntitled) => {
+        Outcome::NotYet(NotYet::NotEntitled) if !app.is_owner().await? => {
             print::note("This will not reach later namespaces, since the key does not own the catalog.");
             false
         }
-        _ => recorded_at.is_none(),
+        _ => recorded.saved().is_err(),
     };
-    let itself = is_a_result.then_some(Ok((recorded, Listing { ns: catalog, name, seq: None })));
-    let results = stream::iter(itself).chain(sweep::in_order(
-        listings(context, kept(catalog)).await?,
-        change.in_flight(),
-        |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
-        |listing| async move {
-            let listing = listing?;
-            anyhow::Ok((
-                app.apply(listing.ns, change, recorded_at).await.or_else(AppError::written)?,
-                listing,
-            ))
-        },
-    ));
-    let mut results = std::pin::pin!(results);
-    let (mut exit, mut failures) = (Exit::Done, 0u64);
-    while let Some((written, Listing { ns, name, .. })) = results.try_next().await? {
-        if let Outcome::Refused(Refusal::Deleted { .. }) = written.outcome {
-            print::note(format_args!("{name}: skipped, as it is deleted"));
-            continue;
-        }
-        let report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
-        exit = exit.max(report.list(out)?);
-        failures += u64::from(report.exit != Exit::Done);
+    let is_silently_saved = !is_a_result && recorded.saved().is_ok();
+    if is_a_result {
+        tally.say(out, Said::of(Ok(Swept::Written(recorded.into())), catalog, &name, &signer.name))?;
+        out.flush()?;
     }
-    out.flush()?;
-    if failures > 0 {
-        bail!(
-            exit.because(format!(
-                "{failures} of the namespaces are not changed. Repeat the command to resume"
-            ))
+    if change.is_revocation() || !is_refused {
+        let swept = &app.sweep(change).await.map_err(unread)?;
+        let results = sweep::in_order(
+            listings(context, kept(catalog)).await?,
+            sweep::IN_FLIGHT,
+            |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
+            |listing| async move {
+                let listing = listing?;
+                anyhow::Ok(Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name))
+            },
         );
+        let mut results = std::pin::pin!(results);
+        while let Some(said) = results.try_next().await? {
+            tally.say(out, said)?;
+        }
+        out.flush()?;
     }
-    Ok(exit)
+    tally.end(match (is_refused, is_silently_saved) {
+        (true, _) => "changed",
+        (_, true) => "changed, though later ones will get the role. Repeat the command to resume",
+        _ => "changed. Repeat the command to resume",
+    })
 }

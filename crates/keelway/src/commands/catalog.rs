@@ -1,20 +1,21 @@
 //! An app's catalog: an ordinary namespace whose data entries name the app's others.
 
-use crate::{context::Context, print};
-use anyhow::Result;
+use crate::{context::Context, exit::Exit, home::Label, print, print::Out, report::Report};
+use anyhow::{Result, ensure};
 use futures::{Stream, TryStreamExt, future};
-use keelway_client::{Listing, Read, ReadError, Start};
-use keelway_format::Entry;
+use keelway_client::{AppError, Listing, Read, ReadError, Skip, Start, Swept};
+use keelway_format::{Entry, NsId};
 
 pub async fn listings(
     context: &Context,
     read: Read,
 ) -> Result<impl Stream<Item = Result<Listing, ReadError>>> {
     let parse = |entry: Entry| {
-        let listing = serde_json::from_slice(entry.write.payload()?);
-        let skip =
-            |why| print::note(format_args!("skipped entry {}, which lists no namespace: {why}", entry.seq));
-        Some(Listing { seq: Some(entry.seq), ..listing.map_err(skip).ok()? })
+        let listing = Listing::of(&entry);
+        if listing.is_none() && entry.write.payload().is_some() {
+            print::note(format_args!("skipped entry {}, which lists no namespace", entry.seq));
+        }
+        listing
     };
     let from_earliest = read.from == Start::Earliest;
     let mut reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
@@ -24,4 +25,68 @@ pub async fn listings(
         ));
     }
     Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
+}
+
+pub fn kept(catalog: NsId) -> Read {
+    Read { from: Start::Earliest, ..Read::new(catalog) }
+}
+
+/// What is to be said of one namespace. It holds no write, since many may wait for their turn.
+pub enum Said {
+    Nothing,
+    Result(Box<Report>),
+    Skipped(String, Skip),
+    Unread(String, ReadError),
+}
+
+impl Said {
+    pub fn of(swept: Result<Swept, AppError>, ns: NsId, name: &str, signer: &Label) -> Self {
+        match swept.or_else(|error| error.written().map(|written| Swept::Written(written.into()))) {
+            Ok(Swept::Settled) => Self::Nothing,
+            Ok(Swept::Written(written)) => {
+                Self::Result(Report::new(&written, None, Some(signer)).about(ns, name).without_flag().into())
+            }
+            Ok(Swept::Skipped(why)) => Self::Skipped(name.into(), why),
+            Err(error) => Self::Unread(name.into(), error),
+        }
+    }
+}
+
+/// The results of a command for a whole app, which goes on past failures.
+#[derive(Default)]
+pub struct Tally {
+    worst: Option<Exit>,
+    failures: u64,
+}
+
+impl Tally {
+    pub fn say(&mut self, out: &mut Out, said: Said) -> Result<()> {
+        let exit = match said {
+            Said::Nothing => Exit::Done,
+            Said::Result(report) => report.list(out)?,
+            Said::Skipped(name, why) => {
+                print::note(format_args!("{name}: skipped, as {why}"));
+                Exit::Done
+            }
+            Said::Unread(name, error) => {
+                print::note(format_args!("{name}: {error}"));
+                Exit::from(&error)
+            }
+        };
+        self.worst = self.worst.max(Some(exit));
+        self.failures += u64::from(exit != Exit::Done);
+        Ok(())
+    }
+
+    /// `undone` ends the sentence about those that failed.
+    pub fn end(self, undone: &str) -> Result<Exit> {
+        let (exit, failures) = (self.worst.unwrap_or(Exit::Done), self.failures);
+        ensure!(failures == 0, exit.because(format!("{failures} of the namespaces are not {undone}")));
+        Ok(exit)
+    }
+}
+
+/// Keeps the exit code of a read's failure.
+pub fn unread(error: AppError) -> anyhow::Error {
+    if let AppError::Read(_, error) = error { error.into() } else { error.into() }
 }

@@ -6,17 +6,16 @@
 use super::change::Proposing;
 use super::closing::Waits;
 use super::ns::{self, Settings};
-use super::{lines, proposal, repeats::Asked, steps, sweep, ticket};
+use super::{lines, proposal, repeats::Asked, revocable, steps, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
-use keelway_client::{App, AppError, Client, Outcome, ReadError, Written};
+use keelway_client::{App, Client, Outcome, Written};
 use keelway_format::{
-    Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Seq, Setting, Time, limits,
+    Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Role, Setting, Time, limits,
 };
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -70,16 +69,15 @@ struct Creator<'a> {
     /// When the closing time in `settings` was worked out.
     began: Instant,
     app: Option<App>,
-    /// Whether the key has turned out not to be a reader of the app's catalog.
-    is_blind: AtomicBool,
+    /// Whether a name means what it does in the profile. Those in another key's list do not.
+    heeds_names: bool,
 }
 
-/// How far one name has come: the first step that is not saved, or else the last.
+/// A name, and what became of its entry 1.
 struct Made {
     name: String,
     ns: NsId,
     written: Written,
-    step: Option<&'static str>,
 }
 
 impl Args {
@@ -122,7 +120,8 @@ impl Args {
             flags: &self.settings,
             began,
             app: None,
-            is_blind: false.into(),
+            heeds_names: self.name != "-"
+                || context.ns("-")? == context.client()?.namespace(context.signer()?.key.public(), "-"),
         };
         if let Some(app) = &self.app {
             let catalog = context.ns(app)?;
@@ -148,7 +147,7 @@ impl Args {
             return unknown_if_unheard(creator.create_all(out).await);
         }
         signals::defer()?;
-        let (ns, report) = creator.list(creator.create(self.name.clone()).await?).await?;
+        let (ns, report) = creator.finish(creator.create(self.name.clone()).await?).await?;
         if report.exit != Exit::Done {
             return report.show(out);
         }
@@ -168,49 +167,35 @@ impl Args {
 
 impl Creator<'_> {
     async fn create(&self, name: String) -> Result<Made> {
+        if let Some(ns) = self.anothers(&name).await? {
+            return Ok(Made { name, ns, written: Written::bare(Outcome::Saved(1)) });
+        }
         let (ns, pending) = self.client.create(&self.signer.key, &name);
-        let mut made = Made { name, ns, written: pending.await, step: None };
-        if self.app.is_none() {
-            self.set(&mut made, 2).await?;
-        }
-        Ok(made)
+        Ok(Made { name, ns, written: pending.await })
     }
 
-    async fn set(&self, made: &mut Made, next: Seq) -> Result<()> {
-        if made.written.saved().is_ok() && !self.settings.is_empty() {
-            let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
-            let asked = Asked {
-                context: self.context,
-                ns: made.ns,
-                key: &self.signer.key,
-                waits: self.flags.waits(),
-            };
-            (made.written, made.step) =
-                (asked.create(&settings, next).await?, Some("it exists, but its settings are not saved"));
+    /// The namespace to put into the app, if the name stands for one that another key created. A twin of it in the
+    /// catalog would get the bans in its place.
+    async fn anothers(&self, name: &str) -> Result<Option<NsId>> {
+        if self.app.is_none() || !self.heeds_names {
+            return Ok(None);
         }
-        Ok(())
-    }
-
-    /// A setting can let others write, so those come after the app's bans.
-    async fn join(&self, app: &App, made: &mut Made) -> Result<()> {
-        let (copied, step) = match app.list(made.ns, &made.name).await {
-            Ok(_) if self.is_blind.load(Relaxed) => return self.set(made, 2).await,
-            Ok(seq) => (app.copy_rights(made.ns, seq).await, "it exists, but lacks the app's roles and bans"),
-            unlisted => (unlisted, "it exists, but is not in the app's catalog"),
-        };
-        match copied {
-            Ok(next) => self.set(made, next).await?,
-            Err(AppError::Read(ns, ReadError::NotReader)) if ns == app.catalog() => {
-                if !self.is_blind.swap(true, Relaxed) {
-                    print::note(
-                        "This key may not read the catalog, so the app's roles and bans are not copied.",
-                    );
-                }
-                self.set(made, 2).await?;
+        let (me, known) = (self.signer.key.public(), self.context.ns(name)?);
+        let own = self.client.namespace(me, name);
+        let exists = async |ns| self.client.locate(ns).await.map(|location| location.size > 0);
+        if known == own || exists(own).await? || !exists(known).await? {
+            return Ok(None);
+        }
+        let governs = match revocable::policy(self.context, known).await {
+            Ok(log) => {
+                log.policy().is_some_and(|policy| policy.is_owner(&me) || policy.has_role(&me, Role::Admin))
             }
-            Err(error) => (made.written, made.step) = (error.written()?, Some(step)),
-        }
-        Ok(())
+            Err(error) if revocable::is_hopeless(&error) => false,
+            Err(error) => return Err(error),
+        };
+        let cure = "list that with the key of its owner or admin, or pick another name";
+        ensure!(governs, Exit::Usage.because(format!("{name} already stands for {known}: {cure}")));
+        Ok(Some(known))
     }
 
     /// A wait counts from each namespace's own creation, however slowly the names come.
@@ -223,12 +208,16 @@ impl Creator<'_> {
         }
     }
 
-    /// Adds it to the app's catalog, if there is one, and reports.
-    async fn list(&self, mut made: Made) -> Result<(NsId, Report)> {
-        if let (Some(app), Ok(_)) = (&self.app, made.written.saved()) {
-            self.join(app, &mut made).await?;
+    /// Takes the steps after entry 1, and reports.
+    async fn finish(&self, Made { name, ns, mut written }: Made) -> Result<(NsId, Report)> {
+        let (signer, mut step) = (&self.signer, None);
+        let asked = Asked { context: self.context, ns, key: &signer.key, waits: self.flags.waits() };
+        let settings = Vec::from_iter(self.settings.iter().map(|setting| self.as_of_now(setting)));
+        if written.saved().is_ok()
+            && let Some((last, undone)) = asked.finish_creation(&name, settings, self.app.as_ref()).await?
+        {
+            (written, step) = (last, Some(undone));
         }
-        let (Made { name, ns, written, step }, signer) = (made, &self.signer);
         let mut report = Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag();
         // A repeated creation has another ID each time, and prints the same.
         let catalog = self.app.as_ref().map(App::catalog);
@@ -246,7 +235,7 @@ impl Creator<'_> {
 
     /// Each name gets a result, in order. One that fails does not hold up the rest.
     async fn create_all(&self, out: &mut Out) -> Result<Exit> {
-        if self.context.ns("-")? != self.client.namespace(self.signer.key.public(), "-") {
+        if !self.heeds_names {
             print::note("These names belong to another key than the profile's, so use the IDs that follow.");
         }
         let name = |(index, line): (usize, Result<bytes::Bytes>)| {
@@ -267,7 +256,7 @@ impl Creator<'_> {
         };
         let results =
             sweep::in_order(names, sweep::IN_FLIGHT, ns_of, |name| async { self.create(name?).await })
-                .map(|made| async { self.list(made?).await })
+                .map(|made| async { self.finish(made?).await })
                 .buffered(sweep::IN_FLIGHT)
                 .ready_chunks(sweep::IN_FLIGHT);
         let mut results = std::pin::pin!(results);

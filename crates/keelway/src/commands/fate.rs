@@ -7,13 +7,14 @@
 //! The owners, acting together, have IDs of their own. One owner of several cannot ask in their name,
 //! so its share in a write is looked for in the log. A proposal's ID is looked for in the policy, whoever signed it.
 
+use super::catalog::unread;
 use super::proposal;
 use super::repeats::{self, Created};
 use super::steps::{self, Step};
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use keelway_client::{AppError, Draft, Outcome, Read, ReadError, Start};
+use keelway_client::{App, Draft, Outcome, Read, ReadError, Start};
 use keelway_format::{
     Action, Author, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
 };
@@ -114,24 +115,15 @@ impl Args {
 
     async fn of_listing(&self, context: &Context, ns: NsId, catalog: NsId) -> Result<Fate> {
         let (app, mut last) = (context.client()?.app(catalog, &context.signer()?.key), None);
-        while let Some(id) = app.listing_id(ns, last).await.map_err(unread)? {
-            match self.of_write(context, catalog, &id).await? {
-                Fate::Saved(seq) => last = Some(seq),
+        let trimmed = app.trimmed().await.map_err(unread)?;
+        loop {
+            match self.of_write(context, catalog, &App::listing_id(ns, last)).await? {
+                Fate::Saved(seq) if seq <= trimmed => last = Some(seq),
+                Fate::Saved(_) if !app.has_rights(ns).await.map_err(unread)? => return Ok(Fate::NotSoFar),
                 fate => return Ok(fate),
             }
         }
-        let seq = last.expect("a namespace's first listing has an ID");
-        match app.has_rights(ns, seq).await {
-            Ok(true) | Err(AppError::Read(_, ReadError::NotReader)) => Ok(Fate::Saved(seq)),
-            Ok(false) => Ok(Fate::NotSoFar),
-            Err(error) => Err(unread(error)),
-        }
     }
-}
-
-/// Keeps the exit code of a read's failure.
-fn unread(error: AppError) -> anyhow::Error {
-    if let AppError::Read(_, error) = error { error.into() } else { error.into() }
 }
 
 /// A name has none, since it can be signed again.

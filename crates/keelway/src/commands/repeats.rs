@@ -6,7 +6,7 @@
 use super::closing::{self, Waits};
 use crate::{context::Context, print};
 use anyhow::Result;
-use keelway_client::{Changes, Outcome, ReadError, Written};
+use keelway_client::{App, AppError, Changes, Outcome, ReadError, Written};
 use keelway_format::{Action, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting};
 use keelway_log::Policy;
 use std::{collections::BTreeSet, sync::Arc};
@@ -45,9 +45,45 @@ impl Asked<'_> {
         Ok(client.change_all(self.ns, self.key, &again).await)
     }
 
+    /// All of a creation that follows entry 1. Gives the first step that is not saved, with what it leaves undone, or
+    /// else the last settings.
+    ///
+    /// An app's roles let others write, so the limits come before them. What lets strangers in comes after its bans.
+    pub async fn finish_creation(
+        &self,
+        name: &str,
+        settings: Vec<Setting>,
+        app: Option<&App>,
+    ) -> Result<Option<(Written, &'static str)>> {
+        const UNSET: &str = "it exists, but its settings are not saved";
+        let opens =
+            |one: &Setting| app.is_some() && matches!(one, Setting::Open(true) | Setting::Public(true));
+        let (later, first): (Vec<_>, Vec<_>) = settings.into_iter().partition(opens);
+        let (mut last, mut next) = (None, 2);
+        if !first.is_empty() {
+            match last.insert((self.create(&first, next).await?, UNSET)).0.saved() {
+                Ok(seq) => next += u64::from(seq == next),
+                Err(_) => return Ok(last),
+            }
+        }
+        let Some(app) = app else { return Ok(last) };
+        let (copied, undone) = match app.list(self.ns, name).await {
+            Ok(()) => (app.copy_rights(self.ns, next).await, "it exists, but lacks the app's roles and bans"),
+            Err(error @ AppError::Read(_, ReadError::NotReader)) => {
+                (Err(error), "it exists, but only a key that may read the catalog can list it")
+            }
+            Err(error) => (Err(error), "it exists, but is not in the app's catalog"),
+        };
+        Ok(match copied {
+            Err(error) => Some((error.written()?, undone)),
+            Ok(_) if later.is_empty() => last,
+            Ok(next) => Some((self.create(&later, next).await?, UNSET)),
+        })
+    }
+
     /// Saves a creation's settings as one entry, less the fields that any entry has set. So a repeat undoes no
     /// change that came after the first run. `next` is the number that follows the creation's other entries.
-    pub async fn create(&self, settings: &[Setting], next: Seq) -> Result<Written> {
+    async fn create(&self, settings: &[Setting], next: Seq) -> Result<Written> {
         // That entry can follow no other run's settings, so a new namespace needs no look at its policy.
         let mut written = self.send_created(settings.to_vec(), Some(next), true).await?;
         let mut sent = BTreeSet::new();

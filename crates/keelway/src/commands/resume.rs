@@ -1,15 +1,15 @@
 //! `keelway ns resume`: the owners' consent to go on after a recovery.
 
-use super::catalog::listings;
+use super::catalog::{Said, Tally, kept, listings, unread};
 use super::change::Delivery;
 use super::sweep;
-use crate::context::{Context, Signer};
+use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out, report::Report};
-use anyhow::{Result, bail};
-use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{Listing, Outcome, Read, ReadError, Start};
-use keelway_format::{Change, Era, NsId, Refusal};
+use crate::{print, print::Out};
+use anyhow::Result;
+use futures::TryStreamExt;
+use keelway_client::{AppChange, AppError, Swept};
+use keelway_format::{Change, Era, NsId};
 use serde_json::json;
 
 /// One policy may be tens of megabytes.
@@ -34,9 +34,7 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, open) = (context.ns(&self.ns)?, !self.shut);
         if self.app {
-            return unknown_if_unheard(
-                resume_app(context, out, Listing { ns, name: self.ns, seq: None }, open).await,
-            );
+            return unknown_if_unheard(resume_app(context, out, ns, &self.ns, open).await);
         }
         match context.client()?.resumable(ns, context.access()?, open).await? {
             (era, true) => self.delivery.send(context, out, ns, vec![Change::Resume { era, open }]).await,
@@ -49,64 +47,33 @@ impl Args {
     }
 }
 
-async fn resume_app(context: &Context, out: &mut Out, catalog: Listing, open: bool) -> Result<Exit> {
-    let signer = &context.signer()?;
-    let listed = listings(context, Read { from: Start::Earliest, ..Read::new(catalog.ns) }).await?;
+async fn resume_app(context: &Context, out: &mut Out, catalog: NsId, name: &str, open: bool) -> Result<Exit> {
+    let (signer, client, mut tally) = (&context.signer()?, context.client()?, Tally::default());
+    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
+    let swept = &app.sweep(&nothing_new).await.map_err(unread)?;
+    let listed = listings(context, kept(catalog)).await?;
+    let itself =
+        client.resume(catalog, &signer.key, open).await.map_err(|error| AppError::Read(catalog, error));
+    let itself = itself.map(|written| written.map_or(Swept::Settled, Swept::from));
+    tally.say(out, Said::of(itself, catalog, name, &signer.name))?;
     let results = sweep::in_order(
-        stream::iter([Ok(catalog)]).chain(listed),
+        listed,
         POLICIES_IN_FLIGHT,
         |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
-        |listing| async move { resume_listed(context, signer, listing?, open).await },
+        |listing| async move {
+            let listing = listing?;
+            anyhow::Ok(Said::of(swept.resume(&listing, open).await, listing.ns, &listing.name, &signer.name))
+        },
     );
     let mut results = std::pin::pin!(results);
-    let (mut exit, mut failures) = (Exit::Done, 0u64);
-    while let Some(result) = results.try_next().await? {
-        let ended = match result {
-            Listed::Settled => continue,
-            Listed::Written(report) => report.list(out)?,
-            Listed::Unread(name, error) => {
-                print::note(format_args!("{name}: {error}"));
-                Exit::from(&error)
-            }
-        };
-        (exit, failures) = (exit.max(ended), failures + u64::from(ended != Exit::Done));
+    while let Some(said) = results.try_next().await? {
+        tally.say(out, said)?;
     }
     out.flush()?;
     if open {
         accept_latest_era(context).await?;
     }
-    if failures > 0 {
-        bail!(exit.because(format!(
-            "{failures} of the namespaces are not resumed. It is safe to repeat the command"
-        )));
-    }
-    Ok(exit)
-}
-
-enum Listed {
-    Settled,
-    Written(Report),
-    Unread(String, ReadError),
-}
-
-async fn resume_listed(context: &Context, signer: &Signer, listing: Listing, open: bool) -> Result<Listed> {
-    let Listing { ns, name, .. } = listing;
-    Ok(match context.client()?.resume(ns, &signer.key, open).await {
-        Ok(Some(written)) if matches!(written.outcome, Outcome::Refused(Refusal::Deleted { .. })) => {
-            Listed::Settled
-        }
-        Ok(Some(written)) => {
-            Listed::Written(Report::new(&written, None, Some(&signer.name)).about(ns, &name).without_flag())
-        }
-        Ok(None) | Err(ReadError::Deleted { .. }) => Listed::Settled,
-        Err(ReadError::NotFound) => {
-            print::note(format_args!(
-                "{name}: skipped, as the recovery lost it whole: `keelway ns create` makes it anew"
-            ));
-            Listed::Settled
-        }
-        Err(error) => Listed::Unread(name, error),
-    })
+    tally.end("resumed. It is safe to repeat the command")
 }
 
 /// A new namespace may fall under any decree, also one that touched none of the app's. The roster holds them all.

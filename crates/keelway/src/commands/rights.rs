@@ -148,6 +148,7 @@ impl Invite {
                 // The grant that made this key an inviter of the app has done it.
                 AppError::Write(at, written)
                     if *at == ns && written.outcome == Outcome::NotYet(NotYet::NotEntitled) => {}
+                AppError::Read(at, ReadError::NotReader) if *at == ns => {}
                 _ => print::note(format_args!(
                     "Some of the app's namespaces may not take this yet, since {error}"
                 )),

@@ -154,3 +154,27 @@ fn signatures_and_owners_count_as_items() {
     room.must(&owners, Action::change(Change::SetOpen(false)));
     assert_eq!(room.policy().items(), 32 + 31 + 32);
 }
+
+#[test]
+fn a_catalogs_ban_of_a_key_with_a_role_in_its_app_is_free() {
+    let (mut room, ban) = (Room::new(), revoke(&[2], Grants::Stand));
+    room.must(&[OWNER], Action::change(Change::AppGrant { roles: vec![Role::Writer], keys: keys(&[2]) }));
+    room.must(&[OWNER], revoke(&[9; FREE_ITEMS_IN_A_ROW as usize], Grants::Stand));
+    assert!(room.log.is_free(&ban));
+    room.must(&[OWNER], ban.clone());
+    assert!(!room.log.is_free(&ban));
+}
+
+#[test]
+fn a_guest_is_limited_again_once_the_grant_that_freed_it_has_fallen() {
+    for (trusted, is_limited) in [(3, true), (4, false)] {
+        let mut room = Room::new();
+        room.must(&[OWNER], grant(Role::Inviter, &[2]));
+        room.must(&[3], room.invited(2, 3, false));
+        room.must(&[2], grant(Role::Writer, &[3]));
+        room.must(&[2], grant(Role::Writer, &[3]));
+        room.must(&[OWNER], revoke(&[2], Grants::FallAfter(trusted)));
+        let write = room.write(&[3], bid());
+        assert_eq!(room.policy().limits_on(&write).is_some(), is_limited);
+    }
+}

@@ -95,19 +95,12 @@ pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Cre
     let settings = settings.unwrap_or_default().list()?;
     let (ns, created) = client.create(&signer.key, checked_name(&name)?);
     let mut written = created.await;
-    let mut next = 2;
-    // A setting can let others write, so those come after the app's bans.
-    if let (Some(app), Ok(_)) = (app, written.saved()) {
-        let app = client.app(context.ns(&app)?, &signer.key);
-        match async { app.copy_rights(ns, app.list(ns, &name).await?).await }.await {
-            Ok(seq) => next = seq,
-            Err(error) => written = error.written()?,
-        }
-    }
-    if written.saved().is_ok() && !settings.is_empty() {
-        written = Asked { context, ns, key: &signer.key, waits: Default::default() }
-            .create(&settings, next)
-            .await?;
+    let app = app.map(|app| context.ns(&app)).transpose()?.map(|catalog| client.app(catalog, &signer.key));
+    let asked = Asked { context, ns, key: &signer.key, waits: Default::default() };
+    if written.saved().is_ok()
+        && let Some((last, _)) = asked.finish_creation(&name, settings, app.as_ref()).await?
+    {
+        written = last;
     }
     Ok(Report::new(&written, None, Some(&signer.name)).about(ns, &name))
 }

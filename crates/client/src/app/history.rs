@@ -1,0 +1,184 @@
+//! A namespace's policy, with the parts of its past that an app's rights depend on.
+
+use super::Listing;
+use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
+use keelway_log::Policy;
+use std::collections::{HashMap, HashSet};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    None,
+    Inviter,
+    Admin,
+    Owner,
+}
+
+impl Rank {
+    /// That of a key which signs alone.
+    fn of(policy: &Policy, key: &PublicKey) -> Self {
+        if policy.owners().threshold == 1 && policy.is_owner(key) {
+            return Self::Owner;
+        }
+        policy.rights(key).map(|right| right.role.into()).max().unwrap_or(Self::None)
+    }
+}
+
+impl From<Role> for Rank {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Reader | Role::Writer => Self::None,
+            Role::Inviter => Self::Inviter,
+            Role::Admin => Self::Admin,
+        }
+    }
+}
+
+/// A grant of one role that was no invitation. It may have fallen.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Given {
+    pub seq: Seq,
+    pub role: Role,
+    /// None if several owners signed together.
+    pub issuer: Option<PublicKey>,
+    pub rank: Rank,
+}
+
+/// One revocation of a key.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Revoked {
+    pub seq: Seq,
+    /// The key's grants at higher numbers fall.
+    pub trusted: Seq,
+    pub rank: Rank,
+}
+
+#[derive(Debug)]
+pub(super) struct History {
+    pub policy: Box<Policy>,
+    entries: Vec<Entry>,
+    given: HashMap<PublicKey, Vec<Given>>,
+    pub app_given: HashMap<PublicKey, Vec<Given>>,
+    pub revoked: HashMap<PublicKey, Vec<Revoked>>,
+    /// Every key that has ever been an owner or an admin.
+    pub governors: HashSet<PublicKey>,
+    /// Whether an entry has said which app's invitations count here, if any.
+    pub names_app: bool,
+    /// When a revocation last made grants fall.
+    pub last_fall: Option<(Seq, Time)>,
+}
+
+fn governs(policy: &Policy, key: &PublicKey) -> bool {
+    policy.is_owner(key) || policy.has_role(key, Role::Admin)
+}
+
+/// What a listing shows of its namespace. Any writer of a catalog can list any ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Membership {
+    Full,
+    /// By the time stamps, its signer had lost the namespace by then. Two committees' clocks differ, so bans count.
+    BansOnly,
+    None,
+}
+
+impl History {
+    /// None if there are no entries.
+    pub fn new(entries: Vec<Entry>) -> Option<Self> {
+        let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
+        let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+        let (mut policy, mut names_app, mut last_fall) = (None::<Box<Policy>>, false, None);
+        for &Entry { seq, time, ref write } in &entries {
+            let rank = match (&policy, &write.signers) {
+                (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
+                _ => Rank::Owner,
+            };
+            let issuer =
+                write.signatures().next().filter(|_| write.signatures().count() == 1).map(|one| one.0);
+            let note = |all: &mut HashMap<_, Vec<_>>, keys: &[PublicKey], roles: &[Role]| {
+                for key in keys {
+                    all.entry(*key).or_default().extend(roles.iter().map(|&role| Given {
+                        seq,
+                        role,
+                        issuer,
+                        rank,
+                    }));
+                }
+            };
+            for change in write.body.action.changes() {
+                match change {
+                    Change::AppGrant { roles, keys } => note(&mut app_given, keys, roles),
+                    Change::Revoke { keys, grants } => {
+                        let trusted = match *grants {
+                            Grants::Stand => Seq::MAX,
+                            Grants::Fall => 0,
+                            Grants::FallAfter(seq) => seq,
+                        };
+                        last_fall = (trusted < Seq::MAX).then_some((seq, time)).or(last_fall);
+                        keys.iter().for_each(|key| {
+                            revoked.entry(*key).or_default().push(Revoked { seq, trusted, rank })
+                        });
+                    }
+                    _ => note(&mut given, change.granted_keys(), change.roles()),
+                }
+                if change.roles().contains(&Role::Admin) {
+                    governors.extend(change.granted_keys());
+                }
+                names_app |= change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
+            }
+            Policy::fold(&mut policy, write, seq);
+            governors.extend(&policy.as_ref()?.owners().keys);
+        }
+        Some(Self { policy: policy?, entries, given, app_given, revoked, governors, names_app, last_fall })
+    }
+
+    pub fn ns(&self) -> NsId {
+        self.entries[0].write.body.ns
+    }
+
+    pub fn rank(&self, key: &PublicKey) -> Rank {
+        Rank::of(&self.policy, key)
+    }
+
+    /// The last policy entry up to this number.
+    pub fn entry(&self, seq: Seq) -> Option<&Entry> {
+        self.entries[..self.entries.partition_point(|entry| entry.seq <= seq)].last()
+    }
+
+    /// The policy entries that are stamped `time` or earlier.
+    pub fn until(&self, time: Time) -> &[Entry] {
+        &self.entries[..self.entries.partition_point(|entry| entry.time <= time)]
+    }
+
+    pub fn given(&self, key: &PublicKey, role: Role) -> impl Iterator<Item = &Given> {
+        self.given.get(key).into_iter().flatten().filter(move |given| given.role == role)
+    }
+
+    pub fn revocations(&self, key: &PublicKey) -> impl Iterator<Item = &Revoked> {
+        self.revoked.get(key).into_iter().flatten()
+    }
+
+    pub fn stands(&self, key: &PublicKey, given: &Given) -> bool {
+        let mut rights = self.policy.rights(key);
+        rights.any(|right| {
+            (right.role, right.issuer) == (given.role, given.issuer) && right.granted_at <= given.seq
+        })
+    }
+
+    pub fn membership(&self, catalog: NsId, Listing { signer, time, .. }: &Listing) -> Membership {
+        let governed_then = || {
+            let mut then = None;
+            for entry in &self.entries[..self.until(*time).len().max(1)] {
+                Policy::fold(&mut then, &entry.write, entry.seq);
+            }
+            then.is_some_and(|then| governs(&then, signer))
+        };
+        if governs(&self.policy, signer) || self.policy.app() == Some(catalog) {
+            Membership::Full
+        } else if !self.governors.contains(signer) {
+            Membership::None
+        } else if governed_then() {
+            Membership::Full
+        } else {
+            Membership::BansOnly
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! Random lives of an app on paper, against a plain model. A few are also `vectors/apps.json`.
+
+use super::history::{History, Membership};
+use super::{AppChange, Listing, Rights};
+use keelway_format::*;
+use keelway_log::{Decision, Known, Log, Policy};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+const OWNERS: [u8; 2] = [1, 2];
+const SELLER: u8 = 3;
+/// An inviter and an admin of the catalog.
+const CLERK: u8 = 4;
+const MANAGER: u8 = 5;
+const USERS: [u8; 6] = [10, 11, 12, 13, 14, 15];
+const ROLES: [Role; 4] = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
+/// Each user lets in a guest of its own, whose number is this much higher.
+const GUEST: u8 = 100;
+const CATALOG: usize = 0;
+/// The first owner's own, which only the seller lists.
+const VAULT: usize = 1;
+
+fn key(number: u8) -> PublicKey {
+    PublicKey([number; 32])
+}
+
+struct Space {
+    log: Log,
+    entries: Vec<Entry>,
+    owner: u8,
+    banned_before: Vec<u8>,
+    revoked_here: BTreeSet<u8>,
+}
+
+struct World {
+    dice: StdRng,
+    time: u64,
+    /// How many more writes get through before the command is interrupted.
+    writes_left: u32,
+    spaces: Vec<Space>,
+    listings: Vec<(usize, Listing)>,
+    /// The model: each grant's issuer, key and role, and whether each banned key's grants fall.
+    grants: Vec<(u8, u8, Role)>,
+    bans: BTreeMap<u8, bool>,
+    cases: Vec<Value>,
+}
+
+impl World {
+    fn send(&mut self, at: usize, signer: u8, action: Action) -> Option<()> {
+        self.writes_left = self.writes_left.checked_sub(1)?;
+        self.time += 1;
+        let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
+        let body = Body::new(log.ns(), WriteId::Auto { deadline: time, nonce: 0 }, action);
+        let write = Hashed::new(Write { body, signers: Signers::Key(key(signer), Signature([0; 64])) });
+        (log.judge(&write, time, Known::NEW) == Decision::Accept).then(|| {
+            entries.push(Entry { seq: log.append(&write, time, |_, _| {}), time, write: write.write })
+        })
+    }
+
+    fn change(&mut self, at: usize, signer: u8, change: Change) -> Option<()> {
+        self.send(at, signer, Action::change(change))
+    }
+
+    fn create(&mut self, owner: u8) -> usize {
+        let (at, left) = (self.spaces.len(), std::mem::replace(&mut self.writes_left, 1));
+        let first = FirstPolicy::plain(NsId::default(), key(owner), &at.to_string());
+        let (log, banned_before) =
+            (Log::new(NsId::default(), first.id()), self.bans.keys().copied().collect());
+        self.spaces.push(Space {
+            log,
+            entries: Vec::new(),
+            owner,
+            banned_before,
+            revoked_here: BTreeSet::new(),
+        });
+        self.send(at, owner, Action::Create(first.into())).unwrap();
+        self.writes_left = left;
+        at
+    }
+
+    fn policy(&self, at: usize) -> &Policy {
+        self.spaces[at].log.policy().unwrap()
+    }
+
+    fn history(&self, at: usize) -> History {
+        let entries = self.spaces[at].entries.iter().filter(|entry| entry.write.body.action.is_policy());
+        History::new(entries.cloned().collect()).unwrap()
+    }
+
+    fn rights(&self) -> Rights {
+        Rights { catalog: self.history(CATALOG) }
+    }
+
+    fn list(&mut self, at: usize, signer: u8) -> Option<()> {
+        self.send(CATALOG, signer, Action::data(Listing::payload(self.spaces[at].log.ns(), "lot")))?;
+        self.listings.push((at, Listing::of(self.spaces[CATALOG].entries.last()?)?));
+        Some(())
+    }
+
+    fn note(&mut self, at: usize, me: u8, asked: Option<&AppChange>, changes: &[Change]) {
+        let names = |roles: &BTreeSet<Role>| Vec::from_iter(roles.iter().map(|role| role.name()));
+        self.cases.push(json!({
+            "log": at,
+            "time": self.time,
+            "key": key(me),
+            "asked": asked.map(|one| json!({"keys": one.keys, "roles": one.roles.as_ref().map(names), "grants_fall": one.grants_fall})),
+            "changes": Vec::from_iter(changes.iter().map(|change| hex::encode(encode(change)))),
+        }));
+    }
+
+    fn complete(&mut self, at: usize, me: u8, asked: Option<&AppChange>) -> Option<()> {
+        let missing = |world: &Self| match asked {
+            Some(asked) => world.rights().missing(&world.history(at), &key(me), asked),
+            None => world.rights().missing_to_join(&world.history(at), &key(me)),
+        };
+        let changes = missing(self);
+        self.note(at, me, asked, &changes);
+        for change in changes {
+            self.change(at, me, change.clone())?;
+            if matches!(change, Change::Revoke { grants, .. } if grants != Grants::Stand) {
+                return self.complete(at, me, asked);
+            }
+        }
+        assert_eq!(missing(self), [], "a repeat adds nothing");
+        Some(())
+    }
+
+    fn record(&mut self, me: u8, asked: &AppChange) -> Option<()> {
+        let changes = self.rights().unrecorded(&key(me), asked);
+        self.note(CATALOG, me, Some(asked), &changes);
+        changes.into_iter().try_for_each(|change| self.change(CATALOG, me, change))
+    }
+
+    /// Returns the namespaces in which it is told that all is saved.
+    fn sweep(&mut self, me: u8, asked: &AppChange) -> Vec<usize> {
+        let mut done = Vec::new();
+        for (at, listing) in self.listings.clone() {
+            let membership = self.history(at).membership(self.spaces[CATALOG].log.ns(), &listing);
+            assert_eq!(membership, if at == VAULT { Membership::None } else { Membership::Full });
+            if at != VAULT {
+                let is_done = self.complete(at, me, Some(asked)).is_some();
+                let names_owner = asked.keys.contains(&key(self.spaces[at].owner));
+                assert!(is_done || self.writes_left == 0 || self.spaces[at].owner != me || names_owner);
+                done.extend(is_done.then_some(at));
+            }
+        }
+        done
+    }
+
+    fn roles(&self, user: u8, have_fallen: bool) -> impl Iterator<Item = Role> {
+        let fits = move |(issuer, to, _): &&(u8, u8, Role)| {
+            *to == user && (self.bans.get(issuer) == Some(&true)) == have_fallen
+        };
+        self.grants.iter().filter(fits).map(|grant| grant.2)
+    }
+
+    fn assert_granted(&self, at: usize, user: u8, role: Role) {
+        assert!(
+            self.policy(at).has_role(&key(user), role) || self.policy(at).revoked_at(&key(user)).is_some()
+        );
+    }
+
+    fn assert_banned(&self, at: usize, banned: u8, falls: bool) {
+        assert!(self.policy(at).revoked_at(&key(banned)).is_some());
+        assert!(!falls || !self.policy(at).may_write(&key(banned + GUEST), Time(0)));
+        for user in USERS.into_iter().filter(|_| falls && banned == OWNERS[0]) {
+            let is_due =
+                |held| self.roles(user, false).any(|role| role == held || role >= Role::Inviter.max(held));
+            assert!(self.policy(at).rights(&key(user)).all(|right| is_due(right.role)));
+        }
+    }
+
+    fn join(&mut self, at: usize) -> Option<()> {
+        let owner = self.spaces[at].owner;
+        if self.listings.iter().all(|(listed, _)| *listed != at) {
+            self.list(at, owner)?;
+        }
+        self.complete(at, owner, None)?;
+        self.bans
+            .iter()
+            .filter(|ban| *ban.0 != owner)
+            .for_each(|(banned, falls)| self.assert_banned(at, *banned, *falls));
+        for user in USERS {
+            self.roles(user, false).for_each(|role| self.assert_granted(at, user, role));
+        }
+        Some(())
+    }
+
+    fn step(&mut self) -> Option<()> {
+        let (owner, dice) = (self.spaces[CATALOG].owner, &mut self.dice);
+        let (user, other, role) = (*USERS.choose(dice)?, *USERS.choose(dice)?, *ROLES.choose(dice)?);
+        let (at, falls, kind) =
+            (dice.random_range(VAULT + 1..self.spaces.len()), dice.random(), dice.random_range(0..20));
+        self.writes_left = if dice.random_ratio(1, 4) { dice.random_range(0..4) } else { u32::MAX };
+        match kind {
+            0 | 1 => {
+                let at = self.create(if kind == 0 { owner } else { SELLER });
+                self.join(at)?;
+            }
+            2 | 3 => self.join(at)?,
+            4..=8 => {
+                let asked = AppChange::grant(&[key(user), key(other)], &[role]);
+                let is_barred = self.rights().bars(&asked).is_some();
+                assert_eq!(is_barred, self.bans.contains_key(&user) || self.bans.contains_key(&other));
+                (!is_barred).then(|| self.record(owner, &asked))??;
+                self.grants.extend([(owner, user, role), (owner, other, role)]);
+                self.sweep(owner, &asked).into_iter().for_each(|at| self.assert_granted(at, user, role));
+            }
+            9..=11 => {
+                let banned = if kind == 9 { user } else { OWNERS[0] };
+                let asked = AppChange::revoke(&[key(banned)], falls);
+                self.record(owner, &asked)?;
+                *self.bans.entry(banned).or_default() |= falls;
+                self.sweep(owner, &asked).into_iter().for_each(|at| self.assert_banned(at, banned, falls));
+            }
+            12 => {
+                for at in (0..self.spaces.len()).filter(|at| *at != VAULT) {
+                    if self.change(at, OWNERS[0], Change::SetOwners(Owners::one(key(OWNERS[1])))).is_some() {
+                        self.spaces[at].owner = OWNERS[1];
+                    }
+                }
+            }
+            13 => drop(self.listings.drain(..self.listings.len() / 2)),
+            14 => {
+                self.change(
+                    at,
+                    self.spaces[at].owner,
+                    Change::Revoke { keys: vec![key(user)], grants: Grants::Stand },
+                )?;
+                self.spaces[at].revoked_here.insert(user);
+            }
+            15 => {
+                self.change(CATALOG, CLERK, Change::grant([Role::Writer], vec![key(user)]))?;
+                self.change(CATALOG, CLERK, Change::Revoke { keys: vec![key(user)], grants: Grants::Fall })?;
+            }
+            16 => {
+                let grants = Grants::FallAfter(self.spaces[CATALOG].log.size());
+                self.change(CATALOG, MANAGER, Change::Revoke { keys: vec![key(user)], grants })?;
+                if !self.grants.iter().any(|grant| (grant.1, grant.2) == (user, Role::Admin)) {
+                    self.bans.entry(user).or_default();
+                }
+            }
+            _ => self.change(at, user, Change::grant([Role::Writer], vec![key(user + GUEST)]))?,
+        }
+        Some(())
+    }
+
+    /// What holds however far a command has come.
+    fn check(&self) {
+        assert_eq!(self.spaces[VAULT].entries.len(), 1);
+        for (at, space) in self.spaces.iter().enumerate().skip(VAULT) {
+            assert!(
+                space.banned_before.iter().all(|banned| self.policy(at).rights(&key(*banned)).count() == 0)
+            );
+            for user in USERS.into_iter().filter(|user| self.policy(at).revoked_at(&key(*user)).is_some()) {
+                assert!(
+                    self.bans.contains_key(&user)
+                        || space.revoked_here.contains(&user)
+                        || self.roles(user, true).count() > 0
+                );
+            }
+        }
+    }
+
+    fn live(seed: u64) -> Self {
+        let (spaces, listings, grants, bans, cases) = Default::default();
+        let mut world = Self {
+            dice: StdRng::seed_from_u64(seed),
+            time: 0,
+            writes_left: u32::MAX,
+            spaces,
+            listings,
+            grants,
+            bans,
+            cases,
+        };
+        let [_, _, lot] = [(); 3].map(|()| world.create(OWNERS[0]));
+        for (to, role) in [(SELLER, Role::Writer), (CLERK, Role::Inviter), (MANAGER, Role::Admin)] {
+            world.change(CATALOG, OWNERS[0], Change::grant([role], vec![key(to)])).unwrap();
+        }
+        world.list(VAULT, SELLER).and_then(|()| world.join(lot)).unwrap();
+        for _ in 0..30 {
+            world.step();
+            world.check();
+        }
+        world
+    }
+}
+
+#[test]
+fn random_lives_of_an_app_agree_with_a_plain_model() {
+    for seed in 0..500 {
+        assert!(std::panic::catch_unwind(|| drop(World::live(seed))).is_ok(), "seed {seed}");
+    }
+}
+
+#[test]
+fn no_block_stops_the_ban_of_those_keys_that_a_lot_has_granted() {
+    let mut world = World::live(0);
+    let lot = world.create(SELLER);
+    world.writes_left = 1;
+    world.change(lot, SELLER, Change::grant([Role::Reader], vec![key(200)])).unwrap();
+    let asked = AppChange::revoke(&[198, 199, 200].map(key), false);
+    let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked).remove(0);
+    assert!(world.policy(lot).takes_rights_away(&Action::change(first)));
+}
+
+#[test]
+fn vectors() {
+    let life = |seed| {
+        let World { spaces, cases, .. } = World::live(seed);
+        let entry = |one: &Entry| json!({"time": one.time.0, "bytes": hex::encode(encode(&one.write))});
+        let logs = Vec::from_iter(spaces.iter().map(|space| Vec::from_iter(space.entries.iter().map(entry))));
+        json!({"logs": logs, "cases": cases})
+    };
+    let text = serde_json::to_string_pretty(&Vec::from_iter((7..12).map(life))).unwrap();
+    expect_test::expect_file!["../../../../vectors/apps.json"].assert_eq(&(text + "\n"));
+}
+
+#[test]
+fn a_listing_is_whatever_javascript_takes_for_one_and_no_damage_panics() {
+    let (mut entry, id) = (World::live(0).spaces[CATALOG].entries[0].clone(), "aB".repeat(32));
+    let mut name_in = |payload: Vec<u8>| {
+        entry.write.body.action = Action::data(payload);
+        Listing::of(&entry).map(|listing| listing.name)
+    };
+    let (plain, mut dice) = (id.to_lowercase(), StdRng::seed_from_u64(0));
+    for (json, name) in [
+        (r#"{"ns":"ID","name":"lot"}"#, Some("lot")),
+        (r#"{"ns":7,"\ud83c":1e999,"n\u0073":"ID","name":"\ud83c"}"#, Some(&plain)),
+        (r#"["ID"]"#, None),
+        (r#"{"ns":"ID0"}"#, None),
+    ] {
+        let json = json.replace("ID", &id).into_bytes();
+        assert_eq!(name_in(json.clone()).as_deref(), name);
+        for _ in 0..20_000 {
+            let mut damaged = json.clone();
+            (0..2).for_each(|_| damaged[dice.random_range(0..json.len())] = dice.random());
+            name_in(damaged);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Whom an app's roles and bans reach, and whom they must not.
+
+use crate::relay::relayed;
+use crate::shell::{Shell, text};
+use keelway_format::wire::{Reply, Request};
+use keelway_format::{Decline, NotYet};
+
+fn house(keys: &str) -> Shell {
+    let shell = Shell::with_network(3);
+    shell.ok(&format!("for key in {keys}; do keelway key new $key; done; keelway ns create lot --app house"));
+    shell
+}
+
+fn writes(shell: &Shell, ns: &str, key: &str) -> bool {
+    let ran = shell.run(&format!("keelway write {ns} bid --key {key}"));
+    assert!([0, 3, 5].contains(&ran.code), "{ran:?}");
+    ran.code == 0
+}
+
+#[test]
+fn a_catalogs_writer_draws_no_other_keys_namespace_into_the_app() {
+    let shell = house("seller");
+    shell.ok("keelway grant house seller --role writer,reader");
+    let payroll = shell.ok("keelway ns create payroll");
+    let sold = shell.ok("keelway ns create sold --key seller");
+    shell.ok("keelway ns rotate sold dev --key seller");
+    for ns in [&payroll, &sold, &"ab".repeat(32)] {
+        shell.ok(&format!(r#"keelway write house '{{"ns":"{ns}","name":"lot-7"}}' --key seller"#));
+    }
+    assert_eq!(
+        shell.exits(0, "keelway app grant house seller --role reader").stderr.matches("skipped").count(),
+        3
+    );
+    shell.ok("keelway read lot --key seller");
+    for ns in [payroll, sold] {
+        shell.exits(5, &format!("keelway read {ns} --key seller"));
+    }
+}
+
+#[test]
+fn a_catalogs_inviter_or_admin_bans_nobody_that_it_does_not_outrank() {
+    let shell = house("clerk manager boss bob cheat desk");
+    shell.ok("keelway app grant house boss --role admin; keelway app grant house bob cheat");
+    shell.ok("keelway grant house clerk --role inviter; keelway grant house manager --role admin");
+    shell.ok("keelway grant house bob --key clerk; keelway revoke house bob --key clerk");
+    shell.ok("keelway revoke house boss cheat --ungranted --grants fall --key manager");
+    shell.ok("keelway app grant house desk --role inviter; keelway ns create later --app house");
+    for ns in ["lot", "later"] {
+        assert_eq!(["boss", "bob", "cheat"].map(|key| writes(&shell, ns, key)), [true, true, false]);
+    }
+}
+
+#[test]
+fn a_sellers_lot_gets_earlier_and_later_bans_or_is_not_listed() {
+    let shell = house("seller early late");
+    shell.ok("keelway app revoke house early --ungranted; keelway grant house seller");
+    let create = "keelway ns create vase --app house --open --key seller";
+    shell.fails(5, create, "read the catalog");
+    assert_eq!(shell.json(0, "keelway app list house")["name"], "lot");
+    shell.ok(&format!("keelway grant house seller --role reader; {create}"));
+    shell.ok("keelway app revoke house late --ungranted");
+    assert_eq!(["early", "late", "seller"].map(|key| writes(&shell, "vase", key)), [false, false, true]);
+}
+
+#[test]
+fn a_ban_that_names_a_lots_owner_fails_there_but_bars_the_others() {
+    let shell = house("seller cheat");
+    shell.ok("keelway grant house seller --role writer,reader; keelway app grant house dev --role admin");
+    shell.ok("keelway ns create vase --app house --open --key seller");
+    shell.exits(5, "keelway app revoke house seller cheat --ungranted");
+    assert!(!writes(&shell, "vase", "cheat"));
+}
+
+#[test]
+fn a_grant_that_names_a_banned_key_changes_nothing() {
+    let shell = house("bob ann cheat");
+    shell.ok("keelway app revoke house cheat --ungranted");
+    assert_eq!(shell.json(3, "keelway app grant house bob cheat")["reason"], "names_revoked_key");
+    shell.ok("keelway ns create later --app house");
+    assert!(!writes(&shell, "lot", "bob") && !writes(&shell, "later", "bob"));
+
+    shell.ok("keelway revoke lot ann --ungranted; keelway app grant house ann bob");
+    assert!(writes(&shell, "lot", "bob") && writes(&shell, "later", "ann"));
+}
+
+#[test]
+fn a_lot_has_its_limits_and_the_bans_before_anybody_else_can_write() {
+    let shell = house("bob cheat");
+    shell.ok("keelway app revoke house cheat --ungranted");
+    let mut is_listed = false;
+    let cut = |request: &Request| {
+        let Request::Write { tag, write } = request else { return None };
+        let was_listed = is_listed;
+        is_listed |= write.payload().is_some();
+        was_listed.then_some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::DiskFull) })
+    };
+    let create = "keelway ns create vase --app house --open --max-payload 2B";
+    relayed(&shell, cut, |flags| shell.exits(5, &format!("{create} {flags}")));
+    shell.ok("keelway app grant house bob");
+    assert_eq!(shell.json(5, "keelway write vase bid --key bob")["reason"], "over_size");
+    assert_eq!(shell.json(3, "keelway write vase b --key cheat")["reason"], "revoked");
+    shell.ok(create);
+    assert_eq!(shell.json(0, "keelway ns policy vase")["open"], true);
+}
+
+#[test]
+fn a_ban_reaches_a_lot_whatever_its_listing_calls_it() {
+    let shell = house("cheat");
+    let rests = [r#","name":"Violin \ud83c""#, "", r#","name":7"#];
+    for (at, rest) in rests.iter().enumerate() {
+        let ns = shell.ok(&format!("keelway ns create lot{at} --open"));
+        shell.ok(&format!(r#"keelway write house '{{"ns":"{ns}"{rest}}}'"#));
+    }
+    shell.ok("keelway app revoke house cheat --ungranted");
+    assert!(!(0..rests.len()).any(|at| writes(&shell, &format!("lot{at}"), "cheat")));
+}
+
+#[test]
+fn a_former_owners_app_grants_fall_wherever_they_were_copied() {
+    let shell = house("new thief bob");
+    shell.ok("keelway app grant house thief bob; keelway invite --app house bob");
+    shell.ok("keelway ns rotate house new; keelway ns rotate lot new");
+    shell.ok("keelway ns create second --app house --key new; keelway app grant house bob --key new");
+    assert!(writes(&shell, "second", "thief") && !writes(&shell, "second", "dev"));
+    shell.ok("keelway app revoke house dev --grants fall --key new");
+    for ns in ["lot", "second"] {
+        assert_eq!(["thief", "bob"].map(|key| writes(&shell, ns, key)), [false, true]);
+    }
+}
+
+#[test]
+fn a_lot_that_is_listed_again_gets_the_fall_that_it_missed() {
+    let shell = house("desk thief");
+    shell.ok("keelway app grant house desk --role inviter; keelway grant lot thief --key desk");
+    shell.ok("keelway app revoke house desk; keelway ns trim house --below 1000");
+    shell.ok("keelway app revoke house desk --grants fall; keelway ns create lot --app house");
+    assert!(!writes(&shell, "lot", "thief"));
+}
+
+#[test]
+fn data_under_the_id_of_a_ban_does_not_keep_the_ban_out() {
+    let shell = house("cheat");
+    shell.ok("keelway app grant house cheat; keelway ns create rehearsal");
+    let id = text(&shell.json(0, "keelway app revoke rehearsal cheat --ungranted")["id"]);
+    shell.ok(&format!("keelway write lot bid --id {id}; keelway app revoke house cheat"));
+    assert!(!writes(&shell, "lot", "cheat"));
+}
+
+#[test]
+fn an_apps_invitation_counts_in_no_catalog_that_the_app_lists() {
+    let shell = house("guest");
+    shell.ok("keelway ns create vase --app spring; keelway ns create spring --app house");
+    shell.ok("keelway invite --app house guest >invitation");
+    shell.ok("keelway ns create autumn --app house; keelway ns create urn --app autumn");
+    let invited = "guest --invitation invitation";
+    assert_eq!(["lot", "spring", "autumn"].map(|ns| writes(&shell, ns, invited)), [true, false, false]);
+}
+
+#[test]
+fn listing_another_keys_lot_again_makes_no_twin() {
+    let shell = house("partner clerk");
+    shell.ok(
+        "keelway grant house partner clerk --role writer,reader; keelway app grant house dev --role admin",
+    );
+    let vase = shell.ok("keelway ns create vase --app house --key partner");
+    shell.ok("keelway ns trim house --below 1000");
+    shell.fails(2, "keelway ns create vase --app house --key clerk", "stands for");
+    assert_eq!(shell.ok("keelway ns create vase --app house"), vase);
+    assert_eq!(text(&shell.json(0, "keelway app list house")["ns"]), vase);
+}

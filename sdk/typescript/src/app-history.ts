@@ -1,0 +1,158 @@
+/** A namespace's policy, as far as an app's rights depend on it. `docs/rights.md` has the rules. */
+
+import type { Entry } from "./format/page.js";
+import { settingsOf } from "./format/settings.js";
+import type { Change, Role, Write } from "./format/types.js";
+
+export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
+const GRANTS_PER_ROLE = 4;
+
+/** Who made an entry, and with which rank. There is no issuer if several owners signed together. */
+interface Act {
+  seq: number;
+  issuer: string | undefined;
+  rank: number;
+}
+export type Given = Act & { role: Role };
+/** The key's grants at numbers above `trusted` fall. */
+export type Revoked = Act & { trusted: number };
+
+class Lists<T> extends Map<string, T[]> {
+  of(key: string | undefined): T[] {
+    return this.get(key ?? "") ?? [];
+  }
+
+  add(key: string, item: T): void {
+    if (!this.get(key)?.push(item)) this.set(key, [item]);
+  }
+}
+
+export const least = (all: Revoked[]): number =>
+  all.reduce((until, { trusted }) => Math.min(until, trusted), Infinity);
+
+export class History {
+  owners = { threshold: 1, keys: [] as string[] };
+  /** The app whose invitations count here. It is undefined until an entry says. */
+  app: string | null | undefined;
+  isDeleted = false;
+  /** Tells the last revocation that made grants fall from any other. */
+  lastFall = "";
+  readonly appGiven = new Lists<Given>();
+  readonly revoked = new Lists<Revoked>();
+  /** Every key that has ever been an owner or an admin. */
+  readonly governors = new Set<string>();
+  /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
+  private readonly granted = new Lists<Given>();
+  private readonly recorded = new Lists<Given>();
+
+  constructor(readonly entries: Entry[]) {
+    for (const { seq, time, write } of entries) this.fold(seq, time, write);
+  }
+
+  isOwner(key: string): boolean {
+    return this.owners.keys.includes(key);
+  }
+
+  /** That of a key which signs alone. */
+  rank(key: string): number {
+    if (this.owners.threshold === 1 && this.isOwner(key)) return RANK.owner;
+    return Math.max(0, ...this.rights(key).map(({ role }) => RANK[role]));
+  }
+
+  given(key: string, role: Role): Given[] {
+    return this.granted.of(key).filter((given) => given.role === role);
+  }
+
+  stands(key: string, { role, issuer, seq }: Given): boolean {
+    return this.rights(key).some(
+      (right) => right.role === role && right.issuer === issuer && right.seq <= seq,
+    );
+  }
+
+  /** Whether a revocation would take anything from this key. `falls` says that its grants would all fall. */
+  canLose(key: string, falls: boolean): boolean {
+    const hasAny =
+      this.recorded.has(key) || this.appGiven.has(key) || (this.governors.has(key) && !this.isOwner(key));
+    return hasAny && (!this.revoked.has(key) || (falls && least(this.revoked.of(key)) > 0));
+  }
+
+  /**
+   * What a listing shows, since any writer of a catalog can list any ID. If by the time stamps its signer had lost
+   * the namespace, bans still count, because two committees' clocks differ.
+   */
+  membership(
+    catalog: string,
+    { signer, time }: Pick<Entry, "signer" | "time">,
+  ): "full" | "bans_only" | "none" {
+    const governs = (then: History) => then.isOwner(signer) || then.rank(signer) === RANK.admin;
+    if (governs(this) || (this.app === catalog && this.appGiven.size === 0)) return "full";
+    if (!this.governors.has(signer)) return "none";
+    return governs(new History(this.entries.filter((entry) => entry.seq === 1 || entry.time <= time)))
+      ? "full"
+      : "bans_only";
+  }
+
+  private rights(key: string): Given[] {
+    return this.revoked.has(key) ? [] : this.recorded.of(key).filter((given) => this.lasts(given));
+  }
+
+  private lasts({ seq, issuer, rank, role }: Given): boolean {
+    const entitles = (basis: Given) => basis.seq < seq && RANK[basis.role] > RANK[role] && this.lasts(basis);
+    return (
+      seq <= least(this.revoked.of(issuer)) &&
+      (rank === RANK.owner || this.recorded.of(issuer).some(entitles))
+    );
+  }
+
+  private fold(seq: number, time: number, { action, signers }: Write): void {
+    const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);
+    const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;
+    const act = { seq, issuer: keys.length === 1 ? keys[0] : undefined, rank };
+    if (action.kind === "create") {
+      this.rotate(action.policy.owners);
+      for (const change of action.policy.changes) this.change(change, act);
+    } else if (action.kind === "change") {
+      this.change(action.change, act);
+      if (action.change.kind === "revoke" && action.change.grants.kind !== "stand")
+        this.lastFall = `${seq}@${time}`;
+    } else if (action.invitation) {
+      const { issuer, mayRead } = action.invitation;
+      const roles: Role[] = mayRead ? ["writer", "reader"] : ["writer"];
+      for (const role of roles) this.record(keys[0]!, { seq, issuer, rank: this.rank(issuer), role });
+    }
+  }
+
+  private change(change: Change, act: Act): void {
+    if ("owners" in change) this.rotate(change.owners);
+    if (change.kind === "revoke") {
+      const { grants } = change;
+      const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
+      for (const key of change.keys) this.revoked.add(key, { ...act, trusted });
+    } else if ("keys" in change) {
+      for (const role of "role" in change ? [change.role] : change.roles) {
+        const given = { ...act, role };
+        for (const key of change.keys) {
+          (change.kind === "app_grant" ? this.appGiven : this.granted).add(key, given);
+          if (change.kind === "app_grant") continue;
+          this.record(key, given);
+          if (role === "admin") this.governors.add(key);
+        }
+      }
+    }
+    const { app = this.app } = settingsOf(change);
+    this.app = app;
+    this.isDeleted ||= change.kind === "delete";
+  }
+
+  private rotate(owners: History["owners"]): void {
+    this.owners = owners;
+    for (const key of owners.keys) this.governors.add(key);
+  }
+
+  private record(key: string, given: Given): void {
+    const standing = this.recorded.of(key).filter((one) => this.lasts(one));
+    const held = standing.filter(({ role }) => role === given.role);
+    if (held.length < GRANTS_PER_ROLE && held.every(({ issuer }) => issuer !== given.issuer))
+      this.recorded.set(key, [...standing, given]);
+  }
+}

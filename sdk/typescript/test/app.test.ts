@@ -1,0 +1,115 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { Key, saved } from "keelway";
+import { cli, client, dev, gateway, home } from "./network.js";
+
+const keys = (count: number) => Promise.all(Array.from({ length: count }, () => Key.generate()));
+
+test("an app's grant keeps a key that a leaked inviter let in, in either order", async (t) => {
+  const [bus, [desk, ...bidders]] = [await client(t), await keys(4)];
+  const app = bus.app(await bus.create(t.name));
+  const lot = await app.create("kept");
+  await app.grant(desk!.public, { role: "inviter" });
+  saved(
+    await bus.grant(
+      lot,
+      bidders.map((key) => key.public),
+      { key: desk },
+    ),
+  );
+  await app.grant(bidders[0]!.public);
+  await app.revoke(desk!.public, { grants: "fall" });
+  await app.grant(bidders[1]!.public);
+  const bids = await Promise.all(bidders.map((key) => bus.write(lot, "bid", { key })));
+  assert.deepEqual(
+    bids.map(({ outcome }) => outcome),
+    ["saved", "saved", "not_yet"],
+  );
+});
+
+test("neither a role nor an invitation reaches what is no lot of the app", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const [bus, [seller, guest]] = [await client(t), await keys(2)];
+  const [app, vault] = [bus.app(await bus.create(t.name)), await bus.create("vault")];
+  const sale = await app.create("sale");
+  await bus.app(sale).create("vase");
+  saved(await bus.grant(app.catalog, seller!.public));
+  for (const ns of [vault, "ab".repeat(32)])
+    saved(await bus.write(app.catalog, JSON.stringify({ ns }), { key: seller }));
+  await app.grant(seller!.public, { role: "inviter" });
+  assert.equal((await bus.head(vault)).lastSeq, 1);
+  const invitation = await app.invite(guest!.public, { expires: bus.time() + 600_000 });
+  assert.equal((await bus.write(sale, "{}", { key: guest, invitation })).outcome, "not_yet");
+});
+
+for (const seed of [1, 2, 3])
+  test(`random changes of an app, by this client and the command line, agree with a model: ${seed}`, async (t) => {
+    let [state, writesLeft, isTrimmed] = [seed, Infinity, false];
+    const draw = (count: number) => (state = (state * 48271) % 0x7fffffff) % count;
+    const url = await gateway(t, {
+      request(request, answer) {
+        if (request.kind !== "write" || writesLeft-- > 0) return [request];
+        answer({ kind: "declined", tag: request.tag, why: { kind: "not_yet", why: { kind: "disk_full" } } });
+        return [];
+      },
+    });
+    const [bus, cut, users] = [await client(t), await client(t, { urls: [url] }), await keys(8)];
+    const profile = `cut${seed}`;
+    cli("profile", "add", profile, "--network", dev.network, "--node", url, "--key", "dev");
+    const app = cut.app(await bus.create(t.name));
+    /** Whether it ended well. */
+    const either = async (call: () => Promise<unknown>, ...args: string[]) => {
+      const flags = ["--profile", profile, "--home", home];
+      writesLeft = draw(3) ? Infinity : draw(4);
+      try {
+        await (draw(2)
+          ? call()
+          : promisify(execFile)(process.env.KEELWAY_BIN ?? "keelway", [...args, ...flags]));
+        return true;
+      } catch {
+        return false;
+      }
+    };
+    const [listed, granted, banned] = [new Set<string>(), new Set<Key>(), new Set<Key>()];
+    /** The keys whose interrupted change may have reached the catalog. */
+    const [maybeGranted, maybeBanned] = [new Set<Key>(), new Set<Key>()];
+    const check = async (lots: Iterable<string>, keys: Key[]) => {
+      for (const lot of lots)
+        for (const key of keys) {
+          const { outcome } = await bus.write(lot, "bid", { key });
+          if (banned.has(key) || outcome === "refused") assert(outcome === "refused" && maybeBanned.has(key));
+          else
+            assert(outcome === "saved" ? maybeGranted.has(key) : !granted.has(key) || maybeBanned.has(key));
+        }
+    };
+    for (let step = 0; step < 40; step++) {
+      const [kind, user, name] = [draw(10), users[draw(users.length)]!, `lot ${seed}.${draw(6)}`];
+      if (kind < 4) {
+        if (await either(() => app.create(name), "ns", "create", name, "--app", app.catalog)) {
+          listed.add(name);
+          await check([name], users);
+        } else assert(writesLeft < 0);
+      } else if (kind < 7) {
+        maybeGranted.add(user);
+        if (await either(() => app.grant(user.public), "app", "grant", app.catalog, user.public)) {
+          assert(!banned.has(user));
+          granted.add(user);
+          await check(listed, [user]);
+        } else assert(writesLeft < 0 || maybeBanned.has(user));
+      } else if (kind < 9) {
+        maybeBanned.add(user);
+        const revoke = () =>
+          isTrimmed ? assert.rejects(app.revoke(user.public), { code: "trimmed" }) : app.revoke(user.public);
+        if (await either(revoke, "app", "revoke", app.catalog, user.public, "--ungranted")) {
+          banned.add(user);
+          await check(listed, [user]);
+        } else assert(writesLeft < 0);
+      } else {
+        saved(await bus.change(app.catalog, { kind: "trim", floor: 1_000_000 }));
+        isTrimmed = true;
+        listed.clear();
+      }
+    }
+  });
