@@ -50,6 +50,27 @@ fn a_long_list_of_keys_is_split_and_safe_to_retry() {
 }
 
 #[test]
+fn no_call_of_the_proxy_takes_effect_twice_under_one_idempotency_key() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot");
+    let proxy = shell.start("keelway proxy --admin --json");
+    let started = proxy.next().unwrap();
+    let (url, token) = (text(&started["url"]), text(&started["token"]));
+    let status = |call: &str| {
+        shell.ok(&format!(
+            "curl -sS --noproxy '*' -o /dev/null -w '%{{http_code}}' -H 'Authorization: Bearer {token}' -H 'Idempotency-Key: k' {url}/v1/ns/lot{call}"
+        ))
+    };
+    for _ in 0..2 {
+        assert_eq!(status(r#" -X PATCH -d '{"max_bytes": 2000}'"#), "200");
+        assert_eq!(status(r#"/batch -d '{"writes": [{"data": "a", "id": "a"}]}'"#), "200");
+    }
+    assert_eq!(status(r#"/batch -d '{"writes": [{"data": "b"}]}'"#), "400");
+    assert_eq!([status("/close -X POST"), status("/close?id=j -X POST")], ["409", "400"]);
+    assert_eq!(shell.json(0, "keelway ns policy lot")["last_seq"], 3);
+}
+
+#[test]
 fn the_proxy_signs_only_for_the_bearer_of_its_token() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create room");

@@ -5,7 +5,7 @@ use crate::{context::Signer, exit::Exit, home::Label, report::Report};
 use anyhow::{Result, ensure};
 use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
-use axum::http::{StatusCode, Uri, header, request::Parts};
+use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
 use keelway_client::{Client, Doubt, Outcome, Written};
@@ -188,6 +188,19 @@ pub struct Call<Q = Nothing> {
     pub client: Client,
     pub signer: Signer,
     pub query: Q,
+    idempotency_keys: Vec<HeaderValue>,
+}
+
+impl<Q> Call<Q> {
+    /// The one ID that the `id` parameter and the `Idempotency-Key` headers give.
+    pub fn id(&self, mut id: Option<String>) -> Result<Option<String>> {
+        for key in &self.idempotency_keys {
+            let key = str::from_utf8(key.as_bytes()).map_err(|_| usage("Idempotency-Key must be UTF-8"))?;
+            let is_alike = id.get_or_insert_with(|| key.into()) == key;
+            ensure!(is_alike, usage("the write has two IDs that differ: give `id` or one Idempotency-Key"));
+        }
+        Ok(id)
+    }
 }
 
 impl<Q: DeserializeOwned> FromRequestParts<Arc<Proxy>> for Call<Q> {
@@ -203,7 +216,14 @@ impl<Q: DeserializeOwned> FromRequestParts<Arc<Proxy>> for Call<Q> {
         let others = Vec::from_iter(text.split('&').filter(|pair| !pair.starts_with("key="))).join("&");
         let Query(query) = Query::try_from_uri(&Uri::try_from(format!("/?{others}"))?).map_err(usage)?;
         let signer = key.map_or_else(|| Ok(proxy.signer.clone()), |name| proxy.key(name))?;
-        Ok(Self { proxy: proxy.clone(), client: proxy.context.client()?.clone(), signer, query })
+        let idempotency_keys = parts.headers.get_all("idempotency-key").iter().cloned().collect();
+        Ok(Self {
+            proxy: proxy.clone(),
+            client: proxy.context.client()?.clone(),
+            signer,
+            query,
+            idempotency_keys,
+        })
     }
 }
 

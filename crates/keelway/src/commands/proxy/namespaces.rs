@@ -109,7 +109,7 @@ pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Cre
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Changing {
-    /// Of one key's changes under this ID, at most one is ever saved.
+    /// Of one key's changes under this ID, at most one is ever saved. An `Idempotency-Key` header does the same.
     id: Option<String>,
     /// The change takes this number or none.
     expect_seq: Option<u64>,
@@ -119,10 +119,11 @@ impl Call<Changing> {
     pub async fn change(&self, ns: NsId, changes: Changes) -> Answer<Report> {
         self.proxy.need_admin()?;
         spare_roster(&self.proxy.context, ns, changes.list()).map_err(usage)?;
-        if self.query.id.as_deref() == Some("") {
+        let id = self.id(self.query.id.clone())?;
+        if id.as_deref() == Some("") {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
-        let changes = changes.named(self.query.id.clone()).expecting(self.query.expect_seq);
+        let changes = changes.named(id).expecting(self.query.expect_seq);
         let written = self.client.change_all(ns, &self.signer.key, &changes).await;
         Ok(Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list()))
     }

@@ -4,7 +4,7 @@ use super::call::{Answer, As, Binary, Body, Call, Failures, Ns, Outcomes, usage}
 use crate::commands::rights::read_invitation;
 use crate::report::Report;
 use anyhow::{Result, ensure};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes};
 use base64::{Engine, engine::general_purpose::STANDARD};
@@ -46,19 +46,9 @@ fn draft<Q>(
 /// Writes the body as one entry.
 #[utoipa::path(post, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
     request_body(content = inline(Binary), content_type = "application/octet-stream"))]
-pub async fn write(
-    Ns { ns }: Ns,
-    call: Call<Writing>,
-    headers: HeaderMap,
-    payload: Bytes,
-) -> Answer<Response> {
-    let (Writing { expect_seq, invitation, receipt, .. }, mut id) = (&call.query, call.query.id.clone());
-    for key in headers.get_all("idempotency-key") {
-        let key = str::from_utf8(key.as_bytes()).map_err(|_| usage("Idempotency-Key must be UTF-8"))?;
-        if id.get_or_insert_with(|| key.into()) != key {
-            return Err(usage("the write has two IDs that differ: give `id` or one Idempotency-Key").into());
-        }
-    }
+pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer<Response> {
+    let (Writing { expect_seq, invitation, receipt, .. }, id) =
+        (&call.query, call.id(call.query.id.clone())?);
     if payload.len() > limits::PAYLOAD_BYTES {
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), id.as_deref(), None);
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
@@ -104,6 +94,9 @@ pub async fn write_batch(
 ) -> Answer<Json<Vec<Report>>> {
     if batch.writes.len() > BATCH_WRITES {
         return Err(usage(format_args!("a batch has at most {BATCH_WRITES} writes")).into());
+    }
+    if call.id(None)?.is_some() && batch.writes.iter().any(|item| item.id.is_none()) {
+        return Err(usage("an Idempotency-Key cannot name a batch: give each of its writes an `id`").into());
     }
     let (mut drafts, is_invited) = (Vec::new(), batch.invitation.is_some());
     for Item { data, data_b64, id } in batch.writes {
