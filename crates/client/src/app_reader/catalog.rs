@@ -28,15 +28,6 @@ pub(crate) struct Catalog {
     pub time: Time,
 }
 
-/// The namespace that a catalog's entry lists.
-fn listed_by(entry: &Entry) -> Option<NsId> {
-    #[derive(serde::Deserialize)]
-    struct Listing {
-        ns: NsId,
-    }
-    serde_json::from_slice::<Listing>(entry.write.payload()?).ok().map(|listing| listing.ns)
-}
-
 impl Catalog {
     /// Reads the catalog `read.ns` up to its present head. Unless `is_app`, it is as if an app had just that namespace.
     pub async fn open(client: &Client, read: &Read, is_app: bool) -> Result<Self, ReadError> {
@@ -87,7 +78,12 @@ impl Catalog {
     }
 
     fn take(&mut self, entries: &[Entry]) {
-        self.listed.extend(entries.iter().filter_map(listed_by).filter(|ns| self.is_listed.insert(*ns)));
+        self.listed.extend(
+            entries
+                .iter()
+                .filter_map(|entry| Some(crate::Listing::of(entry)?.ns))
+                .filter(|ns| self.is_listed.insert(*ns)),
+        );
         self.seq = entries.last().map_or(self.seq, |entry| entry.seq);
     }
 
