@@ -39,13 +39,13 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
     client.take(gone, 1)
     network.recover(backup)
 
-    told = {"error": "diverged", "at": 9, "era": 1, "cursor": f"{ns}:5@1"}
-    assert client.take(ns, 1) == told | {"cursor": f"{kept}@1"}
+    told = {"error": "diverged", "at": 9, "era": 1, "cursor": f"{ns}:5@1~0.1"}
+    assert client.take(ns, 1) == told | {"cursor": f"{kept}@1~0.1"}
     assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "cursor": f"{gone}:0@1"}
     assert resume(client, whole) == 2
     assert fate(client.write(whole, b"on")) == 3
     taken = client.take(whole, 2)
-    assert (payloads(taken), taken["cursor"][-2:]) == ([b"on"], "@1")
+    assert (payloads(taken), taken["cursor"].partition("@")[2]) == ([b"on"], "1~0.1~1.2")
 
     # The new log grows past every cursor, so that only its history can show the loss.
     assert resume(client, ns) == 6
@@ -55,6 +55,50 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
             assert (other.call("open", ns, resume=cursor) or other.take(ns)) == told | {"at": at}
         for cursor, seq in (cursors[0], 3), (f"{ns}:5", 5), (str(told["cursor"]), 5):
             assert other.read(ns, resume=cursor) == network.log(ns)[seq:]
+
+
+def test_an_idle_writer_and_an_old_number_do_not_pass_a_loss(network: Network, connect: Connect) -> None:
+    client, idle = connect(), connect()
+    ns = client.create()
+    backup = network.back_up(ns)
+    client.call("append", ns, data=[b"lost"])
+    client.call("open", ns, follow=True)
+    client.take(ns, 2)
+    assert len(idle.read(ns)) == 2
+    assert fate(client.write(ns, b"answered after it")) == 3
+    network.recover(backup)
+    assert resume(connect(), ns) == 2
+
+    assert fate(idle.write(ns, b"after the lost one", expect_seq=3)) == "not_yet: other_era"
+    assert fate(idle.write(ns, b"told", expect_seq=3)) == 3
+    assert fate(connect().write(ns, b"fresh", expect_seq=4)) == 4
+    client.call("append", ns, data=[b"past the loss"])
+    client.flush()
+    assert len(network.log(ns)) == 4
+
+
+def test_a_second_recovery_and_a_trim_still_say_what_remains(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = str(network.cli("ns", "create", "lot", "--public")[0]["ns"])
+    kept = [network.cli("write", ns, "kept")[0]["seq"] for _ in range(3)][-1]
+    backup = network.back_up(ns)
+    cursors: list[str] = []
+    for starts in (1, kept), ():
+        network.recover(backup)
+        backup.with_name("plan").unlink()
+        backup.with_name("plan.seed").unlink()
+        network.cli("ns", "resume", ns)
+        network.cli("write", ns, "one")
+        for start in starts:
+            client.call("open", ns, start=start)
+            cursors.append(client.take(ns)["cursor"])
+    told = {"error": "diverged", "at": kept + 2, "era": 2, "cursor": f"{ns}:{kept}@2~0.1"}
+    for _ in range(2):
+        for cursor in cursors:
+            for follow in False, True:
+                assert (client.call("open", ns, resume=cursor, follow=follow) or client.take(ns, 1)) == told
+        last = network.cli("write", ns, "more")[0]["seq"]
+        network.cli("ns", "trim", ns, "--below", str(last + 1))
 
 
 def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Connect) -> None:
@@ -141,6 +185,9 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
     for query, era in ("to=2", 0), ("from=2&to=2", 0), ("from=4", 1), ("from=next", 1):
         with get(query) as answer:
             assert json.load(answer).get("era", 0) == era
-    assert first_event("2")[1] == "id: 3@1"
+    with get("from=9&era=1&wait=10ms") as answer:
+        assert json.load(answer) == {"entries": [], "next": 9, "last_seq": 4, "era": 1}
+    assert first_event("2")[1] == "id: 3@1~0.1~1.3"
+    assert first_event("3@1~0.1~1.3")[1] == "id: 4@1~0.1~1.3"
     assert first_event("3@1")[1] == "id: 4@1"
     assert first_event("3")[:2] == ["id: 3", "event: problem"]

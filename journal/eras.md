@@ -37,7 +37,7 @@ A later decree's sets of stewards must instead begin with the earlier one's. A c
 | Judge by the number of the first later `Resume` | Every reader fetches the policy, which can be megabytes. It is also wrong after a second recovery from an older copy: era 1 resumes at 6, era 2 comes from 9 entries of era 0 and resumes at 10, and a cursor of era 1 at 7 passes |
 | Judge by the root alone | It says that the logs differ, not where. Event streams have no root |
 
-The root decides where there is one, which costs nothing more. The policy is fetched only to say where to go on, or for a cursor with no root. If the log has no `Resume` for the cursor's own era, the answer is entry 0: nothing can be proved shared.
+The root decides where there is one, which costs nothing more. The policy is fetched only to say where to go on, or for a cursor with no root. If the log has no `Resume` for the cursor's own era, the cursor's [lineage](bugs/second-recovery-undoes-trimmed-entries.md) says what is shared.
 A node's word for that number was rejected, since a lie would skip entries.
 
 In Rust, a running read goes back to its state before the first head, with a cursor at its last entry. So running and resumed reads share one check. A range whose promised end is gone also diverges, or it would end as if it were whole.
@@ -70,6 +70,4 @@ A generation that never was is still a lie, in any era.
 
 ## Limits
 
-- Only owners can resume. If their keys are lost too, the recovery keys cannot take over a frozen namespace, since that entry would reuse a number unasked.
-- Anybody who holds a lost write's bytes can submit them after the `Resume`, until their deadline. A named write's deadline has no bound.
-- An ordered writer that sits idle through a recovery and its `Resume` goes on, though its earlier writes may be lost.
+- Anybody who holds a lost write's bytes can submit them after the `Resume`, until their deadline, unless they [name a number](bugs/old-trim-drops-new-era.md). A named write's deadline has no bound.

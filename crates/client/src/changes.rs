@@ -1,7 +1,7 @@
 //! A list of keys that is too long for one entry, or any other changes that go in order under one name.
 //!
-//! The name belongs to the last entry, which is sent only once the others are saved. So whoever finds the
-//! name in the log, by a retry, a receipt or `keelway fate`, knows that the whole change is there.
+//! The name belongs to the last entry, and each entry names the one before it. So whoever finds the name in the
+//! log, by a retry, a receipt or `keelway fate`, knows that the whole change is there, even after a recovery.
 
 use crate::client::{Client, Pending};
 use keelway_format::{
@@ -85,17 +85,18 @@ impl Sending {
 
     fn draft(&self, part: usize) -> Draft {
         let Changes { list, id, expect_seq } = &self.changes;
-        let derived = |id: &String| format!("{}/{}", WriteId::from_text(id, Time(0)), part + 1);
+        let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
         Draft {
-            id: if part == self.last() { id.clone() } else { id.as_ref().map(derived) },
+            id: if part == self.last() { id.clone() } else { name(part) },
             expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
+            after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
             ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
         }
     }
 
     /// Finds out first whether the ID is taken, so that a conflict adds nothing to the log.
     fn ask(mut self) {
-        let question = self.draft(self.last()).expect_seq(Seq::MAX);
+        let question = Draft { after: None, ..self.draft(self.last()).expect_seq(Seq::MAX) };
         self.client.clone().send_with(question, move |written| match written.outcome {
             Outcome::Saved(at) => self.compare(0, at, written),
             Outcome::NotYet(_) => {
@@ -160,5 +161,22 @@ impl Client {
         });
         let sending = Sending { client: self.clone(), ns, key, changes, question: None, done };
         if sending.last() == 0 { sending.send(0) } else { sending.ask() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn each_entry_of_a_long_list_names_the_one_before() {
+        let (silent, ns) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), NsId::default());
+        let client =
+            Client::start(crate::Options::new([format!("http://{}", silent.local_addr().unwrap())], ns));
+        let (key, changes) = (crate::new_key().into(), Changes::new(vec![Change::Close; 3]));
+        let sending =
+            Sending { client: client.unwrap(), ns, key, changes, question: None, done: Box::new(drop) };
+        let id = |part| sending.draft(part).id.map(|id| WriteId::from_text(&id, Time(0)));
+        assert_eq!([0, 1, 2].map(|part| sending.draft(part).after), [None, id(0), id(1)]);
     }
 }

@@ -1,8 +1,9 @@
 //! Going on after a recovery. A recovered namespace is frozen until its owners resume it, and so is a new one.
 
 use crate::client::Client;
-use keelway_format::{Action, Change, Era, NsId, Refusal, SecretKey};
-use keelway_protocol::{Access, Command, Draft, Outcome, ReadError, Written, resumption};
+use keelway_format::{Action, Change, Entry, Era, NsId, Refusal, SecretKey};
+use keelway_log::Eras;
+use keelway_protocol::{Access, Command, Draft, Outcome, ReadError, Written};
 
 impl Client {
     /// A handle on the same connection with another [`crate::Options::accept_era`].
@@ -31,7 +32,12 @@ impl Client {
     pub async fn resumable(&self, ns: NsId, access: Access, open: bool) -> Result<(Era, bool), ReadError> {
         let policy = self.policy(ns, access).await?;
         let era = policy.head.certificate.statement.era();
-        Ok((era, era > 0 && policy.entries.iter().rev().find_map(resumption) != Some((era, open))))
+        let is_open = |entry: &Entry| match entry.write.body.action.changes() {
+            [Change::Resume { era: resumed, open }] if *resumed == era => Some(*open),
+            _ => None,
+        };
+        let is_open = policy.entries.iter().rev().find_map(is_open).unwrap_or(false);
+        Ok((era, era > 0 && (Eras::of(&policy.entries).last(), is_open) != (era, open)))
     }
 
     /// The `Resume` expects number 2, so it never thaws or opens a namespace that has a history.

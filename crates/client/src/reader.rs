@@ -4,7 +4,7 @@ use crate::client::Client;
 use crate::driver::{Listener, ReadEvent};
 use futures::Stream;
 use keelway_format::{Certified, Entry, Head, Page};
-use keelway_protocol::{Batch, Command, Cursor, Id, Place, Read, ReadError};
+use keelway_protocol::{Batch, Command, Cursor, Id, Lineage, Place, Read, ReadError};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -18,7 +18,7 @@ pub struct Reader {
     head: Certified<Head>,
     place: Place,
     /// What is left of the batch that is being yielded entry by entry.
-    rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>)>,
+    rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>, Lineage)>,
 }
 
 /// Ends the read when dropped, also while it is being opened.
@@ -66,25 +66,27 @@ impl Reader {
         while self.size_hint().0 == 0 {
             self.rest = None;
             let Some(batch) = ready!(self.feed.poll_batch(cx)?) else { return Poll::Ready(None) };
-            self.rest = Some((batch.entries.into_iter(), batch.page));
+            self.place.descend(batch.lineage);
+            self.rest = Some((batch.entries.into_iter(), batch.page, batch.lineage));
         }
         Poll::Ready(Some(Ok(())))
     }
 
     /// The next entry, if it is in the batch in hand.
     pub fn next_at_hand(&mut self) -> Option<Entry> {
-        let (entries, page) = self.rest.as_mut()?;
+        let (entries, page, _) = self.rest.as_mut()?;
         entries.next().inspect(|entry| self.place.advance(page, entry.seq))
     }
 
     pub fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
-        let next = match self.rest.take().filter(|(entries, _)| entries.len() > 0) {
-            Some((entries, page)) => Some(Ok(Batch { entries: entries.collect(), page })),
+        let next = match self.rest.take().filter(|(entries, ..)| entries.len() > 0) {
+            Some((entries, page, lineage)) => Some(Ok(Batch { entries: entries.collect(), page, lineage })),
             None => ready!(self.feed.poll_batch(cx)),
         };
-        if let Some(Ok(Batch { entries, page })) = &next
+        if let Some(Ok(Batch { entries, page, lineage })) = &next
             && let Some(last) = entries.last()
         {
+            self.place.descend(*lineage);
             self.place.advance(page, last.seq);
         }
         Poll::Ready(next)
@@ -101,7 +103,7 @@ impl Stream for Reader {
 
     /// At least the entries that are left of the batch in hand.
     fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.rest.as_ref().map_or(0, |(entries, _)| entries.len()), None)
+        (self.rest.as_ref().map_or(0, |(entries, ..)| entries.len()), None)
     }
 }
 

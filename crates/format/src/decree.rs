@@ -108,6 +108,7 @@ impl Decree {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DecreeProof {
     /// The roster's entries for which [`DecreeProof::is_rotation`] holds, oldest first.
+    #[borsh(deserialize_with = "crate::codec::write_list")]
     pub rotations: Vec<Write>,
     /// The stewards' write of [`Decree::action`]. Its deadline does not matter.
     pub write: Write,

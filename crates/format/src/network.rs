@@ -13,6 +13,7 @@ pub struct Genesis {
     pub operators: Vec<Operator>,
     pub nodes: Vec<NodeInfo>,
     /// The first committees, which together cover every ID, each with positions in `nodes`.
+    #[borsh(deserialize_with = "crate::codec::committee_list")]
     pub committees: Vec<(Prefix, Vec<u32>)>,
 }
 

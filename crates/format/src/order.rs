@@ -3,11 +3,18 @@
 //! An automatic ID that a client has just drawn is saved by that client or by nobody, so naming it is enough. A name
 //! is not like that: an earlier run, or another holder of the key, may save it with none of the writes before it. So
 //! a writer gives each signing of such an ID a nonce, and the next write names the ID and the nonce.
+//!
+//! A recovery gives numbers again, so a write that names a number also names the era in which its signers saw it.
 
-use crate::ids::{Domain, Hash};
+use crate::decree::Era;
+use crate::ids::{Domain, Hash, Seq};
+use crate::policy::{Change, Grants};
 use crate::seen::IdKey;
-use crate::write::{Author, Fingerprint, WriteId};
+use crate::write::{Action, Author, Fingerprint, WriteId};
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// No log reaches this number, the largest that JavaScript holds exactly.
+const NEVER_REACHED: Seq = (1 << 53) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
@@ -18,6 +25,11 @@ pub enum Order {
     /// not in the log, and lets no such write land.
     Signing {
         nonce: u64,
+        after: Option<Box<Predecessor>>,
+    },
+    /// The numbers in this write are those of `era`, which is not 0. With any other order they are those of era 0.
+    InEra {
+        era: Era,
         after: Option<Box<Predecessor>>,
     },
 }
@@ -34,11 +46,23 @@ pub struct Predecessor {
 const _: () = assert!(size_of::<Order>() == size_of::<Option<WriteId>>());
 
 impl Order {
+    pub fn in_era(era: Era, after: Option<WriteId>) -> Self {
+        match era {
+            0 => after.into(),
+            _ => Self::InEra { era, after: after.map(|id| Box::new(Predecessor { id, signing: None })) },
+        }
+    }
+
+    /// The era whose numbers the write names.
+    pub fn era(&self) -> Era {
+        if let Self::InEra { era, .. } = self { *era } else { 0 }
+    }
+
     pub fn predecessor(&self) -> Option<Predecessor> {
         match self {
             Self::Free => None,
             Self::After(id) => Some(Predecessor { id: *id, signing: None }),
-            Self::Signing { after, .. } => after.as_deref().copied(),
+            Self::Signing { after, .. } | Self::InEra { after, .. } => after.as_deref().copied(),
         }
     }
 
@@ -51,6 +75,29 @@ impl Order {
 impl From<Option<WriteId>> for Order {
     fn from(after: Option<WriteId>) -> Self {
         after.map_or(Self::Free, Self::After)
+    }
+}
+
+impl Action {
+    /// Whether a write with this action must name its era.
+    pub fn needs_era(&self, expect_seq: Option<Seq>) -> bool {
+        self.last_named(expect_seq) > 0 || matches!(self.changes(), [Change::Recover(_)])
+    }
+
+    /// The last entry that the signers of a write vouch for: they drop it, let its grants stand, or follow it
+    /// directly. It is 0 if the write means the same in every era.
+    pub fn last_named(&self, expect_seq: Option<Seq>) -> Seq {
+        let by_change = match self.changes() {
+            // It only asks about its ID.
+            _ if matches!(expect_seq, Some(0 | NEVER_REACHED..)) => return 0,
+            // It has an era of its own.
+            [Change::Resume { .. }] => return 0,
+            [Change::Trim { floor }] => floor.saturating_sub(1),
+            [Change::Delete] => Seq::MAX,
+            [Change::Revoke { grants: Grants::FallAfter(last), .. }] => *last,
+            _ => 0,
+        };
+        by_change.max(expect_seq.map_or(0, |seq| seq - 1))
     }
 }
 

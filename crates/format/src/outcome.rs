@@ -83,6 +83,11 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
+    #[error(
+        "it was signed for other entries than those of era {era}, which began with a recovery: read the \
+         namespace again, and sign anew"
+    )]
+    OtherEra { era: Era },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -148,6 +153,7 @@ impl NotYet {
             Self::Frozen { .. } => "frozen",
             Self::OverRate { .. } => "over_rate",
             Self::OverSize { .. } => "over_size",
+            Self::OtherEra { .. } => "other_era",
         }
     }
 }

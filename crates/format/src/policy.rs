@@ -13,6 +13,7 @@ pub struct FirstPolicy {
     pub name: String,
     pub owners: Owners,
     /// Left empty by default, so that owner and name give the ID offline.
+    #[borsh(deserialize_with = "crate::codec::short_list")]
     pub changes: Vec<Change>,
 }
 
@@ -115,7 +116,7 @@ pub enum Change {
     },
     /// Sets these fields together, and leaves the others. They are in the order of their variants, each once.
     /// Make it with [`Change::set`], and read any variant's fields with [`Change::settings`].
-    Set(Vec<Setting>),
+    Set(#[borsh(deserialize_with = "crate::codec::short_list")] Vec<Setting>),
     /// Gives each key all of two or more roles, which ascend. Make it with [`Change::grant`].
     GrantRoles {
         roles: Vec<Role>,
@@ -188,5 +189,6 @@ pub struct Placement {
     pub own_committee: bool,
     /// 3, 5 or 7. The default is the network's.
     pub members: Option<u8>,
+    #[borsh(deserialize_with = "crate::codec::short_list")]
     pub sites: Vec<String>,
 }

@@ -29,7 +29,13 @@ pub enum Step {
     Decree { era: Era },
     /// Answered by [`Answer::Holdings`], for the IDs under `committee` and not under `keeps`. The first call starts at
     /// the first ID with a zero digest, and each later one goes on with what the last answer gave.
-    Holdings { committee: Prefix, keeps: Vec<Prefix>, from: NsId, digest: Hash },
+    Holdings {
+        committee: Prefix,
+        #[borsh(deserialize_with = "crate::codec::committee_list")]
+        keeps: Vec<Prefix>,
+        from: NsId,
+        digest: Hash,
+    },
     /// Answered by [`Answer::Stored`], once the decree is on disk and the replaced replicas have stopped.
     Store(Arc<DecreeProof>),
     /// Answered by [`Answer::Stage`]. It changes nothing.

@@ -30,7 +30,7 @@ pub enum Setting {
     /// [`Placement::members`].
     Members(Option<u8>),
     /// [`Placement::sites`].
-    Sites(Vec<String>),
+    Sites(#[borsh(deserialize_with = "crate::codec::short_list")] Vec<String>),
     /// The most bytes in one payload.
     MaxPayload(Option<u32>),
     /// How many data writes each key may make.

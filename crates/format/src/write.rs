@@ -1,11 +1,13 @@
 //! A write: what a key signs.
 
+use crate::decree::Era;
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::invitation::Invitation;
 use crate::limits;
+use crate::network::Genesis;
 use crate::order::Order;
 use crate::outcome::Refusal;
-use crate::policy::{Change, FirstPolicy, Owners};
+use crate::policy::{Change, FirstPolicy, Network, Owners};
 use crate::seen::IdKey;
 use crate::setting::Setting;
 use crate::signature::{Claim, Purpose, SecretKey, Signature, verify_each};
@@ -215,6 +217,15 @@ impl Write {
         }
     }
 
+    /// The era in which this write lets a frozen namespace go on: that of a `Resume`, or the one that a takeover names.
+    pub fn resumed_era(&self) -> Option<Era> {
+        let Action::Change(change) = &self.body.action else { return None };
+        match (&**change, &self.body.order) {
+            (Change::Resume { era, .. }, _) | (Change::Recover(_), Order::InEra { era, .. }) => Some(*era),
+            _ => None,
+        }
+    }
+
     pub fn is_stripped(&self) -> bool {
         matches!(self.body.action, Action::Data { payload: Payload::Hash(_), .. })
     }
@@ -239,6 +250,24 @@ impl Write {
 
     pub fn encoded_len(&self) -> usize {
         borsh::object_length(self).expect("a write has a length")
+    }
+
+    /// About the memory that it holds. Each change, setting and site takes far more of that than of the encoding.
+    pub fn memory_bytes(&self) -> usize {
+        let of_setting = |setting: &Setting| match setting {
+            Setting::Sites(sites) => size_of::<Setting>() + size_of_val(&sites[..]),
+            _ => size_of::<Setting>(),
+        };
+        let of_change =
+            |change: &Change| size_of::<Change>() + change.settings().iter().map(of_setting).sum::<usize>();
+        let of_founding = match &self.body.action {
+            Action::Create(first) if let Network::Founding(genesis) = &first.network => {
+                let Genesis { operators, nodes, committees, .. } = &**genesis;
+                size_of_val(&operators[..]) + size_of_val(&nodes[..]) + size_of_val(&committees[..])
+            }
+            _ => 0,
+        };
+        self.encoded_len() + of_founding + self.body.action.changes().iter().map(of_change).sum::<usize>()
     }
 
     /// The hash that receipts name and leaves hold. It covers the signatures.
@@ -272,7 +301,9 @@ impl Write {
                     && first.changes.iter().all(change_fits)
             }
         };
-        if signers_fit && action_fits { Ok(()) } else { Err(Refusal::Malformed) }
+        let era_fits =
+            !matches!(self.body.order, Order::InEra { era, .. } if !(1..=limits::ERA).contains(&era));
+        if signers_fit && action_fits && era_fits { Ok(()) } else { Err(Refusal::Malformed) }
     }
 }
 

@@ -43,6 +43,7 @@ impl Cli {
 }
 
 #[derive(clap::Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "a process has one")]
 pub enum Command {
     /// Run an auction on a throwaway network, kill its leader, and check every promise
     Demo(keelway_bench::DemoArgs),

@@ -4,10 +4,57 @@
 //! The namespace is frozen until its owners consent to that, with a `Resume` for the committee's era.
 
 use crate::{Decision, Log, Policy};
-use keelway_format::{Action, Change, Era, NotYet, PublicKey, Refusal, Verdict, Write};
+use keelway_format::{Body, Entry, Era, NotYet, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::rule;
 
+/// The eras after 0 in which a log has gone on, each with the number of its first entry.
+#[derive(Clone, Debug, Default)]
+pub struct Eras(Vec<(Era, Seq)>);
+
+impl Eras {
+    pub fn of(policy_entries: &[Entry]) -> Self {
+        let mut eras = Self::default();
+        policy_entries.iter().for_each(|entry| _ = eras.see(&entry.write, entry.seq));
+        eras
+    }
+
+    /// Takes in the next policy entry, and returns whether it begins an era.
+    pub(crate) fn see(&mut self, write: &Write, seq: Seq) -> bool {
+        let era = write.resumed_era().filter(|era| *era > self.last());
+        self.0.extend(era.map(|era| (era, seq)));
+        era.is_some()
+    }
+
+    pub fn last(&self) -> Era {
+        self.0.last().map_or(0, |(era, _)| *era)
+    }
+
+    pub fn beginnings(&self) -> &[(Era, Seq)] {
+        &self.0
+    }
+
+    /// Up to which number the log's entries are known to be those that a client of `era` was shown.
+    ///
+    /// A log is that era's own from its `Resume` up to a later one. A log that was recovered from a copy with no
+    /// such `Resume` may have parted from that era's anywhere.
+    pub fn shared_with(&self, era: Era) -> Seq {
+        if era > 0 && self.0.iter().all(|(resumed, _)| *resumed != era) {
+            return 0;
+        }
+        self.0.iter().find(|(resumed, _)| *resumed > era).map_or(Seq::MAX, |(_, first)| first - 1)
+    }
+}
+
 impl Policy {
+    /// Whether a number in a write now stands for another entry than in the era that it was signed for.
+    ///
+    /// Only a leader asks this. Logs of 0.5.0 hold such writes, and followers and auditors must go on taking them.
+    fn has_renumbered(&self, body: &Body) -> bool {
+        body.order.era() != self.era()
+            && body.action.last_named(body.expect_seq) > self.eras.shared_with(body.order.era())
+            && rule("numbers-name-their-era")
+    }
+
     /// Whether the namespace waits for its owners, in a committee of `era`.
     pub fn is_frozen(&self, era: Era) -> bool {
         self.era() < era && rule("recovered-namespaces-freeze")
@@ -29,15 +76,18 @@ impl Policy {
 }
 
 impl Log {
+    /// Why a leader holds back a write that [`Log::in_era`] accepts, if it does.
+    pub fn other_era(&self, write: &Write) -> Option<NotYet> {
+        let policy = self.policy().filter(|policy| policy.has_renumbered(&write.body))?;
+        Some(NotYet::OtherEra { era: policy.era() })
+    }
+
     /// What a committee of `era` makes of the accept function's `decision` on `write`.
     ///
     /// A frozen namespace refuses nothing for ever that its entries do not prove, since the write may be
     /// among those that were lost.
     pub fn in_era(&self, era: Era, write: &Write, decision: Decision) -> Decision {
-        let resumes = match &write.body.action {
-            Action::Change(change) if let Change::Resume { era, .. } = **change => Some(era),
-            _ => None,
-        };
+        let resumes = write.resumed_era();
         let is_frozen = self.policy().is_some_and(|policy| policy.is_frozen(era));
         match decision {
             Decision::Final(

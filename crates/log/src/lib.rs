@@ -23,6 +23,7 @@ mod writers;
 pub use accept::{Decision, Known};
 pub use closing::{ClosingBounds, ClosingState};
 pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
+pub use eras::Eras;
 pub use grants::{GRANTS_PER_ROLE, Right};
 pub use log::Log;
 pub use policy::Policy;

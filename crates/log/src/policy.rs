@@ -1,6 +1,7 @@
 //! A namespace's policy: the fold of its policy entries.
 
 use crate::cost::Size;
+use crate::eras::Eras;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use crate::writers::WriterRules;
 use keelway_format::{
@@ -21,8 +22,7 @@ pub struct Policy {
     pub(crate) size: Size,
     public: bool,
     open: bool,
-    /// What the last `Resume` said.
-    era: Era,
+    pub(crate) eras: Eras,
     shut: bool,
     closed_at: Option<Seq>,
     pub(crate) closing: Closing,
@@ -83,10 +83,10 @@ impl Policy {
 
     /// The era of the last `Resume`, or 0.
     pub fn era(&self) -> Era {
-        self.era
+        self.eras.last()
     }
 
-    /// Whether the last `Resume` admits only the owners.
+    /// Whether it admits only the owners, since a shut `Resume` or a takeover thawed it.
     pub fn is_shut(&self) -> bool {
         self.shut
     }
@@ -280,7 +280,7 @@ impl Policy {
             size: Size::default(),
             public: false,
             open: false,
-            era: 0,
+            eras: Eras::default(),
             shut: false,
             closed_at: None,
             closing: Closing::default(),
@@ -302,6 +302,7 @@ impl Policy {
         if self.closing.heeds_data() {
             self.extends_after = self.extends_after.min(seq);
         }
+        self.shut |= self.eras.see(write, seq);
         match change {
             Change::AppGrant { keys, .. } => {
                 self.is_catalog = true;
@@ -328,7 +329,7 @@ impl Policy {
                 self.rotate(owners, seq);
                 self.recovery = None;
             }
-            Change::Resume { era, open } => (self.era, self.shut) = (*era, !open),
+            Change::Resume { open, .. } => self.shut = !open,
             Change::Close => self.closed_at = self.closed_at.or(Some(seq)),
             Change::Trim { floor } => self.floor = self.floor.max(seq.min(*floor)),
             Change::Delete => (self.deleted_at, self.floor) = (Some(seq), seq),

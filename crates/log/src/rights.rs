@@ -63,7 +63,8 @@ impl Policy {
     /// Rules on data or a change stamped `time`. Plain data costs one look-up.
     pub(crate) fn rule_on(&self, write: &Write, time: Time) -> Ruling {
         let right = self.rule_on_rights(write, time)?;
-        let is_shut_out = self.is_shut() && !self.owners().are_signers(&write.signers);
+        let takes_over = matches!(write.body.action.changes(), [Change::Recover(_)]);
+        let is_shut_out = self.is_shut() && !takes_over && !self.owners().are_signers(&write.signers);
         Ok(if is_shut_out { Err(NotYet::Frozen { era: self.era() }) } else { right })
     }
 

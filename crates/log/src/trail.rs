@@ -7,8 +7,7 @@ use crate::closing::ClosingBounds;
 use crate::policy::Policy;
 use crate::replay::{BadEntry, Replay, prepare};
 use keelway_format::{
-    Author, Change, Directory, Entry, Era, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, Time,
-    wire::Query,
+    Author, Directory, Entry, Era, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, Time, wire::Query,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -158,8 +157,8 @@ impl PolicyTrail {
             ClosingBounds::new(before, &Head { size: seq - 1, time: earliest, ..head }).state().closed
         };
         // A freeze is no entry. It shows in the head's certificate, or in the `Resume` that ended it.
-        let era = match this.map(|entry| entry.write.body.action.changes()) {
-            Some([Change::Resume { era, .. }]) => *era,
+        let era = match this.and_then(|entry| entry.write.resumed_era()) {
+            Some(era) => era,
             _ if seq > head.size => self.era,
             _ => policy.era(),
         };

@@ -101,7 +101,13 @@ async fn read(driver: &Arc<Driver>, urls: &[String], founding: &Arc<FirstPolicy>
 
 async fn read_on(driver: &Arc<Driver>, client: &Client) -> Result<()> {
     let mut status = driver.status();
-    let cursor = Cursor { ns: client.network(), seq: status.roster_size, root: status.roster_root, era: 0 };
+    let cursor = Cursor {
+        ns: client.network(),
+        seq: status.roster_size,
+        root: status.roster_root,
+        era: 0,
+        lineage: Default::default(),
+    };
     let mut reader = client.read(Read::new(cursor.ns).start(Start::After(cursor)).follow()).await?;
     let committee = reader.head().certificate.statement.committee;
     let handovers = client.trust().directory().map(|directory| directory.chain(&committee));

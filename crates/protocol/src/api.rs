@@ -9,7 +9,7 @@ use bytes::Bytes;
 use keelway_format::wire::{Location, Reply, Request};
 use keelway_format::{
     Action, Certified, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq, Ticket, Time, Write,
-    limits,
+    WriteId, limits,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -107,6 +107,8 @@ pub struct Draft {
     /// A name, or an ID as it was printed. Without one, a new automatic ID is drawn.
     pub id: Option<String>,
     pub expect_seq: Option<Seq>,
+    /// The ID of a write by the same key that must be in the log first.
+    pub after: Option<WriteId>,
     /// How long after the call the write may still land.
     pub lifetime: Duration,
 }
@@ -119,7 +121,7 @@ impl Draft {
     /// As [`Draft::new`], without copying the key.
     pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
         let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
-        Self { ns, key, action, id: None, expect_seq: None, lifetime }
+        Self { ns, key, action, id: None, expect_seq: None, after: None, lifetime }
     }
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {
@@ -213,6 +215,10 @@ pub enum Answer {
 }
 
 #[derive(Debug)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "it is handled at once, and a box would cost every write an allocation"
+)]
 pub enum Input {
     Command(Id, Command),
     Reply(Conn, Reply),

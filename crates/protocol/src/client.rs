@@ -105,6 +105,10 @@ impl Client {
 
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.link.now = now;
+        for (ns, give_up) in self.writes.era_questions.drain(..) {
+            let open = Open::new(Asker::Era(ns), ns, Query::PRESENT_DECREE, Access::Public);
+            self.reads.queries.ask(&mut self.link, open, give_up);
+        }
         self.expire_queries();
         let is_signing = self.writes.has_unsigned();
         self.writes.poll(&mut self.link);
@@ -145,6 +149,7 @@ impl Client {
                 Some(Asker::Caller(id)) => {
                     self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
                 }
+                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, ns),
                 _ => {}
             }
         }
@@ -205,10 +210,12 @@ impl Client {
         let link = &mut self.link;
         match command {
             Command::Submit { write, timeout } => self.writes.submit(link, id, write, timeout),
-            Command::Write { draft, timeout } => self.writes.draft(link, id, draft, None, timeout),
+            Command::Write { draft, timeout } => {
+                self.writes.draft(link, &self.reads.view, id, draft, None, timeout)
+            }
             Command::OpenWriter { ns, key } => self.writes.open_writer(id, Writer::new(ns, key)),
             Command::Append { writer, action, timeout } => {
-                self.writes.append(link, id, writer, action, timeout)
+                self.writes.append(link, &self.reads.view, id, writer, action, timeout)
             }
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
@@ -277,6 +284,11 @@ impl Client {
                 link.come_up();
             }
             Reply::Verdicts(verdicts) => self.writes.judged(link, &mut self.reads.view, verdicts)?,
+            Reply::Declined { tag, why: Decline::Unavailable }
+                if let Some(Asker::Era(ns)) = self.reads.queries.expecting(tag).map(|open| open.asker) =>
+            {
+                self.era_told(tag, ns)
+            }
             Reply::Declined { tag, why } => {
                 self.writes.declined(link, tag, why)?;
                 if why == Decline::Unavailable {
@@ -409,12 +421,19 @@ impl Client {
                     self.link.nodes.prefer(&leader.url);
                 }
             }
-            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) | Asker::Scout => {}
+            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) | Asker::Era(_) | Asker::Scout => {}
         }
         Ok(())
     }
 
-    /// A decree is only ever asked for on the way to a committee's charters.
+    /// The node has shown the decree that a namespace is under, or knows of none.
+    fn era_told(&mut self, tag: Tag, ns: NsId) {
+        self.reads.queries.calls.remove(tag);
+        self.reads.view.raise(ns, Height { era: self.link.trust.era(ns), size: 0 });
+        self.writes.era_settled(&self.link, ns);
+    }
+
+    /// A decree is asked for to sign for its era, or on the way to a committee's charters.
     fn decreed(&mut self, tag: Tag, proof: &Arc<DecreeProof>) -> Result<(), Fault> {
         let Some(open) = self.reads.queries.expecting(tag) else { return Ok(()) };
         let is_asked = |era| [Query::Decree { era }, Query::PRESENT_DECREE].contains(&open.query);
@@ -423,7 +442,10 @@ impl Client {
         }
         mark("protocol.decree-fetched");
         self.link.trust.learn_decree(proof).map_err(Fault::lie)?;
-        self.reads.queries.replace(&mut self.link, tag, Query::Locate);
+        match open.asker {
+            Asker::Era(ns) => self.era_told(tag, ns),
+            _ => drop(self.reads.queries.replace(&mut self.link, tag, Query::Locate)),
+        }
         Ok(())
     }
 
@@ -459,7 +481,7 @@ impl Client {
         self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
         self.link.progressed();
         match asker {
-            Asker::Reader(id) => self.reads.weigh_loss(&mut self.link, id, &whole),
+            Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole),
             Asker::Caller(id) => {
                 let exists = whole.head.item.size > 0;
                 let answer = exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound);
@@ -475,7 +497,7 @@ impl Client {
             Some(Asker::Reader(id)) => {
                 // It stays open, so that it is asked again if the connection is lost before its turn.
                 self.reads.queries.calls.set(tag, Stage::Resting(NEVER));
-                self.reads.fail(&mut self.link, id, error)?;
+                self.reads.fail(&mut self.link, id, tag, error)?;
             }
             Some(Asker::Caller(id)) => {
                 self.reads.queries.cancel(&mut self.link, tag);

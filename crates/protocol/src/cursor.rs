@@ -1,5 +1,6 @@
 //! Where a reader's consumer has got to.
 
+use crate::lineage::Lineage;
 use keelway_format::{Entry, Era, Frontier, Hash, NsId, Page, Seq};
 use std::{fmt, str::FromStr, sync::Arc};
 
@@ -14,6 +15,8 @@ pub struct Cursor {
     pub root: Option<Hash>,
     /// The era in which those entries were read. It is 0 unless the namespace has been recovered.
     pub era: Era,
+    /// The eras in which they were written.
+    pub lineage: Lineage,
 }
 
 /// Stands in for the root of entries that did not exist yet.
@@ -23,12 +26,12 @@ const AHEAD_TEXT: &str = "ahead";
 impl Cursor {
     /// The place after entry `seq` of `era`, with no root.
     pub fn bare(ns: NsId, seq: Seq, era: Era) -> Self {
-        Self { ns, seq, root: None, era }
+        Self { ns, seq, root: None, era, lineage: Lineage::default() }
     }
 
     /// The place after entry `seq`, which the log has not reached.
     pub fn ahead(ns: NsId, seq: Seq) -> Self {
-        Self { ns, seq, root: Some(AHEAD), era: 0 }
+        Self { root: Some(AHEAD), ..Self::bare(ns, seq, 0) }
     }
 
     /// Whether its read was to start past the log's end. It then says nothing of what the log holds.
@@ -45,7 +48,7 @@ impl fmt::Display for Cursor {
             Some(root) => write!(f, ":{root}")?,
             None => {}
         }
-        if self.era > 0 { write!(f, "@{}", self.era) } else { Ok(()) }
+        if self.era > 0 { write!(f, "@{}{}", self.era, self.lineage) } else { Ok(()) }
     }
 }
 
@@ -59,12 +62,15 @@ impl FromStr for Cursor {
     type Err = ParseCursorError;
     fn from_str(text: &str) -> Result<Self, ParseCursorError> {
         let text = text.trim_start_matches('\u{feff}').trim();
+        let (text, lineage) = text.split_at(text.find('~').unwrap_or(text.len()));
         let (place, era) = text.split_once('@').unwrap_or((text, "0"));
         let mut parts = place.splitn(3, ':');
         let mut parse = || {
             let (ns, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
             let root = |text: &str| if text == AHEAD_TEXT { Ok(AHEAD) } else { text.parse() };
-            Some(Self { ns, seq, root: parts.next().map(root).transpose().ok()?, era: era.parse().ok()? })
+            let (era, lineage): (Era, Lineage) = (era.parse().ok()?, lineage.parse().ok()?);
+            let cursor = Self { ns, seq, root: parts.next().map(root).transpose().ok()?, era, lineage };
+            (era > 0 || lineage.is_empty()).then_some(cursor)
         };
         parse().ok_or(ParseCursorError)
     }
@@ -88,6 +94,7 @@ impl<'de> serde::Deserialize<'de> for Cursor {
 #[derive(Debug)]
 pub struct Place {
     cursor: Cursor,
+    lineage: Lineage,
     page: Option<Arc<Page>>,
     /// The tree so far within `page`, and the page's entries after it.
     walk: Option<(Frontier, std::vec::IntoIter<Entry>)>,
@@ -95,18 +102,26 @@ pub struct Place {
 
 impl Place {
     pub fn new(cursor: Cursor) -> Self {
-        Self { cursor, page: None, walk: None }
+        Self { cursor, lineage: cursor.lineage, page: None, walk: None }
     }
 
     /// The consumer has had entry `seq` of a page that a read delivered.
     pub fn advance(&mut self, page: &Arc<Page>, seq: Seq) {
         (self.cursor.seq, self.cursor.era) = (seq, page.head.certificate.statement.era());
+        if !self.lineage.is_empty() {
+            self.cursor.lineage = self.lineage.up_to(seq);
+        }
         if seq == page.head.item.size {
             // A reader that has caught up may now be idle for long, and needs no page for its root.
             (self.cursor.root, self.page, self.walk) = (Some(page.head.item.root), None, None);
         } else if !self.page.as_ref().is_some_and(|held| Arc::ptr_eq(held, page)) {
             (self.page, self.walk) = (Some(page.clone()), None);
         }
+    }
+
+    /// The consumer's next entries are those of a batch with this [`crate::Batch::lineage`].
+    pub fn descend(&mut self, lineage: Lineage) {
+        self.lineage = lineage;
     }
 
     pub fn cursor(&mut self) -> Cursor {

@@ -2,7 +2,7 @@
 
 use crate::api::{Draft, NO_ENTRY};
 use crate::link::Link;
-use keelway_format::{Action, Body, Refusal, Time, WriteId};
+use keelway_format::{Action, Body, Era, Order, Refusal, Time, WriteId};
 use std::time::Duration;
 
 /// How often a draft is signed again for a wrong clock.
@@ -14,6 +14,8 @@ pub(crate) struct Drafted {
     called_at: Duration,
     /// Whether it must not land, and goes out only to learn whether its ID was saved before.
     pub only_asks: bool,
+    /// The era that it is signed for. None while that has yet to be found out. No later signing changes it.
+    pub era: Option<Era>,
     /// The ID that it was last given, and up to what age the client expects that to be good.
     given: Option<(WriteId, Duration)>,
     resignings: u8,
@@ -21,7 +23,8 @@ pub(crate) struct Drafted {
 
 impl Drafted {
     pub fn new(draft: Draft, called_at: Duration) -> Self {
-        Self { draft, called_at, only_asks: false, given: None, resignings: 0 }
+        let era = (!draft.action.needs_era(draft.expect_seq)).then_some(0);
+        Self { draft, called_at, only_asks: false, era, given: None, resignings: 0 }
     }
 
     pub fn id(&self) -> Option<WriteId> {
@@ -51,7 +54,8 @@ impl Drafted {
         // A printed automatic ID brings its own deadline, which signing again cannot move.
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
         self.given = Some((id, good_for));
-        Ok(Body { ns, id, order: after.into(), expect_seq, action: action.clone() })
+        let order = Order::in_era(self.era.unwrap_or_default(), after.or(self.draft.after));
+        Ok(Body { ns, id, order, expect_seq, action: action.clone() })
     }
 
     /// Takes note that the committee has certified the deadline as past, and returns whether that came

@@ -39,6 +39,8 @@ pub(crate) enum Asker {
     Dialler,
     /// The client, to learn this committee's time.
     Clock(Prefix),
+    /// The client, to learn the era for which it signs this namespace's numbers.
+    Era(NsId),
     /// The client, to hear of new nodes. Nothing waits for it, so no node is left for its sake.
     Scout,
 }
@@ -203,7 +205,7 @@ impl Queries {
             return Ok(None);
         }
         let (doubt, hint_ms) = match (why, &open.access) {
-            _ if open.query == Query::PRESENT_DECREE => {
+            _ if open.query == Query::PRESENT_DECREE && !matches!(open.asker, Asker::Era(_)) => {
                 return Err(Fault::lie(
                     "it shows neither a certificate's charter nor a decree that replaced it",
                 ));

@@ -2,6 +2,7 @@
 
 use crate::cursor::Cursor;
 use crate::eras::Recovery;
+use crate::lineage::Lineage;
 use crate::outcome::Doubt;
 use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, SecretKey, Seq, Token};
 use keelway_log::{
@@ -111,6 +112,8 @@ pub struct Batch {
     pub entries: Vec<Entry>,
     /// The page that proves them. In a follow it may hold more entries, on either side.
     pub page: Arc<Page>,
+    /// That of the log up to the last of them.
+    pub lineage: Lineage,
 }
 
 impl Batch {
@@ -171,7 +174,12 @@ pub enum ReadError {
 fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {
     match recovery {
         None => format!("entries 1 to {at} are not the ones that the cursor was saved after"),
-        Some(Recovery { decree, cursor, .. }) => format!(
+        Some(Recovery { decree, cursor }) if at == cursor.seq => format!(
+            "the stewards recovered the namespace in era {}, and any entries after {at} that were seen before may be \
+             lost: undo them, and go on from the cursor {cursor}",
+            decree.era
+        ),
+        Some(Recovery { decree, cursor }) => format!(
             "the stewards recovered the namespace in era {}, and of the {at} entries that were seen before, only \
              the first {} are known to remain: undo the others, and go on from the cursor {cursor}",
             decree.era, cursor.seq

@@ -10,11 +10,13 @@
 use crate::cursor::Cursor;
 use crate::eras::Height;
 use crate::job::Opened;
+use crate::lineage::Lineage;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
 use keelway_format::wire::Tag;
-use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
+use keelway_format::{Certified, Entry, Era, Frontier, Head, Page, Seq, limits};
+use keelway_log::Eras;
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -42,6 +44,12 @@ pub(crate) struct Reader {
     pub is_stalled: bool,
     /// Whether its start has moved up to a floor, and it has not caught up since.
     pub has_moved: bool,
+    /// The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries.
+    pub cut_off: Option<ReadError>,
+    /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
+    pub tracer: Option<Tag>,
+    /// That of the entries up to `position`. It is empty if the read began in the middle of a recovered log.
+    lineage: Lineage,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
     /// The first head, until the consumer has been told where the read starts.
@@ -73,6 +81,9 @@ impl Reader {
             lively: true,
             is_stalled: false,
             has_moved: false,
+            cut_off: None,
+            tracer: None,
+            lineage: Lineage::default(),
             position: None,
             unannounced: None,
             is_announced: false,
@@ -107,6 +118,13 @@ impl Reader {
             Start::Last => size - 1,
             Start::Next => size,
         });
+        self.lineage = match self.read.from {
+            _ if self.era == 0 => Lineage::default(),
+            Start::After(cursor) if cursor.era > 0 && cursor.seq > 1 => cursor.lineage,
+            Start::After(_) => Lineage::ORIGINAL,
+            _ if self.delivered() <= 1 => Lineage::ORIGINAL,
+            _ => Lineage::default(),
+        };
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
@@ -137,6 +155,7 @@ impl Reader {
         let moves = self.is_seeking() && floor > self.delivered() + 1;
         if moves {
             (self.position, self.has_moved) = (Some(self.size.min(floor - 1)), true);
+            self.lineage = Lineage::default();
         }
         moves
     }
@@ -153,13 +172,13 @@ impl Reader {
             _ if seq == head.item.size => Some(head.item.root),
             _ => self.early.get(&(seq + 1)).map(|next| next.page.left.root()),
         };
-        Some((*head, Cursor { ns, seq, root, era: self.era }))
+        Some((*head, Cursor { ns, seq, root, era: self.era, lineage: self.lineage }))
     }
 
     /// Forgets all that it has not delivered, so that it can be opened again from there.
     pub fn go_back(&mut self) {
         if let Some(seq) = self.position.take().filter(|_| self.is_announced) {
-            let cursor = Cursor { ns: self.read.ns, seq, root: None, era: self.era };
+            let cursor = Cursor { ns: self.read.ns, seq, root: None, era: self.era, lineage: self.lineage };
             self.read.from = match (self.witness.take(), self.read.from) {
                 (Some(witness), _) => Start::After(Cursor { root: Some(witness.left.root()), ..cursor }),
                 (None, unchecked @ Start::After(_)) => unchecked,
@@ -278,10 +297,30 @@ impl Reader {
         }
     }
 
+    /// Whether its next page holds a `Resume`, and only the policy can say which era wrote the entries before that.
+    /// Most readers never meet one, and are spared a policy that may be large.
+    pub fn lacks_lineage(&self) -> bool {
+        let wanted = self.delivered().saturating_add(1)..=self.last();
+        let resumes = |entry: &Entry| wanted.contains(&entry.seq) && entry.write.resumed_era().is_some();
+        self.era > 0
+            && self.lineage.is_empty()
+            && self.has_started()
+            && self
+                .early
+                .first_key_value()
+                .is_some_and(|(first, next)| first <= wanted.start() && next.entries.iter().any(resumes))
+    }
+
+    pub fn trace(&mut self, eras: &Eras) {
+        self.lineage = Lineage::of(eras, self.delivered());
+    }
+
     /// The entries that come next, if they are here.
     pub fn next_batch(&mut self) -> Result<Option<Batch>, ReadError> {
         let Some(position) = self.position else { return Ok(None) };
-        while let Some(held) = self.early.first_entry().filter(|held| *held.key() - 1 <= position) {
+        while !self.lacks_lineage()
+            && let Some(held) = self.early.first_entry().filter(|held| *held.key() - 1 <= position)
+        {
             let Opened { page, mut entries, end } = held.remove();
             self.early_bytes -= weight(&page);
             if end.left.size() < position {
@@ -294,7 +333,10 @@ impl Reader {
             self.witness = Some(end);
             if !entries.is_empty() {
                 self.unconsumed_bytes += weight(&page);
-                return Ok(Some(Batch { entries, page }));
+                if !self.lineage.is_empty() {
+                    self.lineage = entries.iter().fold(self.lineage, Lineage::after);
+                }
+                return Ok(Some(Batch { entries, page, lineage: self.lineage }));
             } else if self.is_done() {
                 break;
             }

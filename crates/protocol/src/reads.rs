@@ -6,9 +6,10 @@
 use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
 use crate::cursor::Cursor;
-use crate::eras::{Height, Recovery, shared_entries, written_in};
+use crate::eras::{Height, Recovery};
 use crate::groups::{Group, Groups};
 use crate::job::{Opened, Work};
+use crate::lineage::Lineage;
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
 use crate::queries::{Asker, HEAD, Open, Queries};
@@ -18,6 +19,7 @@ use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
 use keelway_format::{Decline, Era, NsId, Page, PolicyPage, ProofError};
+use keelway_log::Eras;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -40,7 +42,7 @@ enum Arrival {
         opened: Option<Result<Opened, ProofError>>,
     },
     /// A reader's end, which must not overtake the pages before it.
-    End(Id, ReadError),
+    End(Id, Tag, ReadError),
 }
 
 #[derive(Default)]
@@ -129,30 +131,65 @@ impl Reads {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         reader.go_back();
         cancel_queries(&mut self.queries, link, reader);
-        let (Read { ns, access, .. }, timeout) = (&reader.read, reader.timeout());
-        let give_up = timeout.map_or(NEVER, |timeout| link.after(timeout));
-        let open = Open::whole_policy(Asker::Reader(id), *ns, access.clone(), timeout);
-        reader.opener = Some(self.queries.ask(link, open, give_up));
+        reader.opener = Some(ask_for_policy(&mut self.queries, link, id, reader));
     }
 
-    /// Ends that reader, unless its cursor had no root to go by and all its entries turn out to remain.
-    pub fn weigh_loss(&mut self, link: &mut Link, id: Id, policy: &PolicyPage) {
+    /// Ends a read that a node has turned away. A trim or a deletion comes with no head, so a reader that has had
+    /// entries first asks for one: a recovery may have lost those.
+    fn turn_away(&mut self, link: &mut Link, id: Id, error: ReadError) {
+        if let ReadError::Trimmed { .. } | ReadError::Deleted { .. } = error
+            && let Some(reader) = self.readers.get_mut(&id)
+            && reader.cut_off.is_none()
+        {
+            reader.go_back();
+            if let Read { ns, ref access, from: Start::After(Cursor { seq: 1.., era, .. }), .. } = reader.read
+            {
+                let mut open = Open::new(Asker::Reader(id), ns, HEAD, access.clone());
+                open.known.era = era;
+                cancel_queries(&mut self.queries, link, reader);
+                self.followers.remove(&(ns, id));
+                let give_up = reader.timeout().map_or(NEVER, |timeout| link.after(timeout));
+                (reader.opener, reader.cut_off) = (Some(self.queries.ask(link, open, give_up)), Some(error));
+                return;
+            }
+        }
+        self.end(link, id, Err(error));
+    }
+
+    /// Takes the policy that a reader has asked for.
+    pub fn policy(&mut self, link: &mut Link, id: Id, policy: &PolicyPage) {
+        let (era, eras) = (Height::of(&policy.head).era, Eras::of(&policy.entries));
+        if self.readers.get_mut(&id).and_then(|reader| reader.tracer.take()).is_none() {
+            self.weigh_loss(link, id, policy, &eras);
+        } else if self.meets(link, id, era)
+            && let Some(reader) = self.readers.get_mut(&id)
+        {
+            reader.trace(&eras);
+            self.advance(link, id);
+        }
+    }
+
+    /// Ends a reader whose cursor is from an earlier era, unless no root has decided and all its entries remain.
+    fn weigh_loss(&mut self, link: &mut Link, id: Id, policy: &PolicyPage, eras: &Eras) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         let Some((cursor, at)) = reader.earlier_cursor() else { return };
-        let (era, shared) = (Height::of(&policy.head).era, shared_entries(policy, cursor.era));
+        let Height { era, size } = Height::of(&policy.head);
+        let shared = eras.shared_with(cursor.era).max(cursor.lineage.shared_with(eras)).min(size);
         let seq = if shared < at {
             shared.min(cursor.seq)
+        } else if let Some(error) = reader.cut_off.take() {
+            return self.end(link, id, Err(error));
         } else if cursor.root.is_none() {
-            reader.read.from = Start::After(Cursor { era, ..cursor });
+            reader.read.from = Start::After(Cursor { era, lineage: Lineage::of(eras, cursor.seq), ..cursor });
             return self.ask_for_start(link, id);
         } else {
             // The namespace was lost whole, and created again.
             0
         };
-        // A frozen log has no `Resume` by which a later recovery could judge this cursor, so it needs the root.
-        let root = (seq > 0 && seq == policy.head.item.size).then_some(policy.head.item.root);
-        let (cursor, written_in) = (Cursor { seq, root, era, ..cursor }, written_in(policy, seq));
-        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor, written_in }));
+        let root = (seq > 0 && seq == size).then_some(policy.head.item.root);
+        let lineage = if seq > 1 { Lineage::of(eras, seq) } else { Lineage::default() };
+        let cursor = Cursor { seq, root, era, lineage, ..cursor };
+        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor }));
         self.end(link, id, Err(ReadError::Diverged { at, recovery }));
     }
 
@@ -211,7 +248,7 @@ impl Reads {
     }
 
     /// Ends a read once the pages that have already come are delivered, unless it can start past a trim.
-    pub fn fail(&mut self, link: &mut Link, id: Id, error: ReadError) -> Result<(), Fault> {
+    pub fn fail(&mut self, link: &mut Link, id: Id, tag: Tag, error: ReadError) -> Result<(), Fault> {
         if let ReadError::Trimmed { floor } = error
             && let Some(reader) = self.readers.get_mut(&id)
             && let wants_head = reader.wants_head_for(floor)
@@ -231,7 +268,7 @@ impl Reads {
             self.advance(link, id);
             return Ok(());
         }
-        self.arrivals.push_back(Arrival::End(id, error));
+        self.arrivals.push_back(Arrival::End(id, tag, error));
         self.take_arrivals(link)
     }
 
@@ -419,7 +456,9 @@ impl Reads {
         {
             self.first_ticket += 1;
             match arrival {
-                Arrival::End(id, error) => self.end(link, id, Err(error)),
+                // The reader has started again since.
+                Arrival::End(_, tag, _) if self.queries.calls.get(tag).is_none() => {}
+                Arrival::End(id, _, error) => self.turn_away(link, id, error),
                 Arrival::Page { to, weight, opened } => {
                     self.opening_bytes -= weight;
                     let opened = opened.expect("it was taken because it is opened");
@@ -482,6 +521,13 @@ impl Reads {
 
     fn take_answer(&mut self, link: &mut Link, id: Id, tag: Tag, opened: Opened) -> Result<(), Fault> {
         let Some(reader) = self.readers.get_mut(&id) else { return Ok(()) };
+        if let Some(error) = reader.cut_off.clone() {
+            match reader.earlier_cursor() {
+                Some(_) => self.ask_what_was_lost(link, id),
+                None => self.end(link, id, Err(error)),
+            }
+            return Ok(());
+        }
         let size = opened.page.head.item.size;
         let is_follows_opener = reader.read.follow && reader.opener == Some(tag);
         let asked_for_head = self.queries.calls.get(tag).is_some_and(|call| call.what.query == HEAD);
@@ -557,6 +603,9 @@ impl Reads {
                 Err(error) => return self.end(link, id, Err(error)),
             }
         }
+        if reader.tracer.is_none() && reader.lacks_lineage() {
+            reader.tracer = Some(ask_for_policy(&mut self.queries, link, id, reader));
+        }
         self.ask_for_gaps(link, id);
     }
 
@@ -594,8 +643,15 @@ impl Reads {
     }
 }
 
+fn ask_for_policy(queries: &mut Queries, link: &mut Link, id: Id, reader: &Reader) -> Tag {
+    let (Read { ns, access, .. }, timeout) = (&reader.read, reader.timeout());
+    let give_up = timeout.map_or(NEVER, |timeout| link.after(timeout));
+    queries.ask(link, Open::whole_policy(Asker::Reader(id), *ns, access.clone(), timeout), give_up)
+}
+
 fn cancel_queries(queries: &mut Queries, link: &mut Link, reader: &mut Reader) {
-    for tag in reader.opener.take().into_iter().chain(std::mem::take(&mut reader.asked).into_keys()) {
+    let single = [reader.opener.take(), reader.tracer.take()];
+    for tag in single.into_iter().flatten().chain(std::mem::take(&mut reader.asked).into_keys()) {
         queries.cancel(link, tag);
     }
 }

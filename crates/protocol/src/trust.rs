@@ -113,6 +113,11 @@ impl Trust {
         }
     }
 
+    /// The era that `ns` is in, by the decrees that are known now.
+    pub fn era(&self, ns: NsId) -> Era {
+        self.read().map_or(0, |directory| directory.era_at(&Prefix::whole(ns)))
+    }
+
     /// Checks a decree and adds it.
     pub fn learn_decree(&self, proof: &Arc<DecreeProof>) -> Result<(), ProofError> {
         let mut directory = self.write()?;

@@ -2,7 +2,7 @@
 
 use crate::eras::Height;
 use crate::read::ReadError;
-use keelway_format::{NsId, Page};
+use keelway_format::{Era, NsId, Page};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// At least this many of the most recently used namespaces are remembered, and at most twice that.
@@ -24,7 +24,16 @@ pub(crate) struct View {
 impl View {
     /// The highest from any receipt or head.
     pub fn height(&self, ns: NsId) -> Height {
-        self.recent.get(&ns).or_else(|| self.older.get(&ns)).map(|seen| seen.height).unwrap_or_default()
+        self.seen(ns).map(|seen| seen.height).unwrap_or_default()
+    }
+
+    /// The era in which the client last saw the namespace, if it has.
+    pub fn era(&self, ns: NsId) -> Option<Era> {
+        Some(self.seen(ns)?.height.era)
+    }
+
+    fn seen(&self, ns: NsId) -> Option<&Seen> {
+        self.recent.get(&ns).or_else(|| self.older.get(&ns))
     }
 
     pub fn raise(&mut self, ns: NsId, height: Height) {

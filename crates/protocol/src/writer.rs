@@ -9,7 +9,7 @@ use crate::calls::NEVER;
 use crate::link::Link;
 use crate::outcome::{Outcome, Written};
 use keelway_format::wire::Tag;
-use keelway_format::{Action, NotYet, NsId, Refusal, SecretKey};
+use keelway_format::{Action, NotYet, NsId, Refusal, SecretKey, WriteId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +24,8 @@ pub(crate) struct Writer {
     pub unsent: BTreeSet<Tag>,
     /// Saved writes that are reported only after the open ones before them, which may yet end `Unknown`.
     pub saved: BTreeMap<Tag, (Id, Written)>,
+    /// The last write that was reported saved. A recovery may yet lose it, so the next one names it all the same.
+    pub last_saved: Option<WriteId>,
     /// What becomes of every write from now on, since one has failed.
     pub broken: Option<Outcome>,
     pub closed: bool,
@@ -34,8 +36,19 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(ns: NsId, key: Arc<SecretKey>) -> Self {
-        let (open, unsent, saved) = Default::default();
-        Self { ns, key, open, unsent, saved, broken: None, closed: false, tries: 0, paused_until: None }
+        let (open, unsent, saved, last_saved) = Default::default();
+        Self {
+            ns,
+            key,
+            open,
+            unsent,
+            saved,
+            last_saved,
+            broken: None,
+            closed: false,
+            tries: 0,
+            paused_until: None,
+        }
     }
 
     pub fn report_saved(&mut self, link: &mut Link, tag: Tag, id: Id, written: Written) {
@@ -46,6 +59,7 @@ impl Writer {
         let first_open = self.open.first().copied().unwrap_or(Tag::MAX);
         while let Some(next) = self.saved.first_entry().filter(|next| *next.key() < first_open) {
             let (id, written) = next.remove();
+            self.last_saved = written.id();
             link.emit(Event::Written(id, written));
         }
     }

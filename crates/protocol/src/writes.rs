@@ -29,6 +29,8 @@ const SIGN_TOGETHER: usize = 64;
 const OVERHEAD_BYTES: usize = 768;
 /// How many writes are remembered after they were given up.
 const MOST_GIVEN_UP: usize = 1024;
+/// The longest that a draft waits to hear its era.
+const ERA_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Open {
     id: Id,
@@ -53,6 +55,10 @@ pub(crate) struct Writes {
     /// The writers that may have something to send.
     stirred: BTreeSet<Id>,
     unsigned: Vec<Tag>,
+    /// The drafts that wait to hear which era their namespace is in, and the ordered writes behind them.
+    awaiting_era: BTreeMap<NsId, Vec<Tag>>,
+    /// The namespaces whose eras are yet to be asked for, each with the time at which to give that up.
+    pub era_questions: Vec<(NsId, Duration)>,
     brakes: Brakes,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
     given_up: BTreeMap<Tag, (NsId, Hash)>,
@@ -77,14 +83,46 @@ impl Writes {
         link.emit(Event::Written(id, Written { outcome, write: Some(write), receipt: None }));
     }
 
-    pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
+    pub fn draft(
+        &mut self,
+        link: &mut Link,
+        view: &View,
+        id: Id,
+        draft: Draft,
+        writer: Option<Id>,
+        timeout: Duration,
+    ) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
-        let draft = Some(Box::new(Drafted::new(draft, link.lived())));
+        let (ns, mut drafted) = (draft.ns, Drafted::new(draft, link.lived()));
+        if drafted.era.is_none() && !self.awaiting_era.contains_key(&ns) {
+            match view.era(ns) {
+                None => self.ask_for_era(link, ns, timeout / 2),
+                seen => drafted.era = seen,
+            }
+        }
+        let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
         self.bytes += bytes;
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
         if self.bytes > link.tuning.open_write_bytes {
             self.finish(link, tag, Outcome::Unknown(Doubt::Overloaded), None);
+        }
+    }
+
+    fn ask_for_era(&mut self, link: &Link, ns: NsId, within: Duration) {
+        self.awaiting_era.entry(ns).or_insert_with(|| {
+            self.era_questions.push((ns, link.after(within.min(ERA_WITHIN))));
+            Vec::new()
+        });
+    }
+
+    /// The question for a namespace's era has been answered or given up. An era that is too old only holds a write back.
+    pub fn era_settled(&mut self, link: &Link, ns: NsId) {
+        for tag in self.awaiting_era.remove(&ns).unwrap_or_default() {
+            if let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) {
+                drafted.era.get_or_insert_with(|| link.trust.era(ns));
+                self.unsigned.push(tag);
+            }
         }
     }
 
@@ -99,10 +137,25 @@ impl Writes {
         }
     }
 
-    pub fn append(&mut self, link: &mut Link, id: Id, writer: Id, action: Action, timeout: Duration) {
+    pub fn append(
+        &mut self,
+        link: &mut Link,
+        view: &View,
+        id: Id,
+        writer: Id,
+        action: Action,
+        timeout: Duration,
+    ) {
         let outcome = match self.writers.get(&writer) {
             Some(Writer { broken: None, closed: false, ns, key, .. }) => {
-                return self.draft(link, id, Draft::shared(*ns, key.clone(), action), Some(writer), timeout);
+                return self.draft(
+                    link,
+                    view,
+                    id,
+                    Draft::shared(*ns, key.clone(), action),
+                    Some(writer),
+                    timeout,
+                );
             }
             Some(Writer { broken: Some(outcome), .. }) => *outcome,
             _ => Outcome::Unknown(Doubt::Stopped),
@@ -197,8 +250,11 @@ impl Writes {
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
             Decline::NotYet(why) => {
-                if let NotYet::DeadlineTooFar { now } = why {
-                    slow_clock(link, write.body.ns, now);
+                match why {
+                    NotYet::DeadlineTooFar { now } => slow_clock(link, write.body.ns, now),
+                    // The caller has been told, so its next call is meant for the new era.
+                    NotYet::OtherEra { .. } => self.ask_for_era(link, write.body.ns, ERA_WITHIN),
+                    _ => {}
                 }
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
@@ -287,8 +343,10 @@ impl Writes {
             writer.open.insert(tag);
             writer.unsent.insert(tag);
         }
+        let may_wait = open.draft.as_ref().filter(|drafted| drafted.era.is_none() || open.writer.is_some());
+        let awaiting = may_wait.and_then(|drafted| self.awaiting_era.get_mut(&drafted.draft.ns));
+        awaiting.unwrap_or(&mut self.unsigned).push(tag);
         self.calls.insert(tag, open, give_up, Stage::Held);
-        self.unsigned.push(tag);
         tag
     }
 
@@ -309,10 +367,11 @@ impl Writes {
         }
     }
 
-    /// The ID of the open write before this one. A saved one needs no mention.
+    /// The ID of the write before this one in its writer.
     fn predecessor(&self, tag: Tag) -> Option<WriteId> {
         let writer = self.writers.get(&self.calls.get(tag)?.what.writer?)?;
-        let before = self.calls.get(*writer.open.range(..tag).next_back()?)?;
+        let Some(before) = writer.open.range(..tag).next_back() else { return writer.last_saved };
+        let before = self.calls.get(*before)?;
         before.what.draft.as_ref()?.id()
     }
 

@@ -354,7 +354,13 @@ impl Workload {
         let earlier = (!readings.is_empty()).then(|| self.dice.pick(&readings));
         let resumed = earlier.and_then(|(_, reading)| reading.head.as_ref()).map(|head| {
             let era = head.certificate.statement.era();
-            Start::After(Cursor { ns, seq: head.item.size, root: Some(head.item.root), era })
+            Start::After(Cursor {
+                ns,
+                seq: head.item.size,
+                root: Some(head.item.root),
+                era,
+                lineage: Default::default(),
+            })
         });
         let starts =
             [Start::At(1), Start::At(self.dice.within(1..=20)), Start::Last, resumed.unwrap_or(Start::Next)];

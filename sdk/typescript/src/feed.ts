@@ -12,8 +12,17 @@ import type { Share } from "./budget.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
+import {
+  type Lineage,
+  lineageAfter,
+  ORIGINAL,
+  printLineage,
+  resumedEra,
+  sharedEntries,
+  upTo,
+} from "./lineage.js";
 import { ReadError } from "./outcome.js";
-import { fetchPolicy, sharedEntries } from "./policy.js";
+import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
 import type { Access, Queries } from "./queries.js";
 import type { Height } from "./view.js";
 
@@ -35,14 +44,16 @@ export interface Place {
   root: string | undefined;
   /** The era in which those entries were read. A start that no cursor gave has none. */
   era?: number | undefined;
+  /** The eras in which they were written, unless the read began in the middle of a recovered log. */
+  lineage?: Lineage | undefined;
   /** Whether the log had not reached it, so that it says nothing of what the log holds. */
   isAhead?: boolean;
 }
 
 /** A cursor's line for one namespace. */
-export function printPlace(ns: string, { seq, root, era, isAhead }: Place): string {
+export function printPlace(ns: string, { seq, root, era, lineage = [], isAhead }: Place): string {
   if (isAhead) return `${ns}:${seq}:ahead`;
-  return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}` : ""}`;
+  return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}${printLineage(upTo(lineage, seq))}` : ""}`;
 }
 
 export interface Span {
@@ -78,8 +89,14 @@ interface Ask {
   cancel?: () => void;
 }
 
+const isCut = (error: unknown): error is ReadError =>
+  error instanceof ReadError && (error.code === "trimmed" || error.code === "deleted");
+
 const rootIn = (page: OpenPage, seq: number): string | undefined =>
   page.first - 1 <= seq && seq <= page.end.size ? toHex(page.rootAt(seq)) : undefined;
+
+const lineageAt = ({ seq, era, lineage, isAhead }: Place): Lineage | undefined =>
+  (era === 0 && !isAhead) || seq <= 1 ? ORIGINAL : lineage;
 
 export class Feed {
   /** Where the next batch starts. It is known once `start` has resolved. */
@@ -106,6 +123,8 @@ export class Feed {
   private entryBytes: number | undefined;
   /** Withdraws the follow, or the first read. */
   private withdraw: (() => void) | undefined;
+  /** The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries. */
+  private cutOff: Error | undefined;
   private failure: Error | undefined;
 
   constructor(
@@ -129,6 +148,19 @@ export class Feed {
 
   /** Fixes the range by the first head. A follow is live from then on. */
   async start(): Promise<void> {
+    try {
+      await this.begin();
+    } catch (error) {
+      const { from, floor } = this.span;
+      if (typeof from !== "object" || !floor || !isCut(error)) throw error;
+      this.place = { ...from, era: floor.era };
+      this.turnAway(error);
+      await this.weighing;
+      this.throwIfFailed();
+    }
+  }
+
+  private async begin(): Promise<void> {
     const { follow, wait } = this.span;
     let { from } = this.span;
     // All of a namespace that does not exist yet is new. Only a read gets a head that proves it absent.
@@ -144,15 +176,15 @@ export class Feed {
     }
     const { size } = page.head;
     this.throwIfFailed();
-    const { seq, root } =
+    const { seq, root, lineage }: Place =
       typeof from === "object"
         ? from
         : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
     this.era = page.era;
     this.place = isOutlived(page)
-      ? { seq, root, era: floor!.era }
-      : { seq, root: root ?? rootIn(page, seq), era: page.era, isAhead: seq > size };
+      ? { seq, root, lineage, era: floor!.era }
+      : { seq, root: root ?? rootIn(page, seq), lineage, era: page.era, isAhead: seq > size };
     if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
     this.measure(page);
     this.hold(page);
@@ -180,8 +212,19 @@ export class Feed {
   /** The entries that come next, if they are here. Otherwise it asks for them. */
   next(): Batch | undefined {
     while (!this.weighing && this.held[0] && this.held[0].first <= this.place.seq + 1) {
-      const page = this.held.shift()!;
       const { seq, root } = this.place;
+      const known = lineageAt(this.place);
+      // Most readers never meet a `resume`, and are spared a policy that may be large.
+      const resumes = (entry: Entry) => seq < entry.seq && entry.seq <= this.to && resumedEra(entry) > 0;
+      if (
+        !known &&
+        this.era > 0 &&
+        !this.isFromEarlierEra &&
+        !this.failure &&
+        this.held[0].entries.some(resumes)
+      )
+        return void this.trace();
+      const page = this.held.shift()!;
       this.count(-page.bytes);
       if (page.end.size < seq) continue;
       if (root !== undefined && root !== toHex(page.rootAt(seq))) {
@@ -189,16 +232,25 @@ export class Feed {
         throw new ReadError(this.hasHandedOn ? "broken_promise" : "diverged", this.ns, { at: seq });
       }
       const last = Math.max(seq, Math.min(page.end.size, this.to));
-      this.place = { seq: last, root: toHex(page.rootAt(last)), era: page.era };
+      if (!known && this.isFromEarlierEra) {
+        // Its entries are in the recovered log, whose policy can now speak for them.
+        this.place = { ...this.place, era: page.era };
+        this.hold(page);
+        continue;
+      }
+      const entries = page.entries.slice(seq + 1 - page.first, last + 1 - page.first);
+      const lineage = known && page.era > 0 ? lineageAfter(known, entries) : undefined;
+      this.place = { seq: last, root: toHex(page.rootAt(last)), era: page.era, lineage };
       this.hasHandedOn = true;
       if (last >= this.size) this.number = undefined;
       if (last > seq) {
         this.mayMove = false;
         this.fillGaps();
-        return { page, entries: page.entries.slice(seq + 1 - page.first, last + 1 - page.first) };
+        return { page, entries };
       }
     }
-    if (!this.isDone) this.throwIfFailed();
+    if (!this.isDone && !this.cutOff && isCut(this.failure)) this.turnAway(this.failure);
+    if (!this.isDone && !(this.cutOff && this.weighing)) this.throwIfFailed();
     this.fillGaps();
     return undefined;
   }
@@ -274,29 +326,67 @@ export class Feed {
   /** Ends the feed, unless its place had no root to go by and all its entries turn out to remain. */
   private weigh(): void {
     if (this.weighing || this.failure) return;
-    const { ns, queries, place } = this;
-    const timeoutMs = this.span.follow ? Infinity : this.span.timeoutMs;
-    this.weighing = fetchPolicy(queries, ns, this.access, timeoutMs)
-      .then((policy) => {
-        const [{ era }, shared] = [policy, sharedEntries(policy, place.era!)];
-        const at = Math.max(place.seq, this.promised);
-        if (shared >= at && place.root === undefined) return void (this.place = { ...place, era });
-        // If the entries before the `resume` differ, the namespace was lost whole and created again.
-        const kept = shared < at ? Math.min(shared, place.seq) : 0;
-        // A frozen log has no `resume` by which a later recovery could judge this cursor, so it needs the root.
-        const root = kept > 0 && kept === policy.size ? toHex(policy.root) : undefined;
-        const cursor = printPlace(ns, { seq: kept, root, era });
-        const recovery = { decree: queries.link.directory.decree(era)!, kept, cursor };
-        throw new ReadError("diverged", ns, { at, recovery });
-      })
+    this.pauseFor(this.policy().then((policy) => this.weighBy(policy)));
+  }
+
+  private weighBy(policy: Policy): void {
+    const [{ ns, place }, { era, size }, log] = [this, policy, lineageOf(policy)];
+    const shared = Math.min(size, sharedEntries(log, place.era!, place.lineage));
+    const at = Math.max(place.seq, this.promised);
+    if (shared >= at && this.cutOff) return;
+    if (shared >= at && place.root === undefined)
+      return void (this.place = { ...place, era, lineage: upTo(log, place.seq) });
+    // If the entries before the `resume` differ, the namespace was lost whole and created again.
+    const kept = shared < at ? Math.min(shared, place.seq) : 0;
+    const root = kept > 0 && kept === size ? toHex(policy.root) : undefined;
+    const cursor = printPlace(ns, { seq: kept, root, era, lineage: kept > 1 ? log : [] });
+    const recovery = { decree: this.queries.link.directory.decree(era)!, kept, cursor };
+    throw new ReadError("diverged", ns, { at, recovery });
+  }
+
+  /** A trim or a deletion comes with no head, so a feed that has had entries asks for one: a recovery may have lost those. */
+  private turnAway(error: ReadError): void {
+    this.fail((this.cutOff = error));
+    const { seq, era, isAhead } = this.place;
+    if (seq === 0 || isAhead || era === undefined || this.weighing) return;
+    const weigh = async () => {
+      const head = await this.queries.ask(
+        this.ns,
+        { kind: "read", from: 1, limit: 0 },
+        this.access,
+        this.span.timeoutMs,
+      );
+      if (head.era > era) this.weighBy(await this.policy());
+    };
+    this.pauseFor(weigh());
+  }
+
+  /** Finds out which eras wrote the entries before a `resume` that it has met. */
+  private trace(): void {
+    const learn = (policy: Policy) => {
+      if (policy.era === this.place.era || this.place.isAhead)
+        this.place = { ...this.place, lineage: upTo(lineageOf(policy), this.place.seq) };
+      this.grow(policy);
+    };
+    this.pauseFor(this.policy().then(learn));
+  }
+
+  private policy(): Promise<Policy> {
+    return fetchPolicy(this.queries, this.ns, this.access, this.span.follow ? Infinity : this.span.timeoutMs);
+  }
+
+  private pauseFor(work: Promise<void>): void {
+    this.weighing = work
       .catch((error: Error) => {
         this.to = Infinity;
         this.dropHeld();
+        if (isCut(this.failure)) this.failure = error;
         this.fail(error);
       })
       .finally(() => {
         this.weighing = undefined;
-        this.owner.wake(this);
+        // Another era may have begun meanwhile.
+        this.grow({ era: this.era, size: this.size });
       });
   }
 

@@ -8,7 +8,7 @@
  * An ID that the caller gave may be saved by an earlier run, or by another holder of the key. So the write behind
  * it names this very signing of it. If that signing turns out to be a repeat, it never lands, and nor do the bytes
  * behind it. That write then waits until all before it are saved, and goes as its spare: the same write, signed
- * with no predecessor.
+ * to follow any signing of that ID.
  */
 
 import type { Turn } from "./backlog.js";
@@ -33,6 +33,8 @@ export interface Draft {
   lifetimeMs: number;
   /** The lifetime starts here, whenever the write is signed. */
   calledAt: Moment;
+  /** The era that it is signed for, if it needs one. No later signing changes it. */
+  era?: number | Promise<number>;
 }
 
 export interface OpenWrite {
@@ -105,6 +107,8 @@ export class Lane {
   broken: Outcome | undefined;
   /** The last write that was given an ID, unless it is closed. */
   last: OpenWrite | undefined;
+  /** The saved write with the highest number. A recovery may yet lose it, so the next one names it all the same. */
+  lastSaved: { id: WriteId; seq: number } | undefined;
   /** Sets it apart in the outbox. */
   readonly number = ++lanes;
   /** The open writes again, since a set takes long to find its first member after many deletions. */

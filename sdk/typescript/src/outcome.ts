@@ -48,7 +48,7 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   expired: "the deadline passed: send a new write",
   closing_time_past:
     "the closing time is over a day ago: give milliseconds since the Unix epoch, not seconds",
-  predecessor_lost: "an earlier write of this writer failed: open a new writer",
+  predecessor_lost: "an earlier write of this writer failed, or a recovery lost it: open a new writer",
   no_namespace: "there is no such namespace: create it, then submit the same write",
   not_writer: "the key may not write here: grant it, then submit the same write",
   not_entitled: "the key lacks the rank for this: see the namespace's policy",
@@ -63,6 +63,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   frozen: "the namespace is frozen after a recovery, until its owners run `keelway ns resume`",
   over_rate: "the key is over the namespace's limit for each key: submit the same write after `retryMs`",
   over_size: "the payload is over the namespace's limit: send at most `maxPayload` bytes",
+  other_era:
+    "it was signed for entries from before a recovery: read the namespace again, and make a new call",
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",

@@ -1,7 +1,7 @@
 /**
  * A change of policy that takes several entries.
  *
- * Its ID belongs to the last entry, which is sent only once the others are saved. So whoever finds the ID in
+ * Its ID belongs to the last entry, and each entry names the one before it. So whoever finds the ID in
  * the log knows that the whole change is there. All entries are signed at the call and laid end to end, and
  * those bytes stand for the change in the outbox and in its outcome. They start with a copy of the last entry
  * that cannot land, which finds out whether the ID is taken before anything is added to the log.
@@ -12,7 +12,7 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { settledBy } from "./clock.js";
 import { decode } from "./format/codec.js";
 import { type Change, Write } from "./format/types.js";
-import { FREE, parseId, printId, sign, split } from "./format/write.js";
+import { FREE, inEra, needsEra, parseId, printId, sign, split } from "./format/write.js";
 import { type Draft, NEVER_REACHED, NO_ENTRY } from "./lane.js";
 import type { Link } from "./link.js";
 import type { Written } from "./outcome.js";
@@ -36,9 +36,11 @@ export class Parts {
     const name = terms.id ?? `change-${bytesToHex(crypto.getRandomValues(new Uint8Array(12)))}`;
     const id = printId(parseId(name, 0));
     const order = this.link.tag();
+    const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
+    const era = needsEra(first) ? this.writes.eras.of(ns, timeoutMs) : 0;
     let kept: Kept | undefined;
     const prepare = async () => {
-      const whole = await this.sign(ns, changes, id, terms);
+      const whole = await this.sign(ns, changes, id, terms, await era);
       kept = kept ? this.outbox?.replace(kept, whole) : this.outbox?.keep(order, 0, whole);
       await kept?.stored;
       return whole;
@@ -63,12 +65,20 @@ export class Parts {
     return this.settle(await this.send(whole, timeoutMs), kept);
   }
 
-  private async sign(ns: string, changes: Change[], id: string, terms: Terms): Promise<Uint8Array> {
+  private async sign(
+    ns: string,
+    changes: Change[],
+    id: string,
+    terms: Terms,
+    era: number,
+  ): Promise<Uint8Array> {
     const last = changes.length - 1;
     const signPart = (part: number, expectSeq: number | null, change = changes[part]!) => {
       const deadline = this.writes.deadline(ns, { ...terms, lifetimeMs: terms.lifetimeMs * (part + 1) });
       const own = parseId(part === last ? id : `${id}/${part + 1}`, deadline);
-      return sign({ ns, id: own, order: FREE, expectSeq, action: { kind: "change", change } }, terms.key);
+      const order =
+        expectSeq === null ? inEra(era, part > 0 ? parseId(`${id}/${part}`, 0) : undefined) : FREE;
+      return sign({ ns, id: own, order, expectSeq, action: { kind: "change", change } }, terms.key);
     };
     const earlier = changes
       .slice(0, last)

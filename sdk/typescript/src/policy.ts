@@ -3,6 +3,7 @@
 import type { Hash } from "./format/codec.js";
 import { eraOf } from "./format/decree.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
+import { type Lineage, lineageAfter, ORIGINAL, resumedEra } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import type { Access, Queries } from "./queries.js";
 
@@ -44,19 +45,14 @@ export async function fetchPolicy(
   throw new ReadError("timeout", ns);
 }
 
-export const resumesOf = ({ entries }: Policy): { seq: number; era: number; open: boolean }[] =>
-  entries.flatMap(({ seq, write: { action } }) =>
-    action.kind === "change" && action.change.kind === "resume" ? [{ seq, ...action.change }] : [],
-  );
+export const lineageOf = ({ entries }: Pick<Policy, "entries">): Lineage => lineageAfter(ORIGINAL, entries);
 
-/**
- * How many of a log's entries are known to be those that a reader of the earlier `era` was given.
- *
- * A log is that era's own from its `resume` up to a later one. A log that was recovered from a copy with no
- * such `resume` may have parted from the reader's anywhere.
- */
-export function sharedEntries(policy: Policy, era: number): number {
-  const resumes = resumesOf(policy);
-  if (era > 0 && resumes.every((resume) => resume.era !== era)) return 0;
-  return (resumes.find((resume) => resume.era > era)?.seq ?? policy.size + 1) - 1;
+/** A takeover that thaws a namespace counts as a shut `resume`. */
+export function resumesOf(policy: Policy): { era: number; open: boolean }[] {
+  const firsts = new Set(lineageOf(policy).map(({ first }) => first));
+  return policy.entries.flatMap((entry) => {
+    const { action } = entry.write;
+    if (action.kind === "change" && action.change.kind === "resume") return action.change;
+    return entry.kind === "recover" && firsts.has(entry.seq) ? { era: resumedEra(entry), open: false } : [];
+  });
 }

@@ -59,7 +59,7 @@ export interface Answers {
   policy: ReplyOf<"policy">["page"];
   locate: ReplyOf<"located">;
   locate_after: ReplyOf<"located">;
-  /** A decree is only asked for on the way to a committee's charters. */
+  /** A decree is asked for on the way to a committee's charters, unless the question `endsAtDecree`. */
   decree: ReplyOf<"located">;
 }
 
@@ -73,6 +73,8 @@ export interface Question<Q extends Query = Query> {
   floor?: Height | undefined;
   /** For a follow: whether it waits for the namespace to be created. */
   mayWait?: boolean;
+  /** Whether it is withdrawn once the node has shown the decree, or said that it knows of none. */
+  endsAtDecree?: boolean;
   /** Nobody waits for such a question, and a node that ignores it is not left for that. */
   isBackground?: boolean;
   /** Called when the namespace's committee is reported to lack a majority. The question stays open. */
@@ -306,7 +308,8 @@ export class Queries {
     const [{ query }, { directory, epoch }] = [open.question, this.link];
     if (query.kind !== "decree" || ![await directory.learnDecree(proof), PRESENT_ERA].includes(query.era))
       throw new ProofError("wrong_answer", "it answered another question");
-    if (epoch === this.link.epoch) this.replace(open, { kind: "locate" });
+    if (open.question.endsAtDecree) this.end(open, new ReadError("stopped", open.question.ns));
+    else if (epoch === this.link.epoch) this.replace(open, { kind: "locate" });
   }
 
   /** Checks a location's handovers, and asks for the next part of a long chain. Returns whether that was all. */
@@ -397,8 +400,10 @@ export class Queries {
     const open = this.expecting(tag);
     if (!open) return;
     const { ns, query, access } = open.question;
-    if (query.kind === "decree" && query.era === PRESENT_ERA) throw new ProofError("unknown_charter");
     const end = (code: ReadError["code"], values = {}) => this.end(open, new ReadError(code, ns, values));
+    if (open.question.endsAtDecree) {
+      if (why.kind === "unavailable") return end("stopped");
+    } else if (query.kind === "decree" && query.era === PRESENT_ERA) throw new ProofError("unknown_charter");
     const isAwaited = why.kind === "not_yet" && open.question.mayWait;
     open.declinedAt = isAwaited ? undefined : this.link.declinedSince(open.declinedAt, why.kind === "busy");
     const committee = this.link.directory.committee(ns);

@@ -5,13 +5,15 @@ import { Feed, type Place, printPlace, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
+import { parseLineage } from "./lineage.js";
 import type { Access, Queries } from "./queries.js";
 import { Rota } from "./rota.js";
 import { type Store, update } from "./store.js";
 
-export const CURSOR_LINE = /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7}))?$/;
+export const CURSOR_LINE =
+  /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7})((?:~\d{1,7}\.\d{1,16}){1,4})?)?$/;
 
-/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`, and after a recovery `@ERA`. */
+/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`, and after a recovery `@ERA` and a lineage. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {
@@ -22,6 +24,7 @@ export function parseCursor(text: string, where: string): Map<string, Place> {
       seq: Number(parts[2]),
       root: parts[3],
       era: Number(parts[5] ?? 0),
+      lineage: parts[6] === undefined ? undefined : parseLineage(parts[6]),
       isAhead: parts[4] !== undefined,
     });
   });
@@ -87,7 +90,7 @@ export class Reader implements AsyncIterable<Entry> {
     const line = ([{ ns, place }, progress]: [Feed, Progress | undefined]) => {
       if (!progress) return printPlace(ns, place);
       const { seq, page } = progress;
-      return printPlace(ns, { seq, root: toHex(page.rootAt(seq)), era: page.era });
+      return printPlace(ns, { seq, root: toHex(page.rootAt(seq)), era: page.era, lineage: place.lineage });
     };
     return [...this.progress].map(line).join("\n");
   }

@@ -34,6 +34,12 @@ export class View {
     return this.seen(ns).height;
   }
 
+  /** The era in which the client last saw the namespace, if it has. */
+  era(ns: string): number | undefined {
+    const height = this.height(ns);
+    return height === NOTHING ? undefined : height.era;
+  }
+
   raise(ns: string, height: Height): void {
     const seen = this.seen(ns);
     if (isBelow(seen.height, height)) seen.height = height;

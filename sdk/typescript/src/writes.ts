@@ -18,7 +18,10 @@ import { type Decline, type Order, type ReplyOf, Write, type WriteId } from "./f
 import {
   flaw,
   FREE,
+  hasLongList,
+  inEra,
   isTooLarge,
+  needsEra,
   parseId,
   payloadOf,
   predecessorOf,
@@ -32,6 +35,7 @@ import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutco
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
+import type { SigningEras } from "./signing-eras.js";
 import { packSpare } from "./spare.js";
 import type { Kept, Outbox } from "./store.js";
 import type { View } from "./view.js";
@@ -114,6 +118,7 @@ export class Writes {
   constructor(
     private readonly link: Link,
     private readonly view: View,
+    readonly eras: SigningEras,
     private readonly clock: Clock,
     private readonly outbox: Outbox | undefined,
     private readonly ownKey: Signer | undefined,
@@ -131,12 +136,15 @@ export class Writes {
       action.kind === "change" ? settingsOf(action.change) : {};
     // Elsewhere 0 often means no limit, and here it would drop all data.
     if (maxAgeMs === 0 || maxBytes === 0) return Promise.resolve({ outcome: "refused", reason: "malformed" });
+    if (action.kind === "change" && hasLongList(action.change))
+      return Promise.resolve(refused({ kind: "malformed" }));
     if (Math.min(closeAt ?? Infinity, closeBy ?? Infinity) < this.clock.time() - LONG_PAST_MS) {
       const past = { outcome: "refused", reason: "closing_time_past" } as const;
       if (draft.id === undefined) return Promise.resolve(past);
       // It may have been saved while the time was still recent.
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
+    if (needsEra(draft) && !this.isClosed) draft.era = this.eras.of(ns, timeoutMs);
     const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
     if (draft.id === undefined) return writing;
     return writing.then((written) =>
@@ -274,6 +282,8 @@ export class Writes {
         if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
           return this.retry(write, write.doubt);
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
+        // The caller is told, so its next call is meant for the new era.
+        if (why.kind === "other_era") void this.eras.ask(write.ns);
         return this.finish(write, notYet(why));
       }
       case "busy":
@@ -453,14 +463,18 @@ export class Writes {
 
   private sign(write: OpenWrite): void {
     const { ns, lane } = write;
-    const { key, action, id: text, expectSeq } = write.draft!;
+    const { key, action, id: text, expectSeq, era = 0 } = write.draft!;
     try {
       const deadline = this.deadline(ns, write.draft!);
       const id = (write.id =
         text === undefined ? { kind: "auto", deadline, nonce: this.nextNonce() } : parseId(text, deadline));
       const before = lane.last;
       lane.last = write;
-      const after = before ? { id: before.id!, signing: hasGivenId(before) ? before.nonce! : null } : null;
+      const after = before
+        ? { id: before.id!, signing: hasGivenId(before) ? before.nonce! : null }
+        : lane.lastSaved
+          ? { id: lane.lastSaved.id, signing: null }
+          : null;
       const followsSigning = after !== null && after.signing !== null;
       const nonce = (write.nonce =
         followsSigning || (lane.isWriters && hasGivenId(write)) ? this.nextNonce() : undefined);
@@ -468,15 +482,11 @@ export class Writes {
       let spare: Promise<Signed> | undefined;
       write.before = followsSigning ? before : undefined;
       write.spare = followsSigning
-        ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: null }))
+        ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: { ...after, signing: null } }))
         : undefined;
-      const order: Order =
-        nonce !== undefined
-          ? { kind: "signing", nonce, after }
-          : after
-            ? { kind: "after", id: after.id }
-            : FREE;
-      const stored = this.launch(write, signWith(order), action);
+      const signIn = (era: number) =>
+        signWith(nonce === undefined ? inEra(era, after?.id) : { kind: "signing", nonce, after });
+      const stored = this.launch(write, typeof era === "number" ? signIn(era) : era.then(signIn), action);
       if (!write.outbox) return;
       write.allStored = (before?.allStored ?? Promise.resolve(true)).then((isStored) => isStored && stored);
       if (followsSigning) write.launched = this.keepSpare(write);
@@ -574,6 +584,7 @@ export class Writes {
     if (outcome.outcome === "saved") {
       // One before it may yet end `unknown`, and then so must this one.
       write.held = { outcome, receipt };
+      if (outcome.seq > (lane.lastSaved?.seq ?? 0)) lane.lastSaved = { id: write.id!, seq: outcome.seq };
       for (let first; (first = lane.first)?.held;) {
         if (first.kept) first.outbox?.drop([first.kept]);
         this.report(first, first.held.outcome, first.held.receipt);

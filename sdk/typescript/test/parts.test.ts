@@ -5,6 +5,7 @@ import { test, type TestContext } from "node:test";
 import { type Client, Key, type Options, saved } from "keelway";
 import { decode } from "../src/format/codec.js";
 import { LIMITS, Write } from "../src/format/types.js";
+import { split } from "../src/format/write.js";
 import { memoryStore } from "./memory.js";
 import { behind, client, crowd } from "./network.js";
 
@@ -55,4 +56,11 @@ test("the outbox finishes it", async (t) => {
   assert.deepEqual(await Promise.all(bus.recovered.map(({ written }) => written.then(saved))), [3]);
   await assertWhole(bus, ns);
   assert.deepEqual(await store.names(), []);
+});
+
+test("each entry of a long list names the one before", async (t) => {
+  const [{ ns, written }, bus] = [await interrupted(t), await client(t)];
+  const alone = await bus.submit(split(written.write!).at(-1)!, { timeoutMs: 1000 });
+  assert.notEqual(alone.outcome, "saved");
+  assert.equal((await bus.head(ns)).lastSeq, 1);
 });

@@ -13,7 +13,17 @@ import { Entry, OpenPage, policyEntries, policyHash, provesPolicy } from "../src
 import { isPoint, isUsable, message, verify } from "../src/format/signature.js";
 import { climb, Frontier, ProofError, subtrees } from "../src/format/tree.js";
 import * as types from "../src/format/types.js";
-import { flaw, namespaceId, parseId, printId, scan, sign } from "../src/format/write.js";
+import {
+  flaw,
+  inEra,
+  namespaceId,
+  needsEra,
+  parseId,
+  printId,
+  scan,
+  sign,
+  signedAs,
+} from "../src/format/write.js";
 import { invite, Key, parseInvitation, parseTicket, token } from "../src/key.js";
 import { sha256 as webSha256 } from "../src/platform/web.js";
 import { sha256 as nodeSha256 } from "../src/platform/node.js";
@@ -249,7 +259,9 @@ test("handovers, then heads", async () => {
 });
 
 test("decrees and eras", async () => {
-  const { steps, resume, requests, replies } = vectors<{
+  const { steps, resume, trim, needs_era, requests, replies } = vectors<{
+    trim: { era: number; bytes: string; hash: string };
+    needs_era: { action_bytes: string; expect_seq: number | null; needs: boolean }[];
     steps: (Judged & { kind: "decree" | "handover" | "head" })[];
     resume: { era: number; open: boolean; bytes: string };
     requests: Named[];
@@ -265,6 +277,16 @@ test("decrees and eras", async () => {
   }
   const change = { kind: "resume", era: resume.era, open: resume.open };
   assert.deepEqual(roundTrip(types.Write, resume.bytes).action, { kind: "change", change });
+  assert.deepEqual(
+    roundTrip(types.Write, trim.bytes).order,
+    inEra(trim.era, read(types.Write, resume.bytes).id),
+  );
+  assert.equal(toHex(signedAs(hexToBytes(trim.bytes)).hash), trim.hash);
+  for (const one of needs_era)
+    assert.equal(
+      needsEra({ action: read(types.Action, one.action_bytes), expectSeq: one.expect_seq }),
+      one.needs,
+    );
   const request = roundTrip(types.Request, requests[0]!.bytes);
   assert.deepEqual(request.kind === "query" && request.query, { kind: "decree", era: 1 });
   assert.equal(roundTrip(types.Reply, replies[0]!.bytes).kind, "decree");

@@ -6,7 +6,8 @@
 use crate::client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_format::{Certified, Entry, Era, Head, NsId, Seq, Time};
-use keelway_protocol::{Access, Answer, Cursor, Question, Read, ReadError, Recovery, Start, written_in};
+use keelway_log::Eras;
+use keelway_protocol::{Access, Answer, Cursor, Lineage, Question, Read, ReadError, Recovery, Start};
 
 /// How many namespaces are looked at at once.
 pub(crate) const LOOKS_IN_FLIGHT: usize = 1024;
@@ -144,8 +145,8 @@ impl Client {
             return Ok(());
         }
         let era = policy.head.certificate.statement.era();
-        let (cursor, written_in) = (Cursor { era, ..place }, written_in(&policy, place.seq));
-        let recovery = self.trust().decree(era).map(|decree| Recovery { decree, cursor, written_in }.into());
+        let cursor = Cursor { era, lineage: Lineage::of(&Eras::of(&policy.entries), place.seq), ..place };
+        let recovery = self.trust().decree(era).map(|decree| Recovery { decree, cursor }.into());
         Err(ReadError::Diverged { at: place.seq, recovery })
     }
 }

@@ -6,7 +6,7 @@ use crate::values::{self, When};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
 use keelway_client::{Changes, Written};
-use keelway_format::{Action, Change, NsId, SecretKey, Seq, Time};
+use keelway_format::{Action, Change, Decree, Era, NsId, Prefix, SecretKey, Seq, Time};
 use std::{path::PathBuf, sync::Arc};
 
 pub const SOME_MAY_STAND: &str =
@@ -80,7 +80,8 @@ impl Delivery {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
             let steps = changes.into_iter().map(Action::change);
-            return proposal::propose(out, path, ns, steps, self.expect_seq, self.proposing.expires);
+            let numbers = proposal::Numbers { expect_seq: self.expect_seq, era: known_era(context, ns) };
+            return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);
         }
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
@@ -95,6 +96,13 @@ impl Delivery {
         proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
     }
+}
+
+/// The era that this home last heard of. A proposal is made offline, from what earlier commands have shown.
+fn known_era(context: &Context, ns: NsId) -> Era {
+    let proofs = context.network().map(|network| context.home.decrees(network)).unwrap_or_default();
+    let decrees = proofs.iter().filter_map(|proof| Decree::of(&proof.write));
+    decrees.filter(|decree| decree.replaces(&Prefix::whole(ns))).map(|decree| decree.era).max().unwrap_or(0)
 }
 
 /// Says why, where the nodes could say only "malformed".

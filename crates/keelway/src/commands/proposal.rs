@@ -9,7 +9,8 @@ use crate::{context::Context, exit::Exit, files, print, print::Out, report::Repo
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{
-    Action, Author, Body, Change, Hashed, NsId, Owners, PublicKey, Seq, Time, Write, WriteId, decode, encode,
+    Action, Author, Body, Change, Era, Hashed, NsId, Order, Owners, PublicKey, Seq, Time, Write, WriteId,
+    decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -62,16 +63,18 @@ impl Proposal {
         let first = &self.0[0];
         let (ns, expires, signed_by) =
             (first.body.ns, first.body.id.deadline(), signers(first).collect::<Vec<_>>());
+        let era = first.body.order.era();
         if out.json {
             let changes = self.actions().map(
                 |action| json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
             );
             let changes: Vec<_> = changes.collect();
             out.json(&json!({"ns": ns, "changes": changes, "expect_seq": first.body.expect_seq,
-                             "expires": expires.0, "signed_by": signed_by}))?;
+                             "era": era, "expires": expires.0, "signed_by": signed_by}))?;
             return Ok(Exit::Done);
         }
-        out.text(format_args!("In namespace {ns}, until {expires}:"))?;
+        let era = if era > 0 { format!(" as it is in era {era}") } else { String::new() };
+        out.text(format_args!("In namespace {ns}{era}, until {expires}:"))?;
         for action in self.actions() {
             out.text(format_args!("  {action:#}"))?;
             let granted = match action {
@@ -115,20 +118,30 @@ async fn refuse_old_copy(context: &Context, body: &Body) -> Result<()> {
     Ok(())
 }
 
+/// The number that a proposal's first change must take, and the era that all its numbers belong to.
+#[derive(Default)]
+pub struct Numbers {
+    pub expect_seq: Option<Seq>,
+    pub era: Era,
+}
+
 pub fn propose(
     out: &mut Out,
     path: &Path,
     ns: NsId,
     steps: impl IntoIterator<Item = Action>,
-    expect_seq: Option<Seq>,
+    numbers: Option<Numbers>,
     expires: When,
 ) -> Result<Exit> {
     ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
     let deadline = expires.time(values::local_time());
+    let (Numbers { expect_seq, era }, mut after) = (numbers.unwrap_or_default(), None);
     let unsigned = |(at, action): (usize, Action)| {
-        let body = Body::new(ns, new_id(deadline), action);
-        Body { expect_seq: expect_seq.map(|seq| seq.saturating_add(at as u64)), ..body }
-            .with_shares(Vec::new())
+        let (id, expect_seq) = (new_id(deadline), expect_seq.map(|seq| seq.saturating_add(at as u64)));
+        let order = Order::in_era(if action.needs_era(expect_seq) { era } else { 0 }, after);
+        // A creation that repeats another is not filed under its own ID.
+        after = matches!(action, Action::Change(_)).then_some(id);
+        Body { ns, id, order, expect_seq, action }.with_shares(Vec::new())
     };
     let proposal = Proposal(steps.into_iter().enumerate().map(unsigned).collect());
     closing::refuse_past(proposal.actions())?;

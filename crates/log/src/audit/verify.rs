@@ -11,8 +11,8 @@ use crate::policy::Policy;
 use crate::replay::{BadEntry, Fault, Prepared, Replay, prepare};
 use borsh::BorshDeserialize;
 use keelway_format::{
-    Action, Certified, Change, Directory, Entry, Era, Frontier, Head, NotYet, NsId, Page, ProofError,
-    Receipt, Seq, Time, Verdict, Write, decode,
+    Certified, Directory, Entry, Era, Frontier, Head, NotYet, NsId, Page, ProofError, Receipt, Seq, Time,
+    Verdict, Write, decode,
 };
 use std::io::{self, Read};
 
@@ -405,8 +405,7 @@ impl Export {
 
     /// No committee takes a `Resume` for an era after its own.
     fn note_resume(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
-        if let Action::Change(change) = &entry.write.body.action
-            && let Change::Resume { era, .. } = **change
+        if let Some(era) = entry.write.resumed_era()
             && self.resumed.last().is_none_or(|(last, _)| *last < era)
         {
             if era > self.era {

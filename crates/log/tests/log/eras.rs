@@ -150,3 +150,39 @@ fn two_eras_may_differ_and_one_may_not() {
     assert!(matches!(against(&lost), Err(AuditError::BetweenEras(0, 1))));
     assert!(matches!(against(&shut), Ok(Report::Fork(_))));
 }
+
+#[test]
+fn a_number_counts_in_a_later_era_only_if_its_entry_was_kept() {
+    let mut room = staffed();
+    for era in [1, 3] {
+        room.must(&[OWNER], resume(era, true));
+        room.must(&[OWNER], bid());
+    }
+    for (era, highest_floor) in [(0, 3), (1, 5), (2, 1), (3, 9), (4, 1)] {
+        let passes = |floor: &Seq| {
+            let body = room.body(Action::change(Change::Trim { floor: *floor }));
+            room.log.other_era(&sign(Body { order: Order::in_era(era, None), ..body }, &[OWNER])).is_none()
+        };
+        assert_eq!((1..10).filter(passes).max(), Some(highest_floor), "era {era}");
+    }
+}
+
+#[test]
+fn recovery_keys_take_over_a_frozen_or_shut_namespace_and_leave_an_open_one_open() {
+    const HEIR: u8 = 7;
+    for resumed in [None, Some(false), Some(true)] {
+        let (mut room, heir) = (staffed(), Owners::one(public(HEIR)));
+        room.must(&[OWNER], Action::change(Change::SetRecovery(Some(heir.commitment()))));
+        resumed.inspect(|open| _ = room.must(&[OWNER], resume(2, *open)));
+        let body = room.body(Action::change(Change::Recover(heir)));
+        let in_era = |era| sign(Body { order: Order::in_era(era, None), ..body.clone() }, &[HEIR]);
+        assert_ne!(judged(&room, 2, &in_era(1)), Decision::Accept);
+        assert_eq!(judged(&room, 2, &in_era(0)) == Decision::Accept, resumed.is_some());
+        assert_eq!(
+            (judged(&room, 2, &in_era(2)), room.offer(&in_era(2))),
+            (Decision::Accept, Decision::Accept)
+        );
+        assert_eq!(attempt(&mut room, 2, ADMIN, bid()) == Decision::Accept, resumed == Some(true));
+        assert_eq!(attempt(&mut room, 2, HEIR, resume(2, true)), Decision::Accept);
+    }
+}

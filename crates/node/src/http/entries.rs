@@ -33,6 +33,7 @@ const EVENTS: &str = "text/event-stream";
 pub struct Reading {
     from: Option<String>,
     era: Option<Era>,
+    lineage: Option<String>,
     to: Option<Seq>,
     limit: Option<NonZeroU64>,
     wait: Option<Span>,
@@ -56,10 +57,13 @@ pub async fn get(
         .is_some_and(|accept| accept.contains(EVENTS))
     {
         // A browser gives up for good on any other status, and shows the page no body.
-        return events(&api, account, read.follow()).await.or_else(|error| match from {
-            Start::After(place) => {
-                Ok(event_stream(Body::from(as_problem_event(error, Some(EventId(place.seq, place.era))))))
-            }
+        let (to, is_seen) = (read.to, last_event_id(&headers).is_some());
+        let feed = open(&api, account, read.follow(), Form::Events, u64::MAX, is_seen).await;
+        return feed.map(|feed| events(feed, to)).or_else(|error| match from {
+            Start::After(place) => Ok(event_stream(Body::from(as_problem_event(
+                error,
+                Some(EventId(place.seq, place.era, place.lineage)),
+            )))),
             _ => Err(error.into()),
         });
     }
@@ -73,8 +77,25 @@ pub async fn get(
         read.to = Some(first.saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
     }
     read.follow = reading.wait.is_some();
-    let feed = Feed::open(&api, account, read, Form::List, limit).await?;
+    let feed = open(&api, account, read, Form::List, limit, false).await?;
     range(feed, reading.timeout.0, reading.wait.map_or(Duration::ZERO, |wait| wait.0)).await
+}
+
+/// A caller that gives `from` may be waiting for a later entry, where one that `is_seen` has had the one before.
+async fn open(
+    api: &Api,
+    account: Arc<Account>,
+    read: Read,
+    form: Form,
+    limit: u64,
+    is_seen: bool,
+) -> Result<Feed, ReadError> {
+    match (Feed::open(api, account.clone(), read.clone(), form, limit).await, read.from) {
+        (Err(ReadError::Behind { .. }), Start::After(place)) if !is_seen => {
+            Box::pin(Feed::open(api, account, read.from(place.seq + 1), form, limit)).await
+        }
+        (opened, _) => opened,
+    }
 }
 
 fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
@@ -83,15 +104,19 @@ fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
 
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
 fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Problem> {
-    let after = |seq, era| Start::After(Cursor { ns, seq, root: None, era });
+    let after = |EventId(seq, era, lineage)| Start::After(Cursor { ns, seq, root: None, era, lineage });
     if let Some(id) = last_event_id(headers) {
         let place = id.to_str().ok().and_then(EventId::parse).filter(|place| place.0 < Seq::MAX);
-        let resumed = place.map(|EventId(seq, era)| after(seq, era));
-        return resumed.ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
+        return place.map(after).ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
     match (first_entry(reading.from.as_deref())?, reading.era) {
         (start, None) => Ok(start),
-        (Start::At(first), Some(era)) => Ok(after(first.saturating_sub(1), era)),
+        (Start::At(first), Some(era)) => {
+            let lineage = reading.lineage.as_deref().unwrap_or_default().parse();
+            let lineage =
+                lineage.map_err(|_| Problem::bad_request("lineage is as the last answer gave it"))?;
+            Ok(after(EventId(first.saturating_sub(1), era, lineage)))
+        }
         (_, Some(_)) => Err(Problem::bad_request("era goes with a number in from")),
     }
 }
@@ -112,7 +137,7 @@ fn first_entry(from: Option<&str>) -> Result<Start, Problem> {
 async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Response, Problem> {
     let (budget, mut parts) = (feed.account.budget().clone(), Vec::from_iter(feed.take()));
     while !feed.is_full() && feed.page_bytes < ANSWER_BYTES {
-        let more = match (feed.next <= feed.last_seq, parts.is_empty()) {
+        let more = match (feed.last.0 < feed.last_seq, parts.is_empty()) {
             (true, true) => {
                 timeout(patience, feed.more()).await.unwrap_or(Err(ReadError::Timeout(Doubt::NoAnswer)))
             }
@@ -134,9 +159,13 @@ async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Res
         parts.push(part);
     }
     parts.insert(0, Bytes::from_static(b"{\"entries\":["));
-    let era =
-        if feed.is_recovered || feed.era > 0 { format!(",\"era\":{}", feed.era) } else { String::new() };
-    parts.push(format!("],\"next\":{},\"last_seq\":{}{era}}}", feed.next, feed.last_seq).into());
+    let EventId(last, era, lineage) = feed.last;
+    let era = match era {
+        0 if !feed.is_recovered => String::new(),
+        1.. if !lineage.is_empty() => format!(",\"era\":{era},\"lineage\":\"{lineage}\""),
+        _ => format!(",\"era\":{era}"),
+    };
+    parts.push(format!("],\"next\":{},\"last_seq\":{}{era}}}", last + 1, feed.last_seq).into());
     let len = parts.iter().map(Bytes::len).sum::<usize>().to_string();
     let headers = [
         (header::CONTENT_TYPE, "application/json"),
@@ -146,12 +175,10 @@ async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Res
     Ok((headers, Body::from_stream(stream::iter(parts).map(Ok::<_, Infallible>))).into_response())
 }
 
-async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response, ReadError> {
-    let to = read.to;
-    let feed = Feed::open(api, account, read, Form::Events, u64::MAX).await?;
-    if to.is_some_and(|to| to < feed.first) {
+fn events(feed: Feed, to: Option<Seq>) -> Response {
+    if to.is_some_and(|to| to <= feed.before.0) {
         // The one answer that stops a browser from reconnecting.
-        return Ok(StatusCode::NO_CONTENT.into_response());
+        return StatusCode::NO_CONTENT.into_response();
     }
     // A stream says where it starts, so that it can resume before its first entry.
     let opening = format!("{}\n", id_line(feed.start()));
@@ -168,7 +195,7 @@ async fn events(api: &Api, account: Arc<Account>, read: Read) -> Result<Response
         chunk.map(|chunk| (chunk, chunks))
     });
     let chunks = stream::iter([opening.into()]).chain(kept_alive);
-    Ok(event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>))))
+    event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>)))
 }
 
 fn event_stream(body: Body) -> Response {

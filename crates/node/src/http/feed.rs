@@ -4,10 +4,9 @@ use super::Api;
 use super::local::{Local, compute_page};
 use crate::budget::Account;
 use bytes::Bytes;
-use keelway_format::{Entry, Era, Seq, json::EntryJson};
-use keelway_protocol::{
-    Answer, Command, Doubt, Event, Question, Read, ReadError, Start, resumption, written_in,
-};
+use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
+use keelway_log::Eras;
+use keelway_protocol::{Answer, Command, Cursor, Doubt, Event, Lineage, Question, Read, ReadError, Start};
 use std::io::Write;
 use std::sync::Arc;
 
@@ -22,21 +21,28 @@ pub enum Form {
     Events,
 }
 
-/// An entry's number, and the era in which it was written: `7`, or `7@1` after a recovery.
-pub struct EventId(pub Seq, pub Era);
+/// An entry's number, the era in which it was written, and the eras before: `7`, or `7@1~0.1~1.6` after a recovery.
+#[derive(Clone, Copy, Default)]
+pub struct EventId(pub Seq, pub Era, pub Lineage);
 
 impl EventId {
     pub fn parse(text: &str) -> Option<Self> {
-        let (seq, era) = text.split_once('@').unwrap_or((text, "0"));
-        Some(Self(seq.parse().ok()?, era.parse().ok()?))
+        let Cursor { seq, root, era, lineage, .. } = format!("{}:{text}", NsId::default()).parse().ok()?;
+        root.is_none().then_some(Self(seq, era, lineage))
+    }
+
+    /// That of the next entry, in a log with this lineage.
+    fn then(self, entry: &Entry, lineage: Lineage) -> Self {
+        let era = self.1.max(entry.write.resumed_era().unwrap_or(0));
+        Self(entry.seq, era, if era > 0 { lineage.up_to(entry.seq) } else { Lineage::default() })
     }
 }
 
 impl std::fmt::Display for EventId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self(seq, 0) => write!(f, "{seq}"),
-            Self(seq, era) => write!(f, "{seq}@{era}"),
+            Self(seq, 0, _) => write!(f, "{seq}"),
+            Self(seq, era, lineage) => write!(f, "{seq}@{era}{lineage}"),
         }
     }
 }
@@ -46,17 +52,14 @@ pub struct Feed {
     local: Local,
     pub account: Arc<Account>,
     form: Form,
-    /// The entry at which the read starts, or 0 until that is known.
-    pub first: Seq,
-    /// The eras in which the entry before `first`, and the one before `next`, were written.
-    first_era: Era,
-    pub era: Era,
+    /// The entry before the read's first, and the last that is encoded.
+    pub before: EventId,
+    pub last: EventId,
     /// Whether the namespace had been recovered when the read started.
     pub is_recovered: bool,
     /// Whether the read starts past the log's end, and has had no entry yet.
     is_ahead: bool,
-    /// The entry after those that are encoded, and how many more may be.
-    pub next: Seq,
+    /// How many more entries may be encoded.
     left: u64,
     pub last_seq: Seq,
     /// The size of the pages that those came in.
@@ -75,17 +78,15 @@ impl Feed {
         limit: u64,
     ) -> Result<Self, ReadError> {
         let local = Local::start_for(account.clone(), api, Command::Read(read.clone()));
-        let (first, first_era, era, next, last_seq, page_bytes, ready, end) = Default::default();
+        let (before, last, last_seq, page_bytes, ready, end) = Default::default();
         let mut feed = Self {
             local,
             account,
             form,
-            first,
-            first_era,
-            era,
+            before,
+            last,
             is_recovered: false,
             is_ahead: false,
-            next,
             left: limit,
             last_seq,
             page_bytes,
@@ -99,15 +100,16 @@ impl Feed {
                 _ => {}
             }
         };
-        (feed.first, feed.next, feed.last_seq) = (cursor.seq + 1, cursor.seq + 1, head.item.size);
+        feed.last_seq = head.item.size;
         (feed.is_recovered, feed.is_ahead) = (head.certificate.statement.era() > 0, cursor.is_ahead());
-        feed.era = match read.from {
+        let era = match read.from {
             _ if feed.is_ahead => head.certificate.statement.era(),
             Start::After(given) => given.era,
             _ if cursor.era == 0 || cursor.seq == 0 => 0,
             _ => Box::pin(look_up_era(api, read, cursor.seq, cursor.era)).await?,
         };
-        feed.first_era = feed.era;
+        feed.before = EventId(cursor.seq, era, cursor.lineage);
+        feed.last = feed.before;
         let event = feed.local.ready_event().await;
         feed.take_in(event).await;
         Ok(feed)
@@ -115,18 +117,18 @@ impl Feed {
 
     /// Where a browser is to resume before it has had an entry.
     pub fn start(&self) -> Option<EventId> {
-        self.place_before(self.first, self.first_era)
+        self.if_reached(self.before)
     }
 
     /// Where a browser is to resume after all that is encoded.
     pub fn place(&self) -> Option<EventId> {
-        self.place_before(self.next, self.era)
+        self.if_reached(self.last)
     }
 
     /// A place past the log's end would later pass for an entry that was seen, so the browser is left to come back
     /// with its `from`.
-    fn place_before(&self, next: Seq, era: Era) -> Option<EventId> {
-        Some(EventId(next - 1, era)).filter(|place| place.0 <= self.last_seq)
+    fn if_reached(&self, place: EventId) -> Option<EventId> {
+        Some(place).filter(|place| place.0 <= self.last_seq)
     }
 
     pub fn is_full(&self) -> bool {
@@ -151,18 +153,20 @@ impl Feed {
     }
 
     /// Takes in an event, and all that come with it. So no opened page is kept while the caller is waited for.
+    /// It may be cancelled, so the place moves only once the entries are encoded.
     async fn take_in(&mut self, mut event: Option<Event>) {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let (mut entries, mut bytes, mut place, mut lineage) = (Vec::new(), 0, self.last, Lineage::default());
         while let Some(one) = event {
             match one {
                 Event::Entries(_, batch) => {
                     self.local.command(Command::Consumed { bytes: batch.weight() });
                     let head = &batch.page.head;
                     if std::mem::take(&mut self.is_ahead) {
-                        self.era = head.certificate.statement.era();
+                        place.1 = head.certificate.statement.era();
                     }
                     self.last_seq = self.last_seq.max(head.item.size);
                     bytes += batch.page.payload_bytes();
+                    lineage = batch.lineage;
                     entries.extend(batch.entries);
                 }
                 Event::Ended(_, end) => self.end = Some(end),
@@ -171,18 +175,13 @@ impl Feed {
             event = self.local.ready_event().await;
         }
         entries.truncate(self.left.try_into().unwrap_or(usize::MAX));
-        let (form, first, era, count) = (self.form, self.first, self.era, entries.len() as u64);
-        self.era = entries.iter().fold(era, era_after);
-        let text = compute_page(bytes <= SMALL_BYTES, move || form.encode(&entries, first, era)).await;
-        (self.next, self.left, self.page_bytes) =
-            (self.next + count, self.left - count, self.page_bytes + bytes);
+        let (form, first, count) = (self.form, self.before.0 + 1, entries.len() as u64);
+        let encode = move || form.encode(&entries, first, place, lineage);
+        let (text, last) = compute_page(bytes <= SMALL_BYTES, encode).await;
+        (self.last, self.left, self.page_bytes) = (last, self.left - count, self.page_bytes + bytes);
         self.local.settle();
         self.ready = (count > 0).then(|| self.account.track(text.into()));
     }
-}
-
-fn era_after(era: Era, entry: &Entry) -> Era {
-    resumption(entry).map_or(era, |(resumed, _)| era.max(resumed))
 }
 
 /// The era in which entry `seq` was written, for a read that has started after it in `present`.
@@ -192,7 +191,7 @@ async fn look_up_era(api: &Api, read: Read, seq: Seq, present: Era) -> Result<Er
     let _turn = turn.map_err(|_| ReadError::Timeout(Doubt::Busy))?;
     match Local::ask(api, read.ns, read.access, Question::Policy, timeout).await? {
         Answer::Policy(policy) if policy.head.certificate.statement.era() == present => {
-            Ok(written_in(&policy, seq))
+            Ok(Lineage::of(&Eras::of(&policy.entries), seq).written_in())
         }
         // Another recovery has come between the two answers.
         _ => Err(ReadError::Timeout(Doubt::Unavailable)),
@@ -201,15 +200,19 @@ async fn look_up_era(api: &Api, read: Read, seq: Seq, present: Era) -> Result<Er
 
 impl Form {
     /// JSON holds no raw line break, so no payload can end its event or forge another.
-    fn encode(self, entries: &[Entry], first: Seq, mut era: Era) -> Box<[u8]> {
+    fn encode(
+        self,
+        entries: &[Entry],
+        first: Seq,
+        mut id: EventId,
+        lineage: Lineage,
+    ) -> (Box<[u8]>, EventId) {
         let mut text = Vec::new();
         for entry in entries {
-            era = era_after(era, entry);
+            id = id.then(entry, lineage);
             match self {
                 Self::List => text.extend((entry.seq > first).then_some(b',')),
-                Self::Events => {
-                    write!(text, "id: {}\ndata: ", EventId(entry.seq, era)).expect("memory takes any text")
-                }
+                Self::Events => write!(text, "id: {id}\ndata: ").expect("memory takes any text"),
             }
             serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
             if let Self::Events = self {
@@ -217,6 +220,26 @@ impl Form {
             }
         }
         // A copy, since a buffer that has shrunk may keep all its memory.
-        text.as_slice().into()
+        (text.as_slice().into(), id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, Change, SecretKey, Time, WriteId};
+
+    #[test]
+    fn a_place_is_that_of_the_last_encoded_entry() {
+        let entry = |(seq, action)| {
+            let body = Body::new(NsId::default(), WriteId::from_text("one", Time(1)), action);
+            Entry { seq, time: Time(1), write: body.sign(&SecretKey::from_seed([1; 32])) }
+        };
+        let entries =
+            [(2, Action::data("old")), (3, Action::change(Change::Resume { era: 1, open: true }))].map(entry);
+        let (start, lineage) = (EventId::parse("1").unwrap(), Lineage::of(&Eras::of(&entries), 3));
+        let places =
+            [0, 1, 2].map(|count| Form::List.encode(&entries[..count], 2, start, lineage).1.to_string());
+        assert_eq!(places, ["1", "2", "3@1~0.1~1.3"]);
     }
 }

@@ -32,7 +32,7 @@ pub async fn get(
         Read { access: access.clone(), from: Start::Earliest, timeout: Some(timeout.0), ..Read::new(ns) };
     let floor = match Feed::open(&api, account, read, Form::List, 0).await {
         Err(ReadError::Deleted { .. }) => None,
-        opened => Some(opened?.first),
+        opened => Some(opened?.before.0 + 1),
     };
     let turn = tokio::time::timeout(timeout.0, api.replays.clone().acquire_owned()).await;
     let turn = turn.map_err(|_| Doubt::Busy)?;

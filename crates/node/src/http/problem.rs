@@ -72,12 +72,12 @@ impl From<ReadError> for Problem {
             ReadError::Stopped => Doubt::Stopped.into(),
             ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
-                let Recovery { decree, cursor, written_in } = &**recovery;
+                let Recovery { decree, cursor } = &**recovery;
                 let hint = "undo the entries from `next` on, and read again from `next`, in `era`";
                 let problem = new(StatusCode::CONFLICT, "diverged", hint);
                 problem
                     .with("next", cursor.seq + 1)
-                    .with("era", *written_in)
+                    .with("era", cursor.lineage.written_in())
                     .with("decree", DecreeJson::new(decree))
             }
             ReadError::Behind { size, .. } => {
@@ -154,6 +154,7 @@ impl From<NotYet> for Problem {
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),
+            NotYet::OtherEra { era } => early("check its numbers, and sign it for `era`").with("era", era),
             NotYet::StaleCopy => early("upgrade the nodes"),
         }
     }

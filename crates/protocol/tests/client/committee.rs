@@ -113,6 +113,10 @@ impl Committee {
             let predecessor = write.after.is_none_or(|key| self.ids.contains_key(&(ns, key)));
             let known = Known { own: self.ids.get(&(ns, write.id_key())).copied(), predecessor };
             let verdict = match log.in_era(self.charter.era(), &write, log.judge(&write, self.time, known)) {
+                Decision::Accept if let Some(why) = log.other_era(&write) => {
+                    replies.push(Reply::Declined { tag, why: Decline::NotYet(why) });
+                    continue;
+                }
                 Decision::Accept => {
                     let seq = log.append(&write, self.time, |_, _| {});
                     self.ids.insert((ns, write.id_key()), write.seen_at(seq));

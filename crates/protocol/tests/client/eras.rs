@@ -315,3 +315,107 @@ fn a_guest_is_told_that_it_is_frozen_and_its_follow_waits() {
     world.run();
     assert_eq!((&world.entries(follow)[..], world.ended(follow)), (world.log(), None));
 }
+
+fn draft(world: &mut World, draft: Draft) -> Written {
+    let id = world.command(Command::Write { draft, timeout: TIMEOUT });
+    world.run();
+    world.written(id).clone()
+}
+
+#[test]
+fn an_idle_ordered_writer_goes_on_only_if_its_writes_remain() {
+    for is_lost in [false, true] {
+        let (mut world, old) = backed_up(&["one"]);
+        let writer = world.command(Command::OpenWriter { ns: world.ns, key: world.owner.clone().into() });
+        let append = |world: &mut World| {
+            let id = world.command(Command::Append { writer, action: Action::data("bid"), timeout: TIMEOUT });
+            world.run();
+            world.written(id).outcome
+        };
+        assert_eq!(append(&mut world), Outcome::Saved(6));
+        let backup = if is_lost { old } else { world.committee.clone() };
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        let expected = if is_lost { Outcome::Refused(Refusal::PredecessorLost) } else { Outcome::Saved(8) };
+        assert_eq!(append(&mut world), expected);
+    }
+}
+
+#[test]
+fn a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace() {
+    for has_seen in [false, true] {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.others_write(4);
+        if has_seen {
+            world.read(world.all());
+        }
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(3);
+        let trim = Draft::new(world.ns, &world.owner, Action::change(Change::Trim { floor: 10 }));
+        if has_seen {
+            assert_eq!(draft(&mut world, trim.clone()).outcome, Outcome::NotYet(NotYet::OtherEra { era: 1 }));
+        }
+        let written = draft(&mut world, trim);
+        assert_eq!((written.outcome, written.write.unwrap().body.order.era()), (Outcome::Saved(10), 1));
+    }
+}
+
+/// The cursor of a consumer that has had all that a read gave, as it would be saved.
+fn cursor_after(world: &World, id: Id) -> Cursor {
+    let mut place = Place::new(world.started(id));
+    for event in &world.events {
+        if let Event::Entries(of, batch) = event
+            && *of == id
+        {
+            place.descend(batch.lineage);
+            place.advance(&batch.page, batch.entries.last().unwrap().seq);
+        }
+    }
+    place.cursor().to_string().parse().unwrap()
+}
+
+#[test]
+fn a_reader_keeps_what_came_before_a_resume_that_a_second_recovery_loses() {
+    for start in [Start::At(1), Start::At(3), Start::Earliest, Start::Last] {
+        let (mut world, backup) = backed_up(&["one"]);
+        let early = world.read(world.all().start(start).follow());
+        recover(&mut world, &backup, 1);
+        let late = world.read(world.all().start(start).follow());
+        resume(&mut world, 1);
+        world.others_write(3);
+        world.run();
+        let cursor = cursor_after(&world, late);
+        assert!(cursor.to_string().ends_with("@1~0.1~1.6"), "{cursor}");
+        recover(&mut world, &backup, 2);
+        resume(&mut world, 2);
+        let resumed = world.read(world.all().start(Start::After(cursor)));
+        for id in [early, late, resumed] {
+            assert_eq!(divergence(&world, id, 2).1.seq, 5, "{start:?}");
+        }
+    }
+}
+
+#[test]
+fn a_trim_or_a_deletion_does_not_hide_a_loss() {
+    for (change, follow) in
+        [Change::Trim { floor: 12 }, Change::Delete].iter().flat_map(|c| [(c, false), (c, true)])
+    {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.others_write(3);
+        let cursors = [5, 8].map(|seq| cursor_at(&mut world, seq));
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(7);
+        assert!(world.ask(Question::Head).is_ok());
+        let change = Draft::new(world.ns, &world.owner, Action::change(change.clone()));
+        assert!(draft(&mut world, change).saved().is_ok());
+        let [kept, lost] =
+            cursors.map(|cursor| world.read(Read { follow, ..world.all().start(Start::After(cursor)) }));
+        assert!(matches!(
+            world.ended(kept),
+            Some(Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }))
+        ));
+        assert_eq!(divergence(&world, lost, 1).1.seq, 5);
+    }
+}

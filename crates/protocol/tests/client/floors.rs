@@ -10,12 +10,12 @@ fn a_cursor_past_the_end_is_an_error() {
     for urls in [&["one"][..], &["one", "two", "three", "four"]] {
         let mut world = World::new(urls);
         world.others_write(4);
-        let resumed = world.all().start(Start::After(Cursor { ns: world.ns, seq: 9, root: None, era: 0 }));
+        let resumed = world.all().start(Start::After(Cursor::bare(world.ns, 9, 0)));
         for read in [resumed.clone(), resumed.follow()] {
             let id = world.read(read);
             assert_eq!(world.ended(id), Some(Err(ReadError::Behind { size: 5, seen: 9 })));
         }
-        let absent = Cursor { ns: NsId::default(), seq: 9, root: None, era: 0 };
+        let absent = Cursor::bare(NsId::default(), 9, 0);
         let id = world.read(Read::new(absent.ns).start(Start::After(absent)).wait());
         assert_eq!(world.ended(id), Some(Err(ReadError::Behind { size: 0, seen: 9 })));
     }
@@ -31,7 +31,7 @@ fn one_gateway_that_replays_an_old_head_does_not_end_a_resumed_read() {
         }
     });
     world.others_write(9);
-    let id = world.read(world.all().start(Start::After(Cursor { ns: world.ns, seq: 4, root: None, era: 0 })));
+    let id = world.read(world.all().start(Start::After(Cursor::bare(world.ns, 4, 0))));
     assert_eq!((&world.entries(id)[..], world.ended(id)), (&world.log()[4..], Some(Ok(()))));
 }
 
@@ -124,7 +124,7 @@ fn a_follow_believes_only_a_head_that_its_namespace_is_absent() {
     world.others_write(2);
     world.run();
     assert_eq!((&world.entries(id)[..], world.ended(id)), (world.log(), None));
-    let absent = Cursor { ns: NsId::default(), seq: 9, root: None, era: 0 };
+    let absent = Cursor::bare(NsId::default(), 9, 0);
     let id = world.read(Read::new(absent.ns).start(Start::After(absent)).follow().wait());
     assert_eq!(world.ended(id), Some(Err(ReadError::Behind { size: 0, seen: 9 })));
 }
@@ -133,10 +133,7 @@ fn a_follow_believes_only_a_head_that_its_namespace_is_absent() {
 fn a_place_at_the_head_has_its_root_and_keeps_no_page() {
     let mut world = World::new(&["good"]);
     world.others_write(4);
-    let (page, mut place) = (
-        world.committee.page(world.ns, 1, 7),
-        Place::new(Cursor { ns: world.ns, seq: 0, root: None, era: 0 }),
-    );
+    let (page, mut place) = (world.committee.page(world.ns, 1, 7), Place::new(Cursor::bare(world.ns, 0, 0)));
     (1..=5).for_each(|seq| place.advance(&page, seq));
     assert_eq!(std::sync::Arc::strong_count(&page), 1);
     world.others_write(2);

@@ -204,7 +204,7 @@ fn a_cursor_resumes_its_own_history_and_no_other() {
     let mut world = World::new(&["good"]);
     let before = world.committee.clone();
     world.others_write(9);
-    let mut place = Place::new(Cursor { ns: world.ns, seq: 0, root: None, era: 0 });
+    let mut place = Place::new(Cursor::bare(world.ns, 0, 0));
     place.advance(&world.committee.page(world.ns, 1, 7), 4);
     let cursor: Cursor = format!("\u{feff}{}\r\n", place.cursor()).parse().unwrap();
     let id = world.read(world.all().start(Start::After(cursor)));

@@ -102,9 +102,14 @@ export class Directory {
     return { committee, generation: committees.get(committee)?.at(-1)?.charter.generation ?? 0 };
   }
 
-  /** Checks that a certificate is of the era that `ns` is in, by the decrees that are known now. */
+  /** The era that `ns` is in, by the decrees that are known now. */
+  era(ns: string): number {
+    return this.decrees.size === 0 ? 0 : this.eraAt(bitsOf(ns, 256));
+  }
+
+  /** Checks that a certificate is of that era. */
   checkEra({ statement }: Certificate, ns: string): void {
-    const era = this.decrees.size === 0 ? 0 : this.eraAt(bitsOf(ns, 256));
+    const era = this.era(ns);
     if (eraOf(statement) !== era)
       throw new ProofError(eraOf(statement) < era ? "replaced" : "wrong_committee");
   }

@@ -48,9 +48,9 @@ export function scan(input: Input): Layout {
   const { bytes } = input;
   const start = input.skip(32);
   skipId(input);
-  const order = input.choice(3);
+  const order = input.choice(4);
   if (order === 1) skipId(input);
-  if (order === 2) {
+  if (order >= 2) {
     input.at--;
     Order.read(input);
   }
@@ -188,8 +188,34 @@ export const FREE: Order = { kind: "free" };
 
 export function predecessorOf(order: Order): Predecessor | null {
   if (order.kind === "after") return { id: order.id, signing: null };
-  return order.kind === "signing" ? order.after : null;
+  return order.kind === "free" ? null : order.after;
 }
+
+/** The order of a write whose numbers are those of `era`. */
+export function inEra(era: number, after?: WriteId): Order {
+  if (era > 0) return { kind: "in_era", era, after: after ? { id: after, signing: null } : null };
+  return after ? { kind: "after", id: after } : FREE;
+}
+
+/** Whether a write must name its era: it names a number, which a recovery may give again, or it takes over. */
+export function needsEra({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): boolean {
+  const change = action.kind === "change" ? action.change : undefined;
+  if (change?.kind === "recover") return true;
+  if (expectSeq === 0 || expectSeq === Number.MAX_SAFE_INTEGER || change?.kind === "resume") return false;
+  return (
+    (expectSeq ?? 0) > 1 ||
+    change?.kind === "delete" ||
+    (change?.kind === "trim" && change.floor > 1) ||
+    (change?.kind === "revoke" && change.grants.kind === "fall_after" && change.grants.seq > 0)
+  );
+}
+
+/** Whether a change has more settings or sites than it may. A node does not even decode one with far more. */
+export const hasLongList = (change: Change): boolean =>
+  change.kind === "set"
+    ? change.settings.length > SETTING_NAMES.length ||
+      change.settings.some(({ kind, value }) => kind === "sites" && value.length > LIMITS.members)
+    : change.kind === "set_placement" && change.sites.length > LIMITS.members;
 
 export const payloadOf = (action: Action): Uint8Array | undefined =>
   action.kind === "data" && action.payload.kind === "bytes" ? action.payload.bytes : undefined;
@@ -199,7 +225,7 @@ export const isTooLarge = (action: Action, encodedBytes: number): boolean =>
 
 /** What is wrong with a write whatever the namespace holds, if anything. */
 export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal | undefined> {
-  const { ns, action, signers } = decode(Write, bytes);
+  const { ns, order, action, signers } = decode(Write, bytes);
   const { digest, isStripped, signersAt } = scan(new Input(bytes));
   if (isTooLarge(action, bytes.length)) return { kind: "too_large" };
   const shares = signers.kind === "key" ? [signers] : signers.shares;
@@ -208,7 +234,8 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
     within(shares, LIMITS.owners) &&
     ascending(shares.map(({ key }) => key)) &&
     (signers.kind === "key" || !invitation);
-  if (isStripped || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
+  const eraFits = order.kind !== "in_era" || (order.era >= 1 && order.era <= LIMITS.era);
+  if (isStripped || !eraFits || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
   if (action.kind === "create" && ns !== network) {
     const named = action.policy.network;
     if (named.kind !== "id" || named.id !== network) return { kind: "wrong_network" };

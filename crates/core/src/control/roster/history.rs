@@ -40,7 +40,7 @@ impl Folded {
     }
 
     pub(super) fn cursor(&self, ns: NsId) -> Cursor {
-        Cursor { ns, seq: self.read_size(), root: self.root(), era: 0 }
+        Cursor { ns, seq: self.read_size(), root: self.root(), era: 0, lineage: Default::default() }
     }
 
     /// Takes a neighbour's word for its own copy.

@@ -285,6 +285,9 @@ impl Lead {
             self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
+                Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {
+                    draft.decline(&ask, Decline::NotYet(why));
+                }
                 Decision::Accept
                     if let Some(why) = draft.bar_to_data
                         && !growing.tip.log.is_free(&write.body.action) =>

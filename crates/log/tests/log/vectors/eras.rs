@@ -3,7 +3,7 @@
 use super::json::bytes;
 use super::publish;
 use crate::eras::recovered;
-use crate::room::{OWNER, Room, bid, public, variant, verify};
+use crate::room::{OWNER, Room, bid, public, sign, variant, verify};
 use crate::support::*;
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::*;
@@ -97,6 +97,27 @@ fn steps() -> Vec<Value> {
     steps.into_iter().map(offer).collect()
 }
 
+fn needs_era() -> Vec<Value> {
+    let revoke = |grants| Change::Revoke { keys: vec![public(2)], grants };
+    let changes = [
+        Change::Trim { floor: 1 },
+        Change::Trim { floor: 2 },
+        Change::Delete,
+        Change::Close,
+        revoke(Grants::Fall),
+        revoke(Grants::FallAfter(0)),
+        revoke(Grants::FallAfter(1)),
+        Change::Resume { era: 1, open: true },
+        Change::Recover(Owners::one(public(2))),
+    ];
+    let cases = |action: Action| {
+        [None, Some(0), Some(1), Some(2), Some((1 << 53) - 1)].map(
+            |seq| json!({"action_bytes": bytes(&action), "expect_seq": seq, "needs": action.needs_era(seq)}),
+        )
+    };
+    changes.map(Action::change).into_iter().chain([bid()]).flat_map(cases).collect()
+}
+
 #[test]
 fn decrees_and_eras() {
     let mut room = recovered(Room::new(), 1);
@@ -112,7 +133,11 @@ fn decrees_and_eras() {
     let request = Request::Query { tag: 6, ns: room.ns(), token: None, query: Query::Decree { era: 1 } };
     let reply = Reply::Decree { tag: 6, proof: room.directory.decree(1).unwrap().proof.clone() };
     let files = [("an export in era 1", room.export(1, 10)), ("a receipt of era 1", receipt)].map(file);
+    let order = Order::in_era(1, Some(resume.body.id));
+    let trim = sign(Body { order, ..room.body(Action::change(Change::Trim { floor: 4 })) }, &[OWNER]);
     let vectors = json!({
+        "trim": {"era": 1, "floor": 4, "bytes": bytes(&trim), "hash": trim.hash()},
+        "needs_era": needs_era(),
         "steps": steps(),
         "resume": {"era": 1, "open": true, "bytes": bytes(&resume), "hash": resume.hash()},
         "requests": [{"name": "tag 6: the decree of era 1", "bytes": bytes(&request)}],

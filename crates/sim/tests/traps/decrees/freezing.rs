@@ -1,7 +1,7 @@
 //! A recovered namespace does nothing that cannot be undone until its owners have resumed it.
 
 use super::*;
-use keelway_format::{Action, Change, Grants, NotYet, Retention, Role};
+use keelway_format::{Action, Body, Change, Grants, NotYet, Retention, Role, Time, WriteId};
 use keelway_protocol::{Draft, Outcome};
 
 const FROZEN: &str = "the namespace is frozen";
@@ -136,5 +136,27 @@ fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_
         stage.change(Change::SetRetention(Retention::default()))?;
         expect(stage.floor(user, &app)? > 3, "the aged bid is dropped")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_number_from_before_the_recovery_does_not_act_on_the_new_eras_entries() {
+    const HELD: &str = "the old bytes are held back";
+    needs("numbers-name-their-era", HELD, || {
+        let mut stage = recovered(|_| Ok(()))?;
+        stage.reopen(G, 1)?;
+        let (app, user) = (stage.app.clone(), stage.via(G));
+        let last = stage.save(user, app.ns, &app.owner, Action::data("new"))?;
+        let trim = Change::Trim { floor: last + 1 };
+        let revoke = Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::FallAfter(last) };
+        let changes = [trim.clone(), Change::Delete, revoke].map(|change| (Action::change(change), None));
+        for (action, expect_seq) in changes.into_iter().chain([(Action::data("next"), Some(last + 1))]) {
+            let id = WriteId::from_text(&action.to_string(), Time(u64::MAX));
+            let old = Body { expect_seq, ..Body::new(app.ns, id, action) }.sign(&app.owner);
+            expect(stage.offer(G, &old)? == Outcome::NotYet(NotYet::OtherEra { era: 1 }), HELD)?;
+        }
+        stage.expect_log(G, &app, &["first", "new"])?;
+        let anew = try_as_owner(&mut stage, &app, Action::change(trim))?;
+        expect(anew == Outcome::Saved(last + 1), "a new trim is saved")
     });
 }
