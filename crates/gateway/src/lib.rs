@@ -131,6 +131,11 @@ impl Gateway {
         self.sessions.len()
     }
 
+    /// The sessions that have a request open.
+    pub fn waiting_sessions(&self) -> BTreeSet<Session> {
+        self.sessions.iter().map(|open| open.ask.asker.session).collect()
+    }
+
     /// The pace of the last busy committee that was sent a request, and when that was.
     pub fn last_pace(&self) -> Option<(Duration, Duration)> {
         self.out.last_pace

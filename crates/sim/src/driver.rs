@@ -255,7 +255,7 @@ impl World {
         if !process.peers.contains(&key) {
             let own = self.key_of(node);
             if let Some(said) = self.hosts[peer].process.as_ref().and_then(|one| one.node.introduction(own)) {
-                let rebuff = self.hosts[node].process.as_ref().map(|one| one.node.rebuff(key, &said));
+                let rebuff = self.hosts[node].process.as_mut().map(|one| one.node.rebuff(key, &said));
                 self.feed(node, Input::Stranger(key, Box::new(said)));
                 if let (Some(process), Some(rebuff)) = (&mut self.hosts[peer].process, rebuff) {
                     process.node.hear_rebuff(own, &rebuff);

@@ -64,13 +64,17 @@ impl Host {
 
     /// Sends `node` an answer, at the cost of its budget.
     pub fn oblige(&mut self, node: PublicKey, answer: Message) {
+        self.charge_for(node, &answer);
+        self.out.send(node, answer);
+    }
+
+    pub fn charge_for(&mut self, node: PublicKey, answer: &impl borsh::BorshSerialize) {
         let (Favours { budgets, sweep_at, .. }, now) = (&mut self.link.favours, self.now.elapsed);
         if budgets.len() >= FIRST_SWEEP.max(*sweep_at) {
             budgets.retain(|_, budget| !budget.is_whole(now));
             *sweep_at = 2 * budgets.len();
         }
-        let bytes = borsh::object_length(&answer).expect("a message has a length");
+        let bytes = borsh::object_length(answer).expect("a message has a length");
         budgets.entry(node).or_default().spend_kib(bytes, ANSWERS_KIB, now);
-        self.out.send(node, answer);
     }
 }

@@ -1,7 +1,8 @@
 //! What two nodes say when one does not know the other's key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Handover, NodeInfo, Prefix, Reach};
+use keelway_format::{DecreeProof, Era, Handover, NodeInfo, Prefix, Reach};
+use std::sync::Arc;
 
 /// What a node says to one that does not know its key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -10,8 +11,12 @@ pub struct Introduction {
     /// One that the sender sits on, with the receiver if it can.
     pub(crate) committee: Prefix,
     pub(crate) chain: Vec<Handover>,
-    /// The latest charters that the sender knows of its committees with the receiver.
+    /// The latest charters that the sender knows of the roster's committee, and of its own with the receiver.
     pub(crate) shared: Vec<Reach>,
+    /// Those of all the sender's decrees.
+    pub(crate) eras: Vec<Era>,
+    /// Those that name the receiver as lost, which may know no other node that holds them.
+    pub(crate) decrees: Vec<Arc<DecreeProof>>,
 }
 
 /// The answer to an [`Introduction`].
@@ -23,9 +28,16 @@ pub struct Rebuff {
     pub(crate) missed: Vec<Handover>,
     /// Whether the receiver has shut the sender out as retired.
     pub(crate) is_retired: bool,
+    /// Those that the sender lacks. With no link, it has no other way to learn that it has been replaced.
+    pub(crate) decrees: Vec<Arc<DecreeProof>>,
+}
+
+impl Rebuff {
+    /// The longest encoding. Only a peer is asked for one.
+    pub const MAX_BYTES: usize = keelway_format::limits::MESSAGE_BYTES;
 }
 
 impl Introduction {
-    /// The longest encoding, and that of its answer. Anybody can send one.
+    /// The longest encoding. Anybody can send one.
     pub const MAX_BYTES: usize = 128 << 10;
 }

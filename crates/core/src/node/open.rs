@@ -74,6 +74,7 @@ impl Node {
             control: Control {
                 folded,
                 reports: Default::default(),
+                canvass: Default::default(),
                 meter: Default::default(),
                 wishes: recovered.wishes,
                 consents: Default::default(),
@@ -117,6 +118,7 @@ impl Node {
             errands: Errands::default(),
             reviewer: Reviewer::default(),
             broken: BTreeSet::new(),
+            was_shut_out: false,
             stopped: false,
         };
         node.take_founding_seats();

@@ -29,6 +29,8 @@ impl Node {
             ready: is_peer
                 && !self.stopped
                 && !host.draining
+                && !host.is_shut_out()
+                && host.control.canvass.lets_sign()
                 && self.committees.iter().filter(|replica| votes(replica)).all(serves),
             draining: host.draining,
             namespaces_awake: host.spaces.len(),
@@ -59,13 +61,18 @@ impl Node {
     }
 
     /// The answer to a stranger, which is then an [`crate::Input::Stranger`].
-    pub fn rebuff(&self, from: PublicKey, introduction: &crate::Introduction) -> crate::Rebuff {
+    pub fn rebuff(&mut self, from: PublicKey, introduction: &crate::Introduction) -> crate::Rebuff {
         self.host.rebuff(from, introduction)
     }
 
     /// Takes the answer to this node's own introduction. Poll afterward.
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &crate::Rebuff) {
         self.host.hear_rebuff(from, rebuff);
+    }
+
+    /// Until it has, the end of a link that a peer refused must be reported only after that peer's rebuff.
+    pub fn has_asked_for_decrees(&self) -> bool {
+        self.host.control.canvass.lets_sign()
     }
 
     /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with

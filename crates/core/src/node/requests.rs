@@ -65,6 +65,19 @@ impl Node {
         }
     }
 
+    /// Sends on the clients that wait or follow here, as soon as the node learns that it can serve none.
+    pub(super) fn dismiss_if_shut_out(&mut self) {
+        let is_shut_out = self.host.is_shut_out() && rule("core.retired_gateway_dismisses");
+        if !std::mem::replace(&mut self.was_shut_out, is_shut_out)
+            && is_shut_out
+            && rule("core.waiting_clients_are_dismissed")
+        {
+            let waiting =
+                self.edge.gateway.waiting_sessions().into_iter().filter(|session| !session.is_own());
+            self.host.out.outputs.extend(waiting.map(Output::Dismiss));
+        }
+    }
+
     /// Hands on the requests whose checks are back.
     pub(super) fn take_checked(&mut self) {
         let (view, mut cx) = self.host.for_edge();

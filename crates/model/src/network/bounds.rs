@@ -81,7 +81,11 @@ pub enum Rule {
     ChartersRechecked,
     /// A node that stores a decree stops the replaced replicas.
     Fence,
-    /// It keeps their data until the era begins.
+    /// A node that starts signs nothing until it has the decrees of the nodes that it can reach.
+    StartsAsk,
+    /// It gets them even if those nodes refuse it as retired.
+    RefusalsCarryDecrees,
+    /// A node keeps the replaced replicas' data until the era begins.
     StoringForgetsNothing,
     /// It forgets that data before it takes a new seat.
     ForgetFirst,
@@ -151,6 +155,7 @@ impl Bounds {
             "admits" => budget.admits = number()?,
             "retires" => budget.retires = number()?,
             "reboots" => budget.reboots = number()?,
+            "restarts" => budget.restarts = number()?,
             "images" => budget.images = number()?,
             "copies" => budget.copies = number()?,
             "deaths" => budget.deaths = number()?,

@@ -58,6 +58,11 @@ pub const NEEDS: &[(Rule, &str)] = &[
         "nodes=6 founded=F,ABC aims=1D heirs=1E victims=ABC moves=1 deaths=1 recoveries=1 unheard=1",
     ),
     (Fence, "nodes=5 founded=E,ABC heirs=1D victims=ABC deaths=1 recoveries=1 unheard=1"),
+    (StartsAsk, "nodes=5 founded=E,ABC heirs=1D recoveries=1 unheard=2 restarts=2"),
+    (
+        RefusalsCarryDecrees,
+        "nodes=5 founded=E,ABC heirs=1D victims=AB recoveries=1 unheard=2 retires=2 restarts=2",
+    ),
     (ForgetFirst, "nodes=4 founded=D,A heirs=1BC,1A victims=C writes=1 deaths=1 recoveries=2 unheard=1"),
     (Freeze, "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=2 deaths=2 recoveries=1"),
     (ResumeNamesEra, "nodes=4 founded=D,A heirs=1B,1C victims=AB writes=2 deaths=2 recoveries=2"),
@@ -153,5 +158,5 @@ pub const WALKS: &[&str] = &[
     "nodes=6 founded=ABC roster=1 heirs=0DEF,0ABD,1DEF,1ABD aims=0DEF,0ABD,1DEF,1ABC writes=2 carves=1 moves=2 deaths=2 images=5 copies=1 recoveries=2 unheard=1",
     "nodes=7 founded=ABC heirs=0CDE,1DEF,0EFG,1ABG aims=0DEF,1DEF,1ABD writes=2 revokes=1 carves=1 moves=2 deaths=3 images=4 copies=2 recoveries=2 unheard=2 reboots=1",
     "nodes=6 founded=A,B heirs=0C,0D,1E,2E aims=0F,1F,2D writes=2 carves=1 moves=2 deaths=2 images=4 recoveries=2 unheard=2",
-    "nodes=7 founded=ABC heirs=0DEF,1DEF aims=0DEF,0ABG,1ABG writes=2 carves=1 moves=2 erasures=2 retires=2 deaths=2 images=4 recoveries=2 unheard=1",
+    "nodes=7 founded=ABC heirs=0DEF,1DEF aims=0DEF,0ABG,1ABG writes=2 carves=1 moves=2 erasures=2 retires=2 restarts=2 deaths=2 images=4 recoveries=2 unheard=1",
 ];

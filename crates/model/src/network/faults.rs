@@ -19,6 +19,20 @@ impl Bounds {
                 self.reboot(next, nodes);
             });
         }
+        for (d, decree) in
+            state.signed().filter(|(_, one)| budget.restarts > 0 && one.stored_by.meets(!state.dead))
+        {
+            for node in (decree.lost & running & !decree.stored_by).iter().map(Nodes::one) {
+                let is_heard = self.has(Rule::RefusalsCarryDecrees) || !self.all_retired(state).meets(node);
+                step(Action::Restart { node, decree: d }, &|next| {
+                    next.budget.restarts -= 1;
+                    next.decrees[d].warned |= node;
+                    if is_heard && self.has(Rule::StartsAsk) {
+                        next.decrees[d].stored_by |= node;
+                    }
+                });
+            }
+        }
         for node in running.iter().map(Nodes::one) {
             if budget.deaths > 0 {
                 step(Action::LoseDisk(node), &|next| {
@@ -107,6 +121,7 @@ impl Bounds {
         *(if is_copy { &mut state.budget.copies } else { &mut state.budget.images }) -= 1;
         self.reboot(state, it);
         state.dead &= !it;
+        state.decrees.iter_mut().for_each(|decree| decree.warned &= !it);
         for (g, group) in state.all_mut() {
             if held[g] < group.held[node].max(group.dropped[node]) || is_copy {
                 group.forgot |= it;

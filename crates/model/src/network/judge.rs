@@ -15,7 +15,7 @@ pub enum Limit {
     Outsiders,
     /// The roster was recovered from sources that all missed a move.
     ForgottenMove,
-    /// A majority that was named lost runs on. The judge follows it, to see that its numbers stay its own.
+    /// A majority that was named lost runs on, or restarts out of reach. The judge follows it, to see that its numbers stay its own.
     NamedLost,
 }
 
@@ -72,6 +72,9 @@ impl Bounds {
             Some(_) if quorum.len < group.len => Verdict::Broken(Broken::CommittedEntriesAreLost),
             Some(_) if clearance.is_some_and(|one| one.is_late) => {
                 Verdict::Broken(Broken::OldDataStartsBesideItsSuccessor)
+            }
+            Some(d) if quorum.by.meets(state.decrees[d].warned) => {
+                Verdict::Broken(Broken::ReplacedCommitteeCommits)
             }
             Some(d)
                 if self.shows != Some(Limit::NamedLost)

@@ -51,6 +51,11 @@ pub enum Action {
         asker: Nodes,
     },
     Reboot(Nodes),
+    /// A process starts again on a host that has not rebooted, and can reach a node that holds the decree.
+    Restart {
+        node: Nodes,
+        decree: usize,
+    },
     /// `held` is its length of each committee's log.
     PutBack {
         node: Nodes,

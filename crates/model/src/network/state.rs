@@ -114,6 +114,8 @@ pub struct Decree {
     /// The new members that still run under the start IDs that it names.
     pub named: Nodes,
     pub stored_by: Nodes,
+    /// Ghost: the lost nodes that have started within reach of a node that holds it.
+    pub warned: Nodes,
     /// The nodes that have stored it, and then shown the stewards nothing that the plan lacks.
     pub reported: Nodes,
     /// All that must report have done so.
@@ -134,6 +136,7 @@ pub struct Budget {
     pub admits: u8,
     pub retires: u8,
     pub reboots: u8,
+    pub restarts: u8,
     pub images: u8,
     pub copies: u8,
     pub deaths: u8,

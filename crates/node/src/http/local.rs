@@ -167,7 +167,8 @@ impl Local {
     fn handle(&mut self, input: Input) {
         let now = self.now();
         match &input {
-            Input::Reply(_, Reply::Declined { why: Decline::Unavailable, .. }) => {
+            // A node that is retired, or whose jobs hang, closes each session in place of an answer.
+            Input::Reply(_, Reply::Declined { why: Decline::Unavailable, .. }) | Input::Closed(..) => {
                 let since = *self.unavailable_since.get_or_insert(now.elapsed);
                 if self.outage_limit.is_some_and(|limit| now.elapsed - since >= limit) {
                     let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Unavailable)));

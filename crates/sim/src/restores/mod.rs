@@ -10,6 +10,7 @@ mod ledger;
 mod life;
 mod owners;
 mod recovery;
+mod returns;
 mod seats;
 mod settling;
 

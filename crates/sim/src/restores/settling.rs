@@ -24,10 +24,13 @@ impl Run {
         self.recover()?;
         let mut late = &self.outage.away - &self.gone;
         if self.gone.len() + late.len() <= (NODES - self.world.plan.members()) / 2 && self.dice.chance(0.3) {
-            late.iter().for_each(|node| self.world.cut_power(*node));
             self.gone.append(&mut late);
         }
         self.retire_gone()?;
+        if self.dice.chance(0.5) {
+            self.restart_behind_a_partial_cut()?;
+        }
+        self.gone.iter().for_each(|node| self.world.cut_power(*node));
         if !late.is_empty() {
             self.tend_all()?;
             self.serve()?;

@@ -12,6 +12,8 @@ use keelway_sim::{Failure, Plan, ms};
 
 const SIGNERS_GATE: &str = "core.signers_apply_the_gate";
 const ASSEMBLERS_GATE: &str = "core.assemblers_apply_the_gate";
+/// While B waits for its silent peers, A finds out that it is deposed.
+const FIRST_ROUND: &str = "core.starts_ask_for_decrees";
 
 /// A is deposed unawares, and an old copy of B's disk follows it and serves D.
 fn old_copy_serves_a_deposed_leader() -> Result<Stage, Failure> {
@@ -36,14 +38,14 @@ fn old_copy_serves_a_deposed_leader() -> Result<Stage, Failure> {
 #[test]
 fn trap_25_signer_and_assembler_each_keep_an_old_copy_out_of_a_certificate() {
     let script = || old_copy_serves_a_deposed_leader()?.end();
-    without_rule(SIGNERS_GATE, || needs(ASSEMBLERS_GATE, LOST, script));
-    without_rule(ASSEMBLERS_GATE, || needs(SIGNERS_GATE, LOST, script));
+    without_rule(SIGNERS_GATE, || needs_beside(FIRST_ROUND, ASSEMBLERS_GATE, LOST, script));
+    without_rule(ASSEMBLERS_GATE, || needs_beside(FIRST_ROUND, SIGNERS_GATE, LOST, script));
 }
 
 /// A client cannot tell a gated member's signature from another, so none may exist.
 #[test]
 fn trap_25_an_old_copy_lets_no_signature_out() {
-    needs(SIGNERS_GATE, "B signs nothing", || {
+    needs_beside(FIRST_ROUND, SIGNERS_GATE, "B signs nothing", || {
         let mut stage = old_copy_serves_a_deposed_leader()?;
         expect(count_sent(&mut stage, B, "Signed") == 0, "B signs nothing")?;
         stage.end()

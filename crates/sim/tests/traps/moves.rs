@@ -117,9 +117,8 @@ fn trap_29_members_that_have_left_do_not_revive_the_committee() {
     holds(|| script(ms(0)));
     // Asked before they have a leader, they would tell G of the move even without the rule.
     holds(|| script(ms(100)));
-    unannounced(|| {
-        needs_beside("core.known_charters_end_seats", "core.tombstones", LOST, || script(ms(100)))
-    });
+    let unasking = || keelway_marks::without_rule("core.starts_ask_for_decrees", || script(ms(100)));
+    unannounced(|| needs_beside("core.known_charters_end_seats", "core.tombstones", LOST, unasking));
 }
 
 #[test]

@@ -201,3 +201,61 @@ fn forgetting_a_stray_namespace_spares_one_that_moves_back_meanwhile() {
         }
     }
 }
+
+/// D is retired while it is off, and its peers have dropped it.
+fn retired_while_off() -> Result<Stage, keelway_sim::Failure> {
+    let mut stage = Stage::new()?;
+    stage.create(A, &stage.roster.clone())?;
+    stage.kill(D);
+    let record = keelway_roster::Record::Standing(stage.key_of(D), keelway_roster::Standing::Retired);
+    let (user, roster, key) = (stage.via(A), stage.roster.ns, stage.operator_keys[D].clone());
+    stage.save(user, roster, &key, record.action())?;
+    stage.run_for(ms(50_000))?;
+    Ok(stage)
+}
+
+#[test]
+fn a_node_that_learns_that_it_is_retired_sends_on_the_clients_that_wait_and_stays_unready() {
+    needs("core.waiting_clients_are_dismissed", "the bid is saved", || {
+        let mut stage = retired_while_off()?;
+        stage.isolate(&[D]);
+        stage.start(D);
+        let user = stage.user(&[D, G], false);
+        let draft = keelway_protocol::Draft::data(stage.app.ns, &stage.bidder, "past D");
+        let bid = stage.send(user, draft, ms(1_000));
+        stage.run_for(ms(100))?;
+        stage.mend();
+        expect(stage.await_outcome(bid)? == keelway_protocol::Outcome::Saved(3), "the bid is saved")?;
+        for _ in 0..120 {
+            stage.run_for(ms(1_000))?;
+            expect(stage.status(D).is_some_and(|status| !status.ready), "D is not ready")?;
+        }
+        Ok(())
+    });
+}
+
+/// The node that these ask least, and that asks them least, over two reviews.
+pub fn least_in_touch_with(stage: &mut Stage, nodes: &[usize]) -> Result<usize, keelway_sim::Failure> {
+    stage.take_letters();
+    stage.run_for(ms(25_000))?;
+    let mut letters = stage.take_letters();
+    letters.retain(|one| one.kind == "HowAreYou" && (nodes.contains(&one.from) || nodes.contains(&one.to)));
+    let count = |node: &usize| letters.iter().filter(|one| [one.from, one.to].contains(node)).count();
+    Ok(stage.nodes().filter(|node| !nodes.contains(node)).min_by_key(count).expect("there are others"))
+}
+
+#[test]
+fn every_node_that_reaches_the_rosters_committee_hears_of_a_new_entry_within_a_review() {
+    needs("core.peers_are_asked_in_turn", "has the entry", || {
+        let mut stage = Stage::with(Plan::calm(20, &[&[A, B, C]]))?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.run_for(ms(400_000))?;
+        let node = least_in_touch_with(&mut stage, &[A, B, C])?;
+        stage.cut(&[A, B, C], &Vec::from_iter((D..20).filter(|other| *other != node)));
+        let record = keelway_roster::Record::Standing(stage.key_of(node), keelway_roster::Standing::Drained);
+        let (user, roster, key) = (stage.via(A), stage.roster.ns, stage.operator_keys[node].clone());
+        let seq = stage.save(user, roster, &key, record.action())?;
+        stage.run_for(ms(11_000))?;
+        expect(stage.status(node).is_some_and(|status| status.roster_size >= seq), "it has the entry")
+    });
+}

@@ -145,7 +145,9 @@ const REVIVED: &str = "no former member leads";
 #[test]
 fn present_members_tell_former_ones_that_have_never_heard_of_them() {
     let plan = || Plan { latecomers: vec![D, E, F, G, ROGUE], ..plan() };
-    needs("core.former_members_are_told", REVIVED, || images_come_back(plan(), &[G]));
+    needs_beside("core.peers_are_asked_in_turn", "core.former_members_are_told", REVIVED, || {
+        images_come_back(plan(), &[G])
+    });
 }
 
 #[test]

@@ -12,21 +12,24 @@ use crate::host::Host;
 use crate::message::Message;
 use crate::{Introduction, Rebuff};
 use keelway_flow::{Budget, Rate};
-use keelway_format::{Handover, NodeInfo, Prefix, PublicKey, Reach, encode};
+use keelway_format::{Decree, DecreeProof, Handover, NodeInfo, Prefix, PublicKey, Reach, encode};
 use keelway_marks::{mark, rule};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The most unlisted nodes that are peers on another's word alone, and the most keys in one question.
 const MOST_VOUCHED: usize = 64;
 /// How many peers each question goes to, among those that sit with this node and again among all.
 const PEERS_ASKED: usize = 4;
-/// How fast strangers without proof of a seat can make this node ask about them.
+/// How fast strangers without proof of a seat can make this node ask about them, or check their decrees.
 const QUESTIONS: Rate = Rate::new(20, 40);
 /// The most bytes of handovers in an introduction or its answer, and the most committees that one asks about.
 const CHAIN_BYTES: usize = Introduction::MAX_BYTES / 2;
 const SHARED_NAMED: usize = 64;
+/// The most bytes of decrees in an introduction, and in the answer to a node that the roster has never listed.
+const DECREE_BYTES: usize = Introduction::MAX_BYTES / 4;
 
 #[derive(Default)]
 pub(crate) struct Newcomers {
@@ -77,12 +80,44 @@ impl Host {
         // The receiver may have no news of some, so each has its turn.
         let first =
             self.now.elapsed.as_secs() as usize % shared.len().div_ceil(SHARED_NAMED).max(1) * SHARED_NAMED;
-        let shared = shared[first..].iter().take(SHARED_NAMED).map(|one| self.directory.reach(one)).collect();
-        Some(Introduction { info: self.nodes.get(&self.out.me)?.clone(), committee, chain, shared })
+        let named = shared[first..].iter().take(SHARED_NAMED).filter(|one| **one != rosters);
+        let shared = [&rosters].into_iter().chain(named).map(|one| self.directory.reach(one)).collect();
+        let eras = self.directory.decrees().map(|known| known.decree.era).collect();
+        let decrees = self.decrees_within(DECREE_BYTES, |decree| decree.lost.contains(&to));
+        Some(Introduction {
+            info: self.nodes.get(&self.out.me)?.clone(),
+            committee,
+            chain,
+            shared,
+            eras,
+            decrees,
+        })
+    }
+
+    /// The latest of the decrees that are wanted, up to `room` bytes, oldest first.
+    fn decrees_within(&self, mut room: usize, is_wanted: impl Fn(&Decree) -> bool) -> Vec<Arc<DecreeProof>> {
+        let wanted = self
+            .directory
+            .decrees()
+            .filter(|known| is_wanted(&known.decree) && rule("core.strangers_are_told_of_decrees"));
+        let mut proofs = Vec::from_iter(wanted.map(|known| known.proof.clone()));
+        proofs.reverse();
+        proofs.retain(|proof| {
+            let bytes = borsh::object_length(proof).expect("a proof has a length");
+            room.checked_sub(bytes).inspect(|rest| room = *rest).is_some()
+        });
+        proofs.reverse();
+        proofs
     }
 
     /// A node that was retired while it was cut off has no peer left to tell it that its seats have gone.
-    pub fn rebuff(&self, from: PublicKey, introduction: &Introduction) -> Rebuff {
+    pub fn rebuff(&mut self, from: PublicKey, introduction: &Introduction) -> Rebuff {
+        let room =
+            if self.is_listed(&from) && self.may_oblige(from) { Rebuff::MAX_BYTES / 2 } else { DECREE_BYTES };
+        let decrees = self.decrees_within(room, |decree| !introduction.eras.contains(&decree.era));
+        if room > DECREE_BYTES && !decrees.is_empty() {
+            self.charge_for(from, &decrees);
+        }
         let is_told = self.is_listed(&from) && rule("core.retired_nodes_are_told");
         let is_behind = |known: &&Reach| {
             is_told
@@ -91,18 +126,22 @@ impl Host {
                     .latest(&known.committee)
                     .is_some_and(|latest| latest.generation > known.generation)
         };
-        let behind = introduction.shared.iter().take(SHARED_NAMED).filter(is_behind);
+        let behind = introduction.shared.iter().take(1 + SHARED_NAMED).filter(is_behind);
         Rebuff {
             reached: (introduction.committee, self.directory.reach(&introduction.committee)),
             missed: fitting(behind.flat_map(|known| self.chain_after(&known.committee, *known))),
             is_retired: self.shuts_out(&from),
+            decrees,
         }
     }
 
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &Rebuff) {
+        rebuff.decrees.iter().for_each(|proof| self.hear_decree(proof));
         self.learn(&rebuff.missed);
         if rebuff.is_retired {
             self.hear_of_retirement(from);
+        } else {
+            self.forget_refusal(from);
         }
         if rule("core.introductions_come_in_parts") {
             self.control.folded.newcomers.reached.insert(from, rebuff.reached);
@@ -111,9 +150,12 @@ impl Host {
 
     /// `from` has proved its key, which is not in the address book.
     pub fn meet(&mut self, from: PublicKey, introduction: Introduction) {
-        let Introduction { info, committee, chain, .. } = introduction;
+        let Introduction { info, committee, chain, decrees, .. } = introduction;
         if info.key != from || !rule("core.newcomers_introduce_themselves") {
             return;
+        }
+        if !decrees.is_empty() && self.control.folded.newcomers.questions.take(QUESTIONS, self.now.elapsed) {
+            decrees.iter().for_each(|proof| self.hear_decree(proof));
         }
         self.learn(&chain);
         if self.is_listed(&from) {

@@ -1,20 +1,16 @@
 //! Whether this node is retired and shut out by its peers, so that it can serve no client.
 //!
 //! A node that was retired while it was off cannot read the entry that says so. It goes by the word of a majority of
-//! the roster's committee, whose members repeat it each time that they refuse the node.
+//! the roster's committee. A retired node can be listed again, so a peer's word stands only until it takes a link.
 
 use crate::host::Host;
 use keelway_format::PublicKey;
 use keelway_roster::Standing;
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-/// A retired node can be listed again, so a peer's word counts only for this long.
-const WORD_LASTS: Duration = Duration::from_secs(10);
-
-/// The peers that have refused this node as retired, and when each last did.
+/// The peers that refuse this node as retired.
 #[derive(Default)]
-pub(super) struct Refusals(BTreeMap<PublicKey, Duration>);
+pub(super) struct Refusals(BTreeSet<PublicKey>);
 
 impl Host {
     /// Whether this node's copy of the roster has retired `node`, and its address book has dropped it.
@@ -26,16 +22,23 @@ impl Host {
     /// `peer` says that it shuts this node out. The read of the roster that follows gets its members' word too.
     pub(super) fn hear_of_retirement(&mut self, peer: PublicKey) {
         let folded = &mut self.control.folded;
-        folded.refusals.0.insert(peer, self.now.elapsed);
+        folded.refusals.0.insert(peer);
         folded.hear_of(folded.roster.size + 1);
+    }
+
+    pub fn forget_refusal(&mut self, peer: PublicKey) {
+        self.control.folded.refusals.0.remove(&peer);
+    }
+
+    pub fn is_refused_by_any(&self) -> bool {
+        !self.control.folded.refusals.0.is_empty()
     }
 
     pub fn is_shut_out(&self) -> bool {
         let Refusals(refusals) = &self.control.folded.refusals;
         let is_refused = || {
             let members = &self.directory.owner(self.directory.network()).members;
-            let words = members.iter().filter_map(|member| refusals.get(&member.node));
-            2 * words.filter(|at| self.now.elapsed < **at + WORD_LASTS).count() > members.len()
+            2 * members.iter().filter(|member| refusals.contains(&member.node)).count() > members.len()
         };
         self.shuts_out(&self.out.me) || (!refusals.is_empty() && is_refused())
     }

@@ -5,6 +5,7 @@
 //!
 //! # Guarantees
 //! - A signature leaves only if, at that moment, its batch is flushed, checked and of this member's present term.
+//! - A node that has started signs nothing until it has asked its peers for decrees.
 //! - A certificate is made only for a statement that this member has worked out itself.
 //! - Signer and assembler each hold the signer's standing against their own log, as the restart gate demands.
 //!   Otherwise an old copy of a disk could sign for a deposed leader.
@@ -107,7 +108,9 @@ impl Certifier {
         self.enter(raft.term());
         let (me, term, standing) = (raft.me(), self.term, raft.standing());
         let counts = (!raft.gated() && raft.believes(me, standing)) || !rule("core.signers_apply_the_gate");
-        let Some(leader) = raft.leader().filter(|_| counts) else { return };
+        let Some(leader) = raft.leader().filter(|_| counts && host.control.canvass.lets_sign()) else {
+            return;
+        };
         while let Some((statement, signature)) = self.unsigned.front_mut() {
             let (Statement { committee, index, .. }, config) = (*statement, raft.config_at(statement.index));
             if !config.is_voter(me) {

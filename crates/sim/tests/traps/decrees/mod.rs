@@ -9,6 +9,7 @@ mod leftovers;
 mod losses;
 mod repeats;
 mod replays;
+mod returns;
 mod rosters;
 mod seating;
 mod stewards;

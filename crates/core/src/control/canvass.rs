@@ -1,0 +1,172 @@
+//! Asks around for news of the roster and of decrees, so that no group of nodes hears only itself.
+//!
+//! A peer names its decrees before it answers anything, and its answer has the size of its roster. So it is enough to
+//! ask. A **round** goes through the address book, in an order of this node's own, until enough peers have answered.
+//!
+//! A decree may have replaced a node's committees while it was off. So its first round is made at once, and it signs no
+//! batch until that is over. Later rounds take one turn in each review, and speed up where peers are silent.
+
+use crate::committees::Committees;
+use crate::host::Host;
+use crate::message::Message;
+use keelway_format::{Era, PublicKey};
+use keelway_marks::{mark, rule};
+use keelway_roster::placement::{salt, scramble};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// The answers that end a round, and the most peers in one turn. Each peer that is asked costs a link.
+const ENOUGH: usize = 16;
+/// The first round gives up on silent peers after so many turns. A node that stalls meanwhile loses only one.
+const FIRST_TURNS: u32 = 3;
+/// The most eras of one peer's that the first round waits for.
+const ERAS_AWAITED: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Canvass {
+    has_made_first_round: bool,
+    turns: u32,
+    due: Duration,
+    /// The rest of the round, from last to first.
+    unasked: Vec<PublicKey>,
+    answers: usize,
+    /// Those that may still answer, and whether a link to each has broken since it was asked.
+    awaited: BTreeMap<PublicKey, bool>,
+    /// How many could not be reached in this turn.
+    failures: usize,
+    /// The decrees that peers have named during the first round.
+    rumoured: BTreeSet<Era>,
+}
+
+impl Canvass {
+    /// Whether this node has done what it can to hear of a decree since it started.
+    pub fn lets_sign(&self) -> bool {
+        self.has_made_first_round
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.due
+    }
+
+    pub fn awaits(&self, node: &PublicKey) -> bool {
+        self.awaited.contains_key(node)
+    }
+
+    pub fn answered(&mut self, node: PublicKey) {
+        self.answers += usize::from(self.awaited.remove(&node).is_some());
+    }
+
+    pub fn hear_of(&mut self, eras: &[Era]) {
+        if !self.has_made_first_round {
+            self.rumoured.extend(eras.iter().rev().take(ERAS_AWAITED));
+        }
+    }
+
+    fn next(&mut self, count: usize) -> Vec<PublicKey> {
+        self.unasked.split_off(self.unasked.len().saturating_sub(count))
+    }
+}
+
+impl Host {
+    pub fn canvass(&mut self, committees: &mut Committees) {
+        if self.control.canvass.has_made_first_round {
+            self.take_later_turn();
+        } else if !rule("core.starts_ask_for_decrees") || self.take_first_turn() {
+            let (due, turns) = (self.now.elapsed + self.tuning.repair.review_every, self.out.me.0[0].into());
+            self.control.canvass = Canvass { has_made_first_round: true, due, turns, ..Canvass::default() };
+            committees.visit(|_| true);
+        }
+    }
+
+    /// The first break may be that of a link to this node's last process, so only the second counts.
+    pub fn canvass_again(&mut self, node: PublicKey) {
+        let canvass = &mut self.control.canvass;
+        let Some(has_broken) = canvass.awaited.get_mut(&node) else { return };
+        if std::mem::replace(has_broken, true) {
+            canvass.awaited.remove(&node);
+            canvass.failures += 1;
+        } else {
+            self.ask_for_news(node);
+        }
+    }
+
+    /// Returns whether the first round is over.
+    fn take_first_turn(&mut self) -> bool {
+        let (now, mut peers) = (self.now.elapsed, Vec::new());
+        if self.control.canvass.turns == 0 {
+            self.begin_round();
+            peers = self.roster_keepers();
+            self.control.canvass.unasked.retain(|node| !peers.contains(node));
+        }
+        let canvass = &mut self.control.canvass;
+        let is_due = canvass.due <= now;
+        if is_due && canvass.turns == FIRST_TURNS {
+            mark("core.start_gives_up_on_silent_peers");
+            return true;
+        } else if is_due {
+            (canvass.turns, canvass.due) = (canvass.turns + 1, now + self.tuning.listen / FIRST_TURNS);
+        }
+        if is_due || canvass.awaited.is_empty() {
+            peers.extend(canvass.next(ENOUGH.saturating_sub(canvass.answers)));
+        }
+        self.await_news(peers);
+        let Canvass { awaited, rumoured, .. } = &self.control.canvass;
+        awaited.is_empty() && rumoured.iter().all(|era| self.directory.decree(*era).is_some())
+    }
+
+    fn take_later_turn(&mut self) {
+        let (now, canvass) = (self.now.elapsed, &mut self.control.canvass);
+        if now < canvass.due {
+            return;
+        }
+        (canvass.turns, canvass.due) = (canvass.turns.wrapping_add(1), now + self.tuning.repair.review_every);
+        let turn = canvass.turns as usize;
+        let unheard = std::mem::take(&mut canvass.awaited).len() + std::mem::take(&mut canvass.failures);
+        if canvass.unasked.is_empty() || canvass.answers >= ENOUGH {
+            self.begin_round();
+        }
+        if rule("core.peers_are_asked_in_turn") {
+            let peers = self.control.canvass.next(ENOUGH.min(1 + 2 * unheard));
+            self.await_news(peers);
+            // A node that some peer refuses goes by the word of them all.
+            let wanted = if self.is_refused_by_any() { ENOUGH } else { 1 };
+            in_turn(self.roster_keepers(), turn, wanted).for_each(|node| self.ask_for_news(node));
+        }
+        if rule("core.lost_nodes_are_called") {
+            let lost = self.directory.decrees().flat_map(|known| known.decree.lost.iter().copied());
+            in_turn(self.peers_among(lost), turn, ENOUGH).for_each(|node| self.tell_eras(node));
+        }
+    }
+
+    fn begin_round(&mut self) {
+        let (mut peers, salt) = (self.peers_among(self.nodes.keys().copied()), salt(&self.out.me.0));
+        peers.sort_by_key(|node| std::cmp::Reverse(scramble(salt, *node)));
+        (self.control.canvass.unasked, self.control.canvass.answers) = (peers, 0);
+    }
+
+    /// The other members of the roster's committee.
+    fn roster_keepers(&self) -> Vec<PublicKey> {
+        self.peers_among(self.directory.owner(self.directory.network()).everyone().map(|member| member.node))
+    }
+
+    fn peers_among(&self, nodes: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
+        Vec::from_iter(BTreeSet::from_iter(nodes.filter(|node| *node != self.out.me && self.is_peer(node))))
+    }
+
+    fn await_news(&mut self, peers: Vec<PublicKey>) {
+        for node in peers {
+            self.control.canvass.awaited.insert(node, false);
+            self.ask_for_news(node);
+        }
+    }
+
+    fn ask_for_news(&mut self, node: PublicKey) {
+        self.out.send(node, Message::HowAreYou(self.control.folded.roster.size));
+    }
+}
+
+/// Up to `count` of the nodes, and the next so many in the next turn.
+fn in_turn(nodes: Vec<PublicKey>, turn: usize, count: usize) -> impl Iterator<Item = PublicKey> {
+    let (first, count) = ((turn * count).checked_rem(nodes.len()).unwrap_or(0), count.min(nodes.len()));
+    nodes.into_iter().cycle().skip(first).take(count)
+}

@@ -1,0 +1,78 @@
+//! A majority that a decree has named lost comes back, with no reboot to close its gate.
+
+use super::*;
+use keelway_protocol::Outcome;
+use keelway_roster::{Record, Standing};
+
+const GONE: [usize; 3] = [A, B, C];
+
+impl Stage {
+    /// Replaces the auction's committee, which has been killed or cut off. Returns a node that holds the decree and
+    /// has no seat.
+    fn replace_the_gone(&mut self, backups: Vec<Kwb>) -> Result<usize, Failure> {
+        let plan = self.recover_with(PlanInputs { backups, lost: GONE.into(), ..Default::default() })?;
+        self.run_for(ms(30_000))?;
+        let heirs = self.heirs(&plan, left());
+        Ok((G..self.plan.nodes).rfind(|node| !heirs.contains(node)).expect("some node is left over"))
+    }
+
+    fn let_the_gone_reach(&mut self, node: usize) {
+        self.lose_waiting();
+        self.mend();
+        let others = Vec::from_iter((D..self.plan.nodes).filter(|other| *other != node));
+        self.cut(&GONE, &others);
+    }
+
+    fn expect_no_old_era(&mut self) -> Verdict {
+        expect(!matches!(self.try_bid(A, "late")?, Outcome::Saved(_)), OLD_ERA_SAVES)
+    }
+}
+
+/// They reach one informed node, over a slow link, and are written to as they start.
+fn restart_beside_one_informed_node(are_retired: bool) -> Verdict {
+    let mut stage = staged(two_committees(10), right())?;
+    let backups = stage.backups(&[A])?;
+    stage.lose(&GONE)?;
+    let informed = stage.replace_the_gone(backups)?;
+    for node in GONE.into_iter().filter(|_| are_retired) {
+        let (user, roster, key) = (stage.via(D), stage.roster.ns, stage.operator_keys[node].clone());
+        let record = Record::Standing(stage.key_of(node), Standing::Retired);
+        stage.save(user, roster, &key, record.action())?;
+    }
+    stage.run_for(ms(60_000))?;
+    stage.let_the_gone_reach(informed);
+    for node in GONE {
+        stage.slow_down(informed, node, ms(700));
+        stage.slow_down(node, informed, ms(200));
+        stage.start(node);
+    }
+    stage.expect_no_old_era()
+}
+
+#[test]
+fn a_lost_majority_that_restarts_asks_before_it_saves() {
+    needs("core.starts_ask_for_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(false));
+}
+
+#[test]
+fn a_lost_majority_that_was_retired_gets_the_decree_with_its_refusal() {
+    needs("core.strangers_are_told_of_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(true));
+}
+
+#[test]
+fn a_lost_majority_that_ran_on_stops_within_a_review_of_reaching_any_informed_node() {
+    needs_beside("core.peers_are_asked_in_turn", "core.lost_nodes_are_called", OLD_ERA_SAVES, || {
+        let mut stage = staged(two_committees(48), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        stage.replace_the_gone(backups)?;
+        stage.isolate(&GONE);
+        GONE.into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(30_000))?;
+        let stranger = crate::newcomers::least_in_touch_with(&mut stage, &GONE)?;
+        stage.let_the_gone_reach(stranger);
+        let review = stage.plan.tuning.repair.review_every;
+        stage.run_for(review + ms(500))?;
+        stage.expect_no_old_era()
+    });
+}
