@@ -27,11 +27,11 @@ The first rule was that no operator holds more than the larger of its present se
 - With two operators the even share of three seats is two, so either could take the majority from the other at will.
 - With seven seats and few spare nodes, it refused a repair that gave nobody a majority.
 
-So a majority is gained only for want of any other operator's node, and a seat past the share is allowed for the same want.
+So a majority is gained only for want of other operators' nodes, and a seat past the share is allowed for the same want. The first wording of that [had more holes](bugs/two-moves-take-every-seat.md).
 A node is usable until the member itself has counted it silent for `dead_after`, or heard that it is full. The leader's word is not enough, and nor is a node that is only restarting.
 Going by the roster alone would be stricter, but a network of three operators could then never repair the loss of one.
 
-The planner holds each plan against the same function, and plans again without the operator that would gain. A move that can no longer be approved is called off.
+The planner holds each plan against the same function, and plans again with a seat fewer for the operator that would gain. A move that can no longer be approved is called off.
 
 ## Consent
 

@@ -95,6 +95,16 @@ pub struct Wishes<'a> {
     pub is_chosen: bool,
     /// Breaks ties, so that committees with different salts choose different nodes.
     pub salt: u64,
+    /// The most seats that each of these operators may have. See [`lower_cap`].
+    pub caps: &'a [(PublicKey, usize)],
+}
+
+/// Notes that a plan gives `operator` [too much](crate::shares) with so many `seats`, so that the next gives it fewer.
+/// Returns false if that has been tried.
+pub fn lower_cap(caps: &mut Vec<(PublicKey, usize)>, operator: PublicKey, seats: usize) -> bool {
+    let is_new = seats > 0 && caps.iter().all(|(capped, cap)| *capped != operator || *cap >= seats);
+    caps.extend(is_new.then(|| (operator, seats - 1)));
+    is_new
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,7 +120,9 @@ pub fn plan(members: &[Seat], candidates: &[Seat], wishes: Wishes) -> Option<Pla
     let mut draft = Draft { seats: members.to_vec(), newcomers: Vec::new(), candidates, wishes };
     draft.shrink();
     for at in 0..draft.seats.len() {
-        if draft.seats[at].reluctant {
+        let Seat { node, reluctant, .. } = draft.seats[at];
+        if reluctant || (members.len() > draft.seats.len() && !wishes.is_chosen && draft.is_capped(at, node))
+        {
             draft.fill(at, |_, _| true);
         }
     }
@@ -153,6 +165,12 @@ impl<'a> Draft<'a> {
         Flaws::of(self.others(without).chain(with), self.wishes.size, self.wishes.sites)
     }
 
+    /// Whether `node` in seat `at` would take its operator past a cap.
+    fn is_capped(&self, at: usize, node: &NodeInfo) -> bool {
+        let others = || self.others(Some(at)).filter(|other| other.operator == node.operator).count();
+        self.wishes.caps.iter().any(|(operator, cap)| *operator == node.operator && others() >= *cap)
+    }
+
     /// Gives seat `at`, which may be a new one at the end, to the best candidate that `suits`.
     fn fill(&mut self, at: usize, suits: impl Fn(&Seat, Flaws) -> bool) -> bool {
         let holder = self.seats.get(at).filter(|seat| !seat.reluctant).map(|seat| seat.node);
@@ -160,9 +178,11 @@ impl<'a> Draft<'a> {
             |one: &&Seat| self.others(Some(at)).chain(holder).all(|other| other.key != one.node.key);
         let judged =
             self.candidates.iter().filter(is_free).map(|one| (self.flaws(Some(at), Some(one.node)), one));
-        let best = judged.filter(|(flaws, one)| suits(one, *flaws)).min_by_key(|(flaws, one)| {
-            (one.is_outgrown, *flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key))
-        });
+        let best = judged
+            .filter(|(flaws, one)| suits(one, *flaws) && !self.is_capped(at, one.node))
+            .min_by_key(|(flaws, one)| {
+                (one.is_outgrown, *flaws, one.reluctant, one.load, scramble(self.wishes.salt, one.node.key))
+            });
         let Some((_, &best)) = best else { return false };
         self.newcomers.push(best.node.key);
         self.seats.splice(at..self.seats.len().min(at + 1), [Seat { reluctant: false, ..best }]);
@@ -202,6 +222,7 @@ impl<'a> Draft<'a> {
             *tries = left;
             let is_free = self.others(None).all(|other| other.key != one.node.key);
             if is_free
+                && !self.is_capped(at, one.node)
                 && !self.newcomers.contains(&self.seats[at].node.key)
                 && self.flaws(Some(at), Some(one.node)).mends_any_of(before)
             {
@@ -225,6 +246,7 @@ impl<'a> Draft<'a> {
                 (
                     !seat.is_absent,
                     !seat.reluctant,
+                    !self.is_capped(*at, seat.node),
                     rank,
                     self.flaws(Some(*at), None),
                     std::cmp::Reverse(seat.load),

@@ -1,36 +1,64 @@
-//! How many of a committee's seats one operator may gain without anybody's signature.
+//! What part of a committee's seats one operator may gain without anybody's signature.
 //!
-//! An operator's even share is the committee's size over the operators that have a usable node, rounded up.
+//! An operator's **share** is the committee's size over the operators that have a usable node, rounded up.
 //!
-//! - It may keep what it has, and gain up to its share.
-//! - It may pass its share only if no other operator has a usable node left for the seat, and never for a majority.
-//! - It may gain a majority only within its share, and only if no other operator has a usable node left.
+//! - It may keep its fraction of the seats, or a bare majority if it has a majority, and gain up to its share.
+//! - It may pass its share only for want of others: no operator has a usable node left that would have two seats
+//!   fewer, or would lose a seat and have fewer.
+//! - It may reach half of the seats, or pass half, only within its share, only for want of others, and only if no
+//!   operator that has as much could keep it.
+//! - A committee that changes to a larger size than was asked for makes its own want, so that does not count.
 
 use keelway_format::{NodeInfo, PublicKey};
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
-/// An operator that would gain too much if the members `present` gave way to `next`.
+/// One operator's usable nodes.
+#[derive(Default)]
+struct Usable {
+    seated: usize,
+    left: usize,
+}
+
+/// Half of the seats can stop a committee, and more than half can run it.
+fn control(seats: usize, size: usize) -> Ordering {
+    (2 * seats).cmp(&size)
+}
+
+/// An operator that would gain too much if the members gave way to `next`. `present` has the operator of each.
 pub fn gainer<'a>(
-    present: &[&NodeInfo],
+    present: &[PublicKey],
     next: &[&NodeInfo],
+    asked_size: usize,
     usable: impl Iterator<Item = &'a NodeInfo> + Clone,
 ) -> Option<PublicKey> {
+    let (was, size) = (present.len(), next.len());
+    let had = |operator: &PublicKey| present.iter().filter(|one| *one == operator).count();
     next.iter().map(|node| node.operator).find(|operator| {
-        let seats = |members: &[&NodeInfo]| members.iter().filter(|node| node.operator == *operator).count();
-        let (had, has) = (seats(present), seats(next));
-        let gains_majority = 2 * has > next.len() && 2 * had <= present.len();
-        if has <= had.max(1) && !gains_majority {
+        let has = next.iter().filter(|node| node.operator == *operator).count();
+        let gains_control = control(has, size) > control(had(operator), was);
+        let keeps_bare_majority = 2 * has == size + 1;
+        let keeps = !gains_control && (keeps_bare_majority || has * was <= had(operator) * size);
+        if keeps || (has == 1 && size > 1) {
             return false;
         }
-        let operators: BTreeSet<PublicKey> =
-            usable.clone().map(|node| node.operator).chain(next.iter().map(|node| node.operator)).collect();
-        let is_within_share = has <= next.len().div_ceil(operators.len());
-        let is_seated = |node: &NodeInfo| next.iter().any(|member| member.key == node.key);
-        let is_needed = usable.clone().all(|node| node.operator == *operator || is_seated(node));
-        if gains_majority {
-            !(is_within_share && is_needed)
-        } else {
-            !(is_within_share || (is_needed && 2 * has <= next.len()))
+        let mut others = BTreeMap::<PublicKey, Usable>::new();
+        for node in usable.clone().filter(|node| node.operator != *operator) {
+            let Usable { seated, left } = others.entry(node.operator).or_default();
+            *(if next.iter().any(|member| member.key == node.key) { seated } else { left }) += 1;
+        }
+        let is_within_share = has <= size.div_ceil(others.len() + 1);
+        let has_better_claim = |(key, other): (&PublicKey, &Usable)| {
+            let is_displaced = other.seated < had(key).min(has) && (size >= was || other.seated == 0);
+            other.left > 0 && (other.seated + 2 <= has || is_displaced)
+        };
+        let is_needed = (size == was || size <= asked_size) && !others.iter().any(has_better_claim);
+        let could_keep_control = |(key, other): (&PublicKey, &Usable)| {
+            control(had(key), was).min(control(other.seated + other.left, size)) >= control(has, size)
+        };
+        match gains_control {
+            true => !(is_within_share && is_needed) || others.iter().any(could_keep_control),
+            false => !(is_within_share || is_needed),
         }
     })
 }
@@ -55,13 +83,13 @@ mod tests {
 
     #[test]
     fn an_operator_gains_only_its_share_and_a_majority_only_for_want_of_others() {
-        // The present members, the next, the usable nodes outside the next, and who gains too much.
+        // The present members, the next, the usable nodes outside the next, and who gains too much if three are asked for.
         for (present, next, others, expected) in [
             ("a1 b1 c1", "a1 b1 d1", "c1 a2", None),
             ("a1 b1 c1", "a1 a2 b1", "c1", Some('a')),
             ("a1 b1 c1", "a1 a2 b1", "a3", None),
             ("a1 b1 c1", "a1 a2 a3", "b1", Some('a')),
-            ("a1 b1 c1", "a1 a2 b1", "b2", Some('a')),
+            ("a1 b1 c1", "a1 a2 b1", "b2", None),
             ("a1 b1 b2", "a1 a2 b1", "b2", Some('a')),
             ("a1 a2 b1", "a1 a3 b1", "c1", None),
             ("a1 a2 b1", "a1 a2 a3", "b1", Some('a')),
@@ -73,9 +101,17 @@ mod tests {
             ("a1 b1 c1 d1 e1", "a1 a2 b1 c1 d1", "e1", Some('a')),
             ("a1 a2 b1 b2 c1 d1 e1", "a1 a2 a3 b1 b2 c1 d1", "", None),
             ("a1 b1 c1", "a1", "b1 c1", Some('a')),
+            ("a1 b1 b2", "a1 a2 a3 b1 b2", "", Some('a')),
+            ("a1 a2 a3 b1 b2", "a1 a2 a3", "b1 b2", Some('a')),
+            ("a1 a2 a3 b1 b2", "a1 a2 b1", "b2 c1 d1", None),
+            ("a1 a2 a3 b1 b2", "a1 a2 a3 a4 b1", "", None),
+            ("a1 a2 b1", "a1 a2 a3 a4 b1", "", Some('a')),
+            ("a1 b1 c1", "a1 a2 b1 c1", "", Some('a')),
+            ("a1 b1 b2 b3", "a1 a2 b1 b2", "b3", Some('a')),
         ] {
             let (present, next, others) = (nodes(present), nodes(next), nodes(others));
-            let found = gainer(&Vec::from_iter(&present), &Vec::from_iter(&next), next.iter().chain(&others));
+            let operators = Vec::from_iter(present.iter().map(|node| node.operator));
+            let found = gainer(&operators, &Vec::from_iter(&next), 3, next.iter().chain(&others));
             assert_eq!(found.map(|key| char::from(key.0[0])), expected, "{present:?} to {next:?}");
         }
     }

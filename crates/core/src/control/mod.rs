@@ -1,6 +1,7 @@
 //! The roster, and the repairs that follow from it. Nothing here is on a write's path.
 
 mod canvass;
+pub(crate) mod mandates;
 pub(crate) mod repair;
 pub(crate) mod roster;
 
@@ -10,6 +11,5 @@ pub(crate) struct Control {
     pub canvass: canvass::Canvass,
     pub meter: repair::Meter,
     pub wishes: repair::Wishes,
-    /// The owners' or stewards' consents to each committee's next move. A restart forgets them.
-    pub consents: std::collections::BTreeMap<keelway_format::Prefix, Vec<keelway_format::Consent>>,
+    pub mandates: mandates::Mandates,
 }

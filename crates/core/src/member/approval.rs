@@ -4,14 +4,16 @@
 //! joint entry carries those approvals as its body. A member appends no other change of voters, and never objects to
 //! one that has them, since a joint charter cannot be withdrawn. `journal/approving-moves.md` has the reasons.
 
+use crate::control::mandates::Mandate;
 use crate::host::Host;
 use crate::message::MemberMessage;
 use crate::replica::{Replica, charter};
 use crate::{CommandError, repair};
-use keelway_format::{Consent, Member, Move, NodeInfo, Owners, PublicKey, decode};
+use keelway_format::{Consent, Member, Move, NodeInfo, Owners, PublicKey, decode, limits};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Config, Entry, Index};
 use keelway_roster::shares;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 fn majority_of(members: &[Member]) -> Owners {
@@ -43,31 +45,25 @@ impl Replica {
         if !rule("core.moves_are_judged") {
             return Ok(());
         }
-        let Err(objection) =
-            self.check_size(config, nodes, host).and_then(|()| check_shares(config, nodes, host))
-        else {
-            return Ok(());
-        };
-        let Some(consents) = host.control.consents.get(&self.committee).cloned() else {
-            return Err(objection);
-        };
-        let stewards = host.control.folded.roster.admissions.stewards().cloned();
-        let asked = self.move_from(config, nodes.iter().copied(), host);
-        let allows =
-            |signers: Option<Owners>| signers.is_some_and(|signers| asked.is_allowed_by(&signers, &consents));
-        if allows(stewards) || allows(self.own_policy(host, |policy| policy.owners().clone())?) {
-            mark("core.move_has_consent");
-            return Ok(());
+        let Err(objection) = self.check_fairness(config, nodes, host) else { return Ok(()) };
+        let (asked, mandates) = (self.move_from(config, nodes.iter().copied(), host), &host.control.mandates);
+        let proven = mandates.consents_to(&asked).filter(|_| rule("core.proven_consents_are_kept"));
+        let shown = Vec::from_iter(proven.into_iter().chain(mandates.offered.get(&self.committee)).cloned());
+        for consents in shown {
+            let allows = |signers: &Owners| asked.is_allowed_by(signers, &consents);
+            if host.control.folded.roster.admissions.stewards().is_some_and(allows)
+                || self.mandate(host)?.is_some_and(|mandate| allows(&mandate.owners))
+            {
+                mark("core.move_has_consent");
+                host.control.mandates.proven.insert(self.committee, (asked, consents));
+                return Ok(());
+            }
         }
         Err(objection)
     }
 
-    /// Reads the policy of the namespace whose own committee this is. One that sleeps is woken, for a later call.
-    fn own_policy<T>(
-        &self,
-        host: &mut Host,
-        read: impl FnOnce(&keelway_log::Policy) -> T,
-    ) -> Result<Option<T>, CommandError> {
+    /// That of the namespace whose own committee this is. One that sleeps may have to be woken, for a later call.
+    fn mandate(&self, host: &mut Host) -> Result<Option<Mandate>, CommandError> {
         if repair::is_shared(self.committee) {
             return Ok(None);
         }
@@ -75,23 +71,34 @@ impl Replica {
             return Err(CommandError::Busy);
         }
         let (ns, now) = (*self.committee.ids().start(), host.now.elapsed);
-        let tip = host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage);
-        Ok(tip.ok_or(CommandError::Busy)?.log.policy().map(read))
+        match host.spaces.want(ns, self.committee, self.clock.tip, now, &mut host.storage) {
+            Some(tip) => Ok(tip.log.policy().map(Mandate::of)),
+            None => host.control.mandates.of_sleeper(ns, now).ok_or(CommandError::Busy),
+        }
     }
 
-    /// A committee shrinks only to the size that its namespace, or else the network, asks for.
-    fn check_size(
+    /// A committee shrinks only to the size that its namespace, or else the network, asks for. No operator may gain
+    /// too much.
+    fn check_fairness(
         &self,
         config: &Config<Member>,
         nodes: &[PublicKey],
         host: &mut Host,
     ) -> Result<(), CommandError> {
-        if nodes.len() >= config.voters.len() {
-            return Ok(());
+        let (was, size) = (config.voters.len(), nodes.len());
+        // Most moves are fair whatever size is asked for, and so wake no namespace.
+        let is_plain = size == was || (size > was && gainer(config, nodes, was, host)?.is_none());
+        let usual = host.directory.genesis().settings.members;
+        let asked_size = match is_plain {
+            true => size,
+            false => self.mandate(host)?.and_then(|mandate| mandate.size).unwrap_or(usual).into(),
+        };
+        if size < was.min(asked_size) {
+            return Err(CommandError::WrongSize(asked_size));
         }
-        let asked = self.own_policy(host, |policy| policy.placement().members)?.flatten();
-        let asked = usize::from(asked.unwrap_or(host.directory.genesis().settings.members));
-        if nodes.len() >= asked { Ok(()) } else { Err(CommandError::WrongSize(asked)) }
+        let gainer = gainer(config, nodes, asked_size, host)?;
+        ask_after_others(gainer, host);
+        gainer.map_or(Ok(()), |operator| Err(CommandError::NeedsConsent(operator)))
     }
 
     pub(super) fn on_proposal(
@@ -106,7 +113,7 @@ impl Replica {
             return;
         }
         if !consents.is_empty() {
-            host.control.consents.insert(self.committee, consents);
+            host.control.mandates.offered.insert(self.committee, consents);
         }
         if self.judge_move(&proposal.nodes, host).is_ok() {
             host.out.post(self.envelope(leader), MemberMessage::Approved(proposal.sign(&host.key)));
@@ -171,44 +178,57 @@ impl Replica {
     }
 }
 
-fn check_shares(config: &Config<Member>, nodes: &[PublicKey], host: &mut Host) -> Result<(), CommandError> {
-    let (roster, reports) = (&host.control.folded.roster, &host.control.reports);
+fn may_sit(host: &Host) -> impl Iterator<Item = &NodeInfo> + Clone {
+    let listings = host.control.folded.roster.nodes.values();
+    listings.filter(|listing| listing.standing.may_sit()).map(|listing| &listing.info)
+}
+
+fn is_usable(node: &PublicKey, host: &Host) -> bool {
+    let reports = &host.control.reports;
+    !reports.is_nearly_full(node) && !reports.is_dead(node, &[], Duration::ZERO, host)
+}
+
+fn gainer(
+    config: &Config<Member>,
+    nodes: &[PublicKey],
+    asked_size: usize,
+    host: &Host,
+) -> Result<Option<PublicKey>, CommandError> {
     let listed = |node: &PublicKey| {
-        let info = roster.nodes.get(node).map(|listing| &listing.info).or_else(|| host.nodes.get(node));
+        let listing = host.control.folded.roster.nodes.get(node);
+        let info = listing.map(|listing| &listing.info).or_else(|| host.nodes.get(node));
         info.ok_or(CommandError::UnknownNode(*node))
     };
     // A present member that is no longer listed counts for no operator's share.
-    let present: Vec<&NodeInfo> =
-        config.voters.iter().filter_map(|member| listed(&member.node).ok()).collect();
+    let operator = |member: &Member| listed(&member.node).map_or(member.node, |info| info.operator);
+    let present = Vec::from_iter(config.voters.iter().map(operator));
     let next: Vec<&NodeInfo> = nodes.iter().map(listed).collect::<Result<_, _>>()?;
-    let may_sit =
-        roster.nodes.values().filter(|listing| listing.standing.may_sit()).map(|listing| &listing.info);
-    let is_usable = |node: &&NodeInfo| {
-        !reports.is_nearly_full(&node.key) && !reports.is_dead(&node.key, &[], Duration::ZERO, host)
-    };
-    let Some(operator) = shares::gainer(&present, &next, may_sit.clone().filter(is_usable)) else {
-        // A node that is not asked is forgotten, and would then count as usable again.
-        let gone: Vec<PublicKey> = may_sit.map(|node| node.key).filter(|node| reports.owes(node)).collect();
-        ask(&gone, host);
-        return Ok(());
-    };
-    mark("core.move_would_favour_an_operator");
-    let others = may_sit.filter(|node| node.operator != operator && !nodes.contains(&node.key));
-    let answers =
-        |node: &&NodeInfo| is_usable(node) && reports.latest(&node.key).is_some() && !reports.owes(&node.key);
-    let asked: Vec<PublicKey> = match others.clone().find(answers) {
-        Some(node) => vec![node.key],
-        None => others.map(|node| node.key).collect(),
-    };
-    ask(&asked, host);
-    Err(CommandError::NeedsConsent(operator))
+    Ok(shares::gainer(&present, &next, asked_size, may_sit(host).filter(|node| is_usable(&node.key, host))))
 }
 
-fn ask(nodes: &[PublicKey], host: &mut Host) {
+/// Keeps count of the nodes whose silence could make a move fair, or has.
+fn ask_after_others(gainer: Option<PublicKey>, host: &mut Host) {
+    let reports = &host.control.reports;
+    let asked: Vec<&NodeInfo> = if let Some(gainer) = gainer {
+        mark("core.move_would_favour_an_operator");
+        let others = may_sit(host).filter(|node| node.operator != gainer);
+        let answers = |node: &&NodeInfo| {
+            is_usable(&node.key, host) && reports.latest(&node.key).is_some() && !reports.owes(&node.key)
+        };
+        let answering = BTreeMap::from_iter(others.clone().filter(answers).map(|node| (node.operator, node)));
+        // While there is an operator for each seat, no other node's silence matters.
+        match answering.len() >= limits::MEMBERS {
+            true => answering.into_values().take(limits::MEMBERS).collect(),
+            false => others.collect(),
+        }
+    } else {
+        // A node that is not asked is forgotten, and would then count as usable again.
+        may_sit(host).filter(|node| reports.owes(&node.key)).collect()
+    };
     let (every, size) = (host.tuning.repair.review_every, host.control.folded.roster.size);
-    nodes
-        .iter()
-        .for_each(|node| host.control.reports.ask(*node, every, size, host.now.elapsed, &mut host.out));
+    for node in Vec::from_iter(asked.into_iter().map(|node| node.key)) {
+        host.control.reports.ask(node, every, size, host.now.elapsed, &mut host.out);
+    }
 }
 
 /// The approvals that a leader has for the move that it aims at.
@@ -230,7 +250,7 @@ impl Approvals {
         let majority = config.voters.len() / 2 + 1;
         if self.signed.len() < majority && self.ask_at <= now {
             self.ask_at = now + host.tuning.repair.soon();
-            let consents = host.control.consents.get(&replica.committee).cloned().unwrap_or_default();
+            let consents = host.control.mandates.consents_to(&proposal).cloned().unwrap_or_default();
             let awaited: Vec<Member> =
                 config.voters.iter().copied().filter(|voter| !self.has(voter.node)).collect();
             for voter in awaited {

@@ -77,7 +77,7 @@ impl Node {
                 canvass: Default::default(),
                 meter: Default::default(),
                 wishes: recovered.wishes,
-                consents: Default::default(),
+                mandates: Default::default(),
             },
             learned: recovered.replicas.keys().copied().collect(),
             directory,

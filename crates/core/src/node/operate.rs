@@ -178,7 +178,7 @@ impl Node {
         let result = match command {
             Command::Move { nodes, .. } => lead.move_to(&nodes, replica, host),
             Command::Consent { consents, .. } => {
-                host.control.consents.insert(committee, consents);
+                host.control.mandates.offered.insert(committee, consents);
                 Ok(())
             }
             Command::Carve { prefix } => lead.carve(prefix, replica),

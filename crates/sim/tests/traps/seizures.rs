@@ -239,3 +239,64 @@ fn a_member_that_would_not_approve_follows_a_move_that_the_others_did() {
         stage.end()
     });
 }
+
+#[test]
+fn an_operator_cannot_order_itself_half_the_seats() {
+    needs("core.moves_are_judged", KEPT, || {
+        let mut stage = stage(7)?;
+        expect(!order(&mut stage, root(), &[A, B, C, D], Vec::new())?, KEPT)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_refused_order_does_not_stop_a_move_that_has_consent() {
+    needs("core.proven_consents_are_kept", "reaches the members", || {
+        let mut stage = stage(7)?;
+        let consent = move_to(&stage, root(), 0, &[A, D, E]).sign(&stage.roster.owner);
+        for node in [B, C] {
+            stage.hosts[node].withholds = vec!["Approved"];
+        }
+        expect(order(&mut stage, root(), &[A, D, E], vec![consent])?, "the order is taken")?;
+        stage.run_for(ms(500))?;
+        let worthless = move_to(&stage, root(), 0, &[A, B, D]).sign(&stage.operator_keys[A]);
+        expect(!order(&mut stage, root(), &[A, B, D], vec![worthless])?, "the second is refused")?;
+        stage.run_for(DEAD_AFTER)?;
+        stage.hosts[B].withholds.clear();
+        stage.await_members(root(), |members| members == [A, D, E])
+    });
+}
+
+#[test]
+fn a_quiet_committee_shrinks_though_its_namespace_sleeps_between_reviews() {
+    needs("core.mandates_outlast_a_sleep", "it has shrunk", || {
+        let mut plan = Plan::calm(5, &[&[A, B, C, D, E]]);
+        plan.tuning.repair.review_every = ms(40_000);
+        let mut stage = Stage::with(plan)?;
+        stage.create(A, &stage.roster.clone())?;
+        let child = stage.child();
+        stage.carve(root(), child)?;
+        stage.run_for(ms(60_000))?;
+        let placement = keelway_format::Placement { members: Some(3), ..Default::default() };
+        stage.change(keelway_format::Change::SetPlacement(placement))?;
+        stage.run_for(ms(100_000))?;
+        expect(stage.members(child).len() == 3, "it has shrunk")
+    });
+}
+
+#[test]
+fn a_repair_that_needs_a_followers_own_count_takes_no_longer() {
+    for dead in [B, C] {
+        holds(|| {
+            let mut plan = Plan::calm(7, &[&[A, B, C]]);
+            plan.colleagues.extend([(D, A), (E, A), (F, A), (G, A)]);
+            (plan.tuning.repair.review_every, plan.tuning.repair.dead_after) = (ms(1_000), ms(10_000));
+            let mut stage = Stage::with(plan)?;
+            stage.create(A, &stage.roster.clone())?;
+            stage.run_for(ms(5_000))?;
+            stage.kill(dead);
+            stage.run_for(ms(16_000))?;
+            expect(!stage.members(root()).contains(&dead), "the member is replaced")
+        });
+    }
+}

@@ -162,6 +162,7 @@ impl Reviewer {
 
     pub fn poll(&mut self, committees: &mut Committees, errands: &mut Errands, host: &mut Host) {
         let (now, repair) = (host.now.elapsed, host.tuning.repair);
+        host.copy_woken_mandates();
         self.due = self.deadline(host);
         if now < self.due {
             return;
@@ -173,6 +174,7 @@ impl Reviewer {
         }
         host.control.meter.roll(now, host.counters.entries_applied, &repair);
         host.control.reports.forget(now, &repair);
+        host.control.mandates.forget_before(now.saturating_sub(2 * repair.review_every));
         Report::own(committees, host);
         if self.learners_ask_at <= now {
             self.learners_ask_at = now + repair.review_every;
@@ -255,8 +257,21 @@ impl Reviewer {
             let again = silent.into_iter().sample(&mut host.random, WITNESSES);
             review.members.extend(unasked.into_iter().take(STRANGERS_PER_REVIEW).chain(again));
         }
-        // A follower keeps count too, since it may lead by the time that the member is due to be replaced.
-        review.members.extend(committees.colleagues().filter(|node| host.control.reports.owes(node)));
+        // A follower keeps count too, since it must approve the repair, and may lead by then.
+        let (reports, listings) = (&host.control.reports, &host.control.folded.roster.nodes);
+        let is_counted = |node: &PublicKey| reports.owes(node) || rule("core.followers_count_silence");
+        let colleagues = BTreeSet::from_iter(committees.colleagues().filter(is_counted));
+        // Whether the repair is fair turns on the nodes that could take the seat, which may have died with it.
+        let operator = |node: &PublicKey| listings.get(node).map(|listing| listing.info.operator);
+        let bereaved =
+            BTreeSet::from_iter(colleagues.iter().filter(|node| reports.is_silent(node, host)).map(operator));
+        if !bereaved.is_empty() {
+            let theirs = census.scrambled.iter().filter(|node| bereaved.contains(&operator(node)));
+            review
+                .members
+                .extend(theirs.take(STRANGERS_PER_REVIEW).chain(census.scrambled.iter().take(WITNESSES)));
+        }
+        review.members.extend(colleagues);
         for committee in led {
             let Some(replica) = committees.touch(committee) else { continue };
             let Some(mut lead) = replica.lead.take() else { continue };

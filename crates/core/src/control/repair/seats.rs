@@ -100,15 +100,17 @@ impl Review<'_> {
         host: &mut Host,
     ) -> Option<(Plan, &'static str)> {
         let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
-        let (mut favoured, mut has_unfit_newcomer) = (Vec::new(), false);
-        while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &favoured, host) {
+        let (mut caps, mut has_unfit_newcomer) = (Vec::new(), false);
+        while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &caps, host) {
             has_unfit_newcomer |=
                 aim.iter().any(|one| !present.contains(one) && !plan.members.contains(&one.node));
-            match replica.judge_move(&plan.members, host) {
+            let verdict = replica.judge_move(&plan.members, host);
+            let listings = plan.members.iter().filter_map(|node| host.control.folded.roster.nodes.get(node));
+            let seats_of = |operator| listings.clone().filter(|one| one.info.operator == operator).count();
+            match verdict {
                 Ok(()) => return Some((plan, why)),
-                Err(CommandError::NeedsConsent(operator)) if !favoured.contains(&operator) => {
-                    favoured.push(operator)
-                }
+                Err(CommandError::NeedsConsent(operator))
+                    if placement::lower_cap(&mut caps, operator, seats_of(operator)) => {}
                 Err(why) => {
                     self.unfinished |= why == CommandError::Busy;
                     break;
@@ -153,13 +155,12 @@ impl Review<'_> {
         now < *lead.care.absent_asked_at.get_or_insert(now) + 4 * host.tuning.repair.soon()
     }
 
-    /// The `favoured` operators get no more seats, and are the first to lose one.
     fn plan(
         &self,
         lead: &Lead,
         replica: &Replica,
         (scale, tidy): (Scale, bool),
-        favoured: &[PublicKey],
+        caps: &[(PublicKey, usize)],
         host: &Host,
     ) -> Option<(Plan, &'static str)> {
         let (roster, members) = (&host.control.folded.roster, replica.aimed_at());
@@ -209,8 +210,7 @@ impl Review<'_> {
                 node,
                 load,
                 reluctant: must_go(member).is_some(),
-                is_absent: (is_absent(member, replica, host) && rule("core.absent_members_go_first"))
-                    || favoured.contains(&node.operator),
+                is_absent: is_absent(member, replica, host) && rule("core.absent_members_go_first"),
                 is_outgrown: false,
             })
         };
@@ -224,7 +224,6 @@ impl Review<'_> {
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
         let is_renewed = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
-        candidates.retain(|one| !favoured.contains(&one.node.operator) || is_renewed(one));
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
             let is_same =
                 |disk: &DiskId| *disk == candidate.node.disk || !rule("core.new_disks_are_not_outgrown");
@@ -256,6 +255,7 @@ impl Review<'_> {
             },
             is_chosen: replica.ledger.pinned && rule("core.chosen_members_outlast_added_ones"),
             salt: placement::salt(&replica.committee.ids().end().0),
+            caps,
         };
         let plan = placement::plan(&seats, &candidates, wishes)?;
         let why = members.iter().find_map(must_go).unwrap_or(match scale {

@@ -22,6 +22,9 @@ pub(crate) struct Wishes {
 impl Host {
     /// Takes in a namespace's committed policy entries.
     pub fn note_wishes(&mut self, ns: NsId, entries: &[Entry]) {
+        if !entries.is_empty() {
+            self.control.mandates.policy_changed(ns);
+        }
         let everyone = self.directory.genesis().settings.own_committees;
         // An entry sets only some parts of a placement. The others are as the namespace's tip has them.
         let policy = self.spaces.tip(ns).and_then(|tip| tip.log.policy());

@@ -651,7 +651,7 @@ impl Replica {
     /// Lets go of everything outside itself, as it is about to be dropped.
     pub fn retire(mut self, host: &mut Host) {
         self.rewind(host);
-        host.control.consents.remove(&self.committee);
+        host.control.mandates.leave(&self.committee);
         host.link.liveness.watch(&mut self.watched, None, host.now.elapsed, &host.tuning);
         if let Some(lead) = self.lead.take() {
             self.raft.resign(host.now.elapsed);
