@@ -1,8 +1,17 @@
 # A follower's fills outlast a revocation or a trim
 
-Scripts: none
-State: open for lack of time
+Scripts: `fills-outlast-rights`
+State: fixed
 
-A model that read the code of fills found it. Storm 320009858 then showed it: a follow that began before a trim got entry 1 about 20 ms after another reader had been told that the floor was 20. A fill takes no batch, so it is judged by the last terms that the gateway or the member has heard. A connection with an older grant can thus ask for earlier entries after a revocation, a trim or a deletion is acknowledged. It gets nothing from after a revocation, and a new read is judged by the leader.
+A model that read the code of fills found it. Storm 320009858 then showed it: a follow that began before a trim got entry 1 about 20 ms after another reader had been told that the floor was 20.
 
-A relay's terms are not checked either. One that calls a private page public makes `hand_out` skip the expiry of tokens. Publicity should come only from the member.
+**The root.** A fill took no batch, so it was judged by the last terms that the gateway or the member had heard. A connection with an older grant could thus get entries after a revocation, a trim or a deletion was acknowledged.
+
+**A cure that is not enough** is to allow a fill only from its follow's start. The promises cover whatever is *asked for* after the acknowledgement, and a trim can pass that start.
+
+**The cure.** The leader judges every fill as a read, by a query that has the same token and left after the fill came. Only [the entries are shared](../one-way-to-read.md). The gateway's copies of the floor, the retention and the time are gone, and so are the member's reads without a batch.
+
+**Relays had the same root:** a leaf judged by a word that was not the member's. A relay that called a private page public made its leaves skip the expiry of tokens. One could also pass on a page from after a revocation, under the number that it had been given for earlier ones.
+Now the member gives each leaf a key, and seals each page and its terms for that leaf. The key changes when one of the leaf's readers ends.
+
+The tests are in `traps/fills.rs` and `traps/private_relays.rs`.

@@ -23,7 +23,7 @@ mod watchers;
 
 pub use watchers::Watchers;
 
-use keelway_format::{Frontier, NsId, Page, PublicKey, Run};
+use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey};
 use keelway_marks::rule;
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use pulses::Pulses;
@@ -46,7 +46,7 @@ pub struct Publication {
     left: Frontier,
     ended: Vec<(PublicKey, Vec<Reader>)>,
     /// The gateways that get its entries from here.
-    copies: Vec<(PublicKey, Part)>,
+    copies: Vec<(PublicKey, Part<SealKey>)>,
 }
 
 /// A copy for a page. A run is cut from a whole batch, all of which a page that waits for a slow reader would keep
@@ -93,11 +93,6 @@ impl Feed {
         subscribers.add(gateway, is_own, reader);
     }
 
-    /// An empty page at the last certified head, if the gateway follows for this reader.
-    pub fn certified_for(&self, gateway: PublicKey, ns: NsId, reader: Reader) -> Option<&(Arc<Page>, Terms)> {
-        self.namespaces.get(&ns).filter(|subscribers| subscribers.serves(gateway, reader))?.certified.as_ref()
-    }
-
     /// Pages do not reach `leaf`, which blames `relay`.
     pub fn unrelay(&mut self, leaf: PublicKey, ns: NsId, relay: Option<PublicKey>, fan_out: usize) {
         if let Some(Subscribers { gateways, .. }) = self.namespaces.get_mut(&ns) {
@@ -131,30 +126,23 @@ impl Feed {
     }
 
     /// Takes in a checked section, after which the namespace has this tree, and this policy on who may read.
-    /// None if nobody follows the namespace, or the section has no entries.
+    /// None if nobody follows the namespace, or the section has no entries. No other node may be able to guess a `new_key`.
     pub fn advance(
         &mut self,
         ns: NsId,
         tree: &Frontier,
         has_change: bool,
-        fan_out: usize,
+        (fan_out, new_key): (usize, impl FnMut() -> SealKey),
         may_read: impl Fn(&Reader) -> bool,
     ) -> Option<Publication> {
         let subscribers = self.namespaces.get_mut(&ns).filter(|known| known.tree.size() < tree.size())?;
         let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
         let ended = if has_change && !is_public { subscribers.keep_readers(may_read) } else { Vec::new() };
-        let copies = subscribers.gateways.route(tree.size(), fan_out);
+        let copies = subscribers.gateways.route(fan_out, new_key);
         if !ended.is_empty() {
             self.retain(ns..=ns, |_| {});
         }
         Some(Publication { left, ended, copies })
-    }
-
-    /// Takes in a section's certified head, as an empty page.
-    pub fn certify(&mut self, end: &Arc<Page>, terms: Terms) {
-        if let Some(subscribers) = self.namespaces.get_mut(&end.head.item.ns) {
-            subscribers.certified = Some((end.clone(), terms));
-        }
     }
 
     /// Sends a section's entries, after which `end` is an empty page. A pulse, if it needs one, goes out at `pulse_at`.
@@ -181,6 +169,13 @@ impl Feed {
             head: end.head.clone(),
         });
         for (gateway, part) in copies {
+            let part = match part {
+                Part::Relay(leaves) => {
+                    Part::Relay(leaves.iter().map(|&(leaf, key)| (leaf, terms.seal(&page, key))).collect())
+                }
+                Part::Leaf(relay, key) => Part::Leaf(relay, key),
+                Part::Same => Part::Same,
+            };
             send(gateway, ToGateway::Page { page: page.clone(), terms, part, outlook });
         }
     }

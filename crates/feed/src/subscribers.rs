@@ -1,24 +1,21 @@
 //! One namespace's subscribers.
 
 use crate::tree::Tree;
-use keelway_format::{Frontier, Page, PublicKey};
+use keelway_format::{Frontier, PublicKey};
 use keelway_marks::rule;
-use keelway_peer::{Reader, Terms};
+use keelway_peer::Reader;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 pub(crate) struct Subscribers {
     /// The Merkle tree after the last section that the feed has seen.
     pub tree: Frontier,
-    /// An empty page at the last head that was certified here.
-    pub certified: Option<(Arc<Page>, Terms)>,
     pub gateways: Tree,
     readers: BTreeSet<(PublicKey, Reader)>,
 }
 
 impl Subscribers {
     pub fn new(tree: Frontier) -> Self {
-        Self { tree, certified: None, gateways: Tree::default(), readers: BTreeSet::new() }
+        Self { tree, gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
     pub fn add(&mut self, gateway: PublicKey, is_own: bool, reader: Reader) {
@@ -51,11 +48,6 @@ impl Subscribers {
             (gateway, ended.iter().map(|(_, reader)| *reader).collect())
         };
         ended.chunk_by(|a, b| a.0 == b.0).map(of_gateway).collect()
-    }
-
-    /// Whether the gateway follows for this reader, or for anybody.
-    pub fn serves(&self, gateway: PublicKey, reader: Reader) -> bool {
-        [reader, None].iter().any(|reader| self.readers.contains(&(gateway, *reader)))
     }
 
     fn has(&self, gateway: PublicKey) -> bool {

@@ -4,10 +4,10 @@
 //! nothing, and a gateway that has lost its last reader is in no later list.
 //!
 //! A relayed page could overtake the member's news that a reader has ended. So a leaf gets a page straight from the
-//! member, behind that news, and takes later ones from its relay only if they name that page. The same page tells it
-//! of a new relay.
+//! member, behind that news, and takes later ones from its relay only if they are sealed with the new key that came
+//! with that page. The same page tells it of a new relay.
 
-use keelway_format::{PublicKey, Seq};
+use keelway_format::{PublicKey, SealKey};
 use keelway_marks::mark;
 use keelway_peer::Part;
 
@@ -25,8 +25,8 @@ pub(crate) struct Tree {
 
 struct Place {
     gateway: PublicKey,
-    /// The relay that it was last told of, and the size of the page that told it.
-    told: Option<(PublicKey, Seq)>,
+    /// The relay that it was last told of, and the key.
+    told: Option<(PublicKey, SealKey)>,
 }
 
 impl Tree {
@@ -81,8 +81,12 @@ impl Tree {
         }
     }
 
-    /// The gateways to which the member sends the page that ends at `size`.
-    pub fn route(&mut self, size: Seq, fan_out: usize) -> Vec<(PublicKey, Part)> {
+    /// The gateways to which the member sends the next page.
+    pub fn route(
+        &mut self,
+        fan_out: usize,
+        mut new_key: impl FnMut() -> SealKey,
+    ) -> Vec<(PublicKey, Part<SealKey>)> {
         let mut copies = Vec::new();
         for (at, Place { gateway, told }) in self.places.iter_mut().enumerate() {
             let Some((relay, Part::Relay(leaves))) = copies.get_mut(at % fan_out) else {
@@ -91,12 +95,13 @@ impl Tree {
                 continue;
             };
             let relay = *relay;
-            if let Some((_, since)) = told.filter(|(known, _)| *known == relay) {
-                leaves.push((*gateway, since));
+            if let Some((_, key)) = told.filter(|(known, _)| *known == relay) {
+                leaves.push((*gateway, key));
             } else {
                 mark("feed.source_full");
-                *told = Some((relay, size));
-                copies.push((*gateway, Part::Leaf(relay)));
+                let key = new_key();
+                *told = Some((relay, key));
+                copies.push((*gateway, Part::Leaf(relay, key)));
             }
         }
         copies.extend(self.alone().map(|gateway| (gateway, Part::Relay(Vec::new()))));

@@ -139,6 +139,7 @@ pub(crate) enum Domain {
     Call = 24,
     Answer = 25,
     AppInvitation = 26,
+    Seal = 54,
 }
 
 impl Hash {

@@ -28,6 +28,7 @@ mod prefix;
 mod proof;
 mod rate;
 pub mod recovery;
+mod seal;
 mod seen;
 mod setting;
 mod signature;
@@ -56,6 +57,7 @@ pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retent
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
 pub use rate::Rate;
+pub use seal::{Seal, SealKey};
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;
 pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_both_ways, verify_each};

@@ -1,143 +1,203 @@
-//! Brings a late, slow or returning follower the entries that it lacks, with no batch.
+//! Brings a late, slow or returning follower the entries that it lacks, with one copy of them for the whole gateway.
 //!
-//! The leader judged the follow by a fresh head, and the member ends it in the stream. So a granted follow may have any
-//! entry up to its grant, and any that has been streamed since. Those come from the [recent pages](crate::recent), or
-//! else from the member's disk, in one fetch for all who want the same. Any other fill goes to the leader as a read.
+//! The leader judges every fill as it does a read: by a query with the same token, which left after the fill came and
+//! starts no later. Only the entries are shared. Fills wait in lines, and each line has one query out at a time. That
+//! asks for a single entry if the [recent pages](crate::recent) hold the rest.
 
 use crate::sessions::{Call, Open};
 use crate::{Context, Gateway, Kind, Way};
-use keelway_format::wire::{Query, Reply};
-use keelway_format::{Decline, NsId, Prefix, PublicKey, Seq};
+use foldhash::HashMap;
+use keelway_format::wire::{Query, Reply, Tag};
+use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq, Time};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Fill, Question, Session, ToMember, What};
-use std::collections::{BTreeMap, BTreeSet};
+use keelway_peer::{Ask, Asker, Question, Session, What};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// The session of the lines' queries. It is not one of the node's own, so it has a client's rights and no more.
+pub(crate) const FILLER: Session = Session(Session::FIRST_OWN - 1);
+
+/// A token's key and expiry, which are all that the leader judges.
+type Right = Option<(PublicKey, Time)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Need {
+    /// The entries from this one on, which are not here.
+    Entries(Seq),
+    /// Only the leader's word.
+    Judgement(Right),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct LineId {
+    ns: NsId,
+    /// The committee and the member to ask.
+    to: (Prefix, PublicKey),
+    need: Need,
+}
+
+#[derive(Default)]
+struct Line {
+    /// By their first entries.
+    waiting: BTreeSet<(Seq, Call)>,
+    out: Option<Sent>,
+}
+
+/// A line's query. It stays out if the fill that it was made from is given up.
+#[derive(Clone, Copy)]
+struct Sent {
+    /// A place in the order of arrival.
+    tag: Tag,
+    made_from: Call,
+    right: Right,
+    first: Seq,
+    at: Duration,
+}
+
+impl Sent {
+    /// Whether the leader's word on this query's token holds for `open` too.
+    fn speaks_for(&self, open: &Open) -> bool {
+        (open.order < self.tag || !rule("gateway.fills_are_judged_afresh"))
+            && (right(open) == self.right || !rule("gateway.fills_are_judged_by_their_tokens"))
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Fills {
-    /// By their first entry: the fill that went to the member, and those that wait for its answer.
-    fetches: BTreeMap<(NsId, Seq), (Call, BTreeSet<Call>)>,
-    /// Those whose fetch has ended.
-    woken: BTreeSet<Call>,
+    lines: HashMap<LineId, Line>,
+    line_of: HashMap<Call, LineId>,
+    /// The lines that have a query out, by its tag.
+    sent: HashMap<Tag, LineId>,
+    /// The lines that may need a query.
+    restless: BTreeSet<LineId>,
 }
 
-/// The first entry and the limit, if this is a fill.
-fn range(open: &Open) -> Option<(Seq, u32)> {
+/// The first and the last entry, if this is a fill.
+fn range(open: &Open) -> Option<(Seq, Seq)> {
     match open.ask.what {
         What::Query(ref asked) if let Query::Fill { from: from @ 1.., limit: limit @ 1.. } = asked.query => {
-            Some((from, limit))
+            Some((from, from.saturating_add(Seq::from(limit) - 1)))
         }
         _ => None,
     }
 }
 
-impl Fills {
-    pub fn leave(&mut self, open: &Open) {
-        let Some((first, _)) = range(open) else { return };
-        let (key, call) = ((open.ask.ns(), first), open.call());
-        self.woken.remove(&call);
-        if let Some((fetcher, waiting)) = self.fetches.get_mut(&key) {
-            waiting.remove(&call);
-            if *fetcher == call {
-                self.woken.extend(std::mem::take(waiting));
-                self.fetches.remove(&key);
-            }
-        }
-    }
+fn right(open: &Open) -> Right {
+    open.token().map(|token| (token.key, token.expires))
 }
 
 impl Gateway {
-    /// The entries that this request may have without the leader's word, if it is a fill and there are any.
-    fn fill_range(&self, open: &Open, cx: Context<'_>) -> Option<(Seq, Seq)> {
-        let ((first, limit), ns, recent) = (range(open)?, open.ask.ns(), &self.follows.recent);
-        let reader = Some(open.token().map(|token| token.key));
-        let mut follows =
-            self.follows.of_session(ns, open.call().0).filter_map(|call| self.sessions.get(call));
-        let start = match follows.find(|follow| follow.is_granted && follow.follower() == reader) {
-            None if !rule("gateway.fills_need_a_grant") => 0,
-            follow => follow?.start?,
-        };
-        let last = first.saturating_add(Seq::from(limit) - 1).min(start.max(recent.streamed(ns)));
-        (first <= last
-            && recent.allows(ns, first, open.token(), cx.now)
-            && rule("gateway.gaps_need_no_batch"))
-        .then_some((first, last))
-    }
-
-    /// Answers a fill, or has it fetched. False if the request must go to the leader.
-    pub(crate) fn takes_fill(&mut self, call @ (session, tag): Call, cx: Context<'_>) -> bool {
-        let Some(open) = self.sessions.get(call) else { return false };
-        let Some((first, last)) = self.fill_range(open, cx) else { return false };
-        let (ns, committee) = (open.ask.ns(), open.committee);
-        if let Some(page) = self.follows.recent.read(ns, first, last, cx.now) {
-            mark("gateway.filled_from_memory");
-            self.remove(call, false);
-            self.out.reply(session, Reply::Page { tag, page });
-            return true;
+    /// Puts a fill in a line. False if the request must go to the leader by itself.
+    pub(crate) fn takes_fill(&mut self, call: Call) -> bool {
+        let (recent, fills) = (&self.follows.recent, &mut self.follows.fills);
+        let Some(open) = self.sessions.get_mut(call) else { return false };
+        let Some((first, _)) = range(open) else { return false };
+        let ns = open.ask.ns();
+        if !(recent.is_followed(ns) && rule("gateway.fills_share_entries")) {
+            return false;
         }
-        let (open, route) = (self.sessions.get_mut(call).expect("it is open"), self.routes.of(committee));
-        open.sent_to = route.assign(Kind::Query, &mut self.out);
+        open.sent_to = self.routes.of(open.committee).assign(Kind::Query, &mut self.out);
         let Some(member) = open.sent_to else { return true };
         open.way = Way::Fills;
-        let (fetcher, waiting) =
-            self.follows.fills.fetches.entry((ns, first)).or_insert((call, BTreeSet::new()));
-        if *fetcher == call {
+        let need = if recent.holds(ns, first) { Need::Judgement(right(open)) } else { Need::Entries(first) };
+        let id = LineId { ns, to: (open.committee, member), need };
+        fills.lines.entry(id).or_default().waiting.insert((first, call));
+        fills.line_of.insert(call, id);
+        fills.restless.insert(id);
+        true
+    }
+
+    pub(crate) fn leave_line(&mut self, open: &Open) {
+        let (fills, call) = (&mut self.follows.fills, open.call());
+        let (id, (first, _)) = fills.line_of.remove(&call).zip(range(open)).expect("it is a fill in a line");
+        let line = fills.lines.get_mut(&id).expect("a line lasts as long as its fills");
+        line.waiting.remove(&(first, call));
+        if line.waiting.is_empty() {
+            self.end_query(id);
+            self.follows.fills.lines.remove(&id);
+        }
+    }
+
+    /// Returns the line's query, whose answer counts no more after this.
+    fn end_query(&mut self, id: LineId) -> Option<Sent> {
+        let sent = self.follows.fills.lines.get_mut(&id)?.out.take()?;
+        self.follows.fills.sent.remove(&sent.tag);
+        self.routes.of(id.to.0).canaries.forget(sent.made_from);
+        Some(sent)
+    }
+
+    /// Sends a query for the earliest entry that each line wants, unless it has one that may yet be answered.
+    pub(crate) fn ask_for_lines(&mut self, cx: Context<'_>) {
+        while let Some(id) = self.follows.fills.restless.pop_first() {
+            let is_free = |line: &&Line| line.out.is_none_or(|sent| sent.at + self.limits.give_up <= cx.now);
+            let line = self.follows.fills.lines.get(&id).filter(is_free);
+            let Some(&(_, call)) = line.and_then(|line| line.waiting.first()) else { continue };
+            self.end_query(id);
+            let tag = self.next_order();
+            let open = self.sessions.get_mut(call).expect("a fill leaves its line when it is closed");
+            let (first, last) = range(open).expect("it is a fill");
+            let limit = if let Need::Entries(_) = id.need { (last - first + 1) as u32 } else { 1 };
+            let (token, query) = (open.token().copied(), Query::Read { from: first, limit });
+            let what = What::Query(Arc::new(Question { ns: id.ns, token, query }));
+            let ask = Ask { asker: Asker::direct(self.out.me, FILLER), tag, what, ..open.ask.clone() };
+            let route = self.routes.of(open.committee);
             route.canaries.sent(open, cx.now);
-            let (session, reader) = (self.out.alias(session), open.token().map(|token| token.key));
-            let fill = Fill { session, tag, ns, reader, from: first, limit: (last - first + 1) as u32 };
-            self.out.tell_member(member, ToMember::Fill(committee, fill));
-        } else {
-            waiting.insert(call);
+            self.out.forward(id.to, &ask, route.pace.unwrap_or_default(), cx.now);
+            let sent = Sent { tag, made_from: call, right: right(open), first, at: cx.now };
+            self.follows.fills.lines.entry(id).or_default().out = Some(sent);
+            self.follows.fills.sent.insert(tag, id);
         }
-        true
     }
 
-    /// Takes a member's answer to a fetch. False if this is none.
-    pub(crate) fn takes_fetched(
-        &mut self,
-        (committee, from): (Prefix, PublicKey),
-        session: Session,
-        reply: &Reply,
-        cx: Context<'_>,
-    ) -> bool {
-        let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = *reply else { return false };
-        let was_asked =
-            |open: &&Open| (open.way, open.committee, open.sent_to) == (Way::Fills, committee, Some(from));
-        let Some(open) = self.sessions.get((session, tag)).filter(was_asked) else { return false };
-        let (call, route) = (open.call(), self.routes.of(committee));
-        // It has been through no batch, so it shows nothing about the requests before it.
-        route.canaries.forget(call);
-        route.answered(from, cx.now);
-        let fetch =
-            range(open).and_then(|(first, _)| self.follows.fills.fetches.get(&(open.ask.ns(), first)));
-        let all =
-            || BTreeSet::from_iter(fetch.into_iter().flat_map(|(_, waiting)| waiting).copied().chain([call]));
-        match *reply {
-            Reply::Page { ref page, .. } => {
-                self.follows.recent.keep(page, cx.now);
-                self.remove(call, false);
-                self.out.reply(session, reply.clone());
-            }
-            Reply::Declined { why: why @ Decline::Busy { .. }, .. } => {
-                for (session, tag) in all() {
-                    self.remove((session, tag), false);
-                    self.out.decline(session, tag, why);
+    /// Takes the answer to a line's query. The fills that it does not settle are sent again.
+    pub(crate) fn on_line_answered(&mut self, from: (Prefix, PublicKey), reply: &Reply, cx: Context<'_>) {
+        let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = reply else { return };
+        let Some(&id) = self.follows.fills.sent.get(tag).filter(|id| id.to == from) else { return };
+        let sent = self.end_query(id).expect("it is out");
+        self.routes.of(from.0).answered(from.1, cx.now);
+        let is_allowed =
+            |page: &Page| (page.head.item.ns, page.first()) == (id.ns, sent.first) && !page.runs.is_empty();
+        let page = match reply {
+            Reply::Page { page, .. } if is_allowed(page) => Some(page),
+            _ => None,
+        };
+        if let (Some(page), Need::Entries(_)) = (page, id.need) {
+            self.follows.recent.keep(page, cx.now);
+        }
+        // Otherwise a line that was formed again would settle only one fill in each round trip.
+        let goes_on = page.is_some_and(|page| self.follows.recent.holds_start_of(page));
+        for (_, call @ (session, tag)) in self.follows.fills.lines[&id].waiting.clone() {
+            let open = self.sessions.get(call).expect("a fill leaves its line when it is closed");
+            let ((first, last), is_judged) = (range(open).expect("it is a fill"), sent.speaks_for(open));
+            let answer = match (page, reply) {
+                (Some(page), _) if is_judged && first >= sent.first => {
+                    let last = last.min(page.head.item.size);
+                    let kept =
+                        goes_on.then(|| self.follows.recent.read(id.ns, first, last, cx.now)).flatten();
+                    kept.inspect(|_| mark("gateway.filled_from_memory"))
+                        .or_else(|| (first == sent.first && page.last() <= last).then(|| page.clone()))
+                        .map(|page| Reply::Page { tag, page })
                 }
+                (Some(_), _) if goes_on => {
+                    self.send_fill_again(call, |same| same, cx);
+                    continue;
+                }
+                (_, &Reply::Declined { why, .. })
+                    if (is_judged && first == sent.first) || matches!(why, Decline::Busy { .. }) =>
+                {
+                    Some(Reply::Declined { tag, why })
+                }
+                _ => None,
+            };
+            if !answer.is_some_and(|answer| self.on_answer(from, session, answer, cx)) {
+                self.send_fill_again(call, Query::plain, cx);
             }
-            _ => all().into_iter().for_each(|call| self.send_fill_again(call, Query::plain, cx)),
-        }
-        self.wake_fills(cx);
-        true
-    }
-
-    pub(crate) fn wake_fills(&mut self, cx: Context<'_>) {
-        while let Some(call) = self.follows.fills.woken.pop_first() {
-            self.send_fill_again(call, |same| same, cx);
         }
     }
 
     fn send_fill_again(&mut self, call: Call, change: fn(Query) -> Query, cx: Context<'_>) {
-        let open = self.sessions.get_mut(call).expect("a fill leaves its fetch when it is closed");
+        let open = self.sessions.get_mut(call).expect("a fill leaves its line when it is closed");
         let was = open.clone();
         if let What::Query(asked) = &mut open.ask.what {
             *asked = Arc::new(Question { query: change(asked.query), ..**asked });

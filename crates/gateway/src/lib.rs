@@ -9,7 +9,7 @@
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
-//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, or from a member's disk.
+//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once the leader allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
 mod api;
@@ -37,6 +37,7 @@ pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
 
 use barred::Barred;
+use fills::FILLER;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
 use keelway_format::wire::{Reply, Tag, Verdicts};
@@ -68,7 +69,7 @@ enum Way {
     Overdrawn,
     /// A follow that its crowd's subscription stands for.
     Rides,
-    /// A fill that a member reads from its disk, or that waits for such a one.
+    /// A fill that its line's query stands for.
     Fills,
 }
 
@@ -243,7 +244,7 @@ impl Gateway {
             ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
                 (SCOUT, reply) => self.on_grant((committee, from), reply, cx),
-                (session, reply) if self.takes_fetched((committee, from), session, &reply, cx) => {}
+                (FILLER, reply) => self.on_line_answered((committee, from), &reply, cx),
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
@@ -262,7 +263,7 @@ impl Gateway {
             ToGateway::Terms(ns, terms) => self.on_terms(from, ns, terms, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
             ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
-            ToGateway::Relayed { page, terms, since } => self.on_relayed(from, &page, terms, since, cx),
+            ToGateway::Relayed { page, terms, seal } => self.on_relayed(from, &page, terms, seal, cx),
         }
     }
 
@@ -335,7 +336,7 @@ impl Gateway {
             }
             route.credit.holds_any()
         });
-        self.wake_fills(cx);
+        self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
         self.follows.send_digests(&mut self.out, cx.now);
@@ -372,7 +373,7 @@ impl Gateway {
 
     /// Sends a request that its route has counted, or leaves it until the route has a member.
     fn send(&mut self, call: Call, cx: Context<'_>) {
-        if self.takes_fill(call, cx) {
+        if self.takes_fill(call) {
             return;
         }
         let open = self.sessions.get_mut(call).expect("it is open");
@@ -437,7 +438,7 @@ impl Gateway {
                 note(&mut self.eased, open.ask.ns());
                 self.routes.of(open.committee).credit.leave(open, &self.limits)
             }
-            Way::Fills => self.follows.fills.leave(open),
+            Way::Fills => self.leave_line(open),
             Way::Rides => self.follows.leave_crowd(open.ask.ns(), open.call()),
         }
         if let Some(member) = open.sent_to {

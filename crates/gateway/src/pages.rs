@@ -112,7 +112,7 @@ impl Gateway {
     ) {
         if self.is_source(from, page, cx) {
             self.pass_on(page, terms, part, cx);
-            self.take_part(from, page.head.item, part);
+            self.take_part(from, page.head.item.ns, part);
             self.hand_out(from, page, terms, cx);
             let committee = cx.directory.owner(page.head.item.ns).committee;
             self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
@@ -122,16 +122,13 @@ impl Gateway {
     /// Gives a live page to its readers. The news of every reader that it ends has come before it.
     pub(crate) fn hand_out(&mut self, source: PublicKey, page: &Arc<Page>, terms: Terms, cx: Context<'_>) {
         let Head { ns, time, .. } = page.head.item;
-        // A relay's word must neither start a new era nor make the time earlier.
-        let terms =
-            Terms { era: page.head.certificate.statement.era(), latest: terms.latest.max(time), ..terms };
         // The follows whose tokens a private page may have outlived are asked for again instead.
         if !terms.is_public && rule("core.follows_end_with_tokens") {
             let latest = if rule("gateway.follows_end_at_a_doubtful_time") { terms.latest } else { time };
             let expired = self.follows.expired(ns, time, latest);
             self.resend(expired, cx);
         }
-        self.follows.recent.heed(ns, source, terms, cx.now);
+        self.follows.recent.heed(ns, (source, terms.era));
         self.follows.recent.keep_live(page, cx.now);
         self.follows.publish(page, &mut self.out, cx.now);
         if !terms.is_public {
@@ -168,7 +165,7 @@ impl Gateway {
 
     pub(crate) fn on_terms(&mut self, from: PublicKey, ns: NsId, terms: Terms, cx: Context<'_>) {
         if self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from) {
-            self.follows.recent.heed(ns, from, terms, cx.now);
+            self.follows.recent.heed(ns, (from, terms.era));
             if terms.is_public {
                 self.follows.crowds.entry(ns).or_default();
             }

@@ -1,14 +1,12 @@
 //! The pages that have lately passed through this gateway, kept once for all its followers.
 //!
-//! A gateway holds no policy, so a member states its [`Terms`] with every grant and page. They only ever narrow here,
-//! whatever order they come in. All that is known of a namespace is forgotten when its source or its era changes.
+//! Nothing here says who may have them. All that is known of a namespace is forgotten when its source or its era changes.
 
 use crate::digest::join;
 use crate::slices::{INDEX_BYTES_PER_ENTRY, Index};
 use foldhash::HashMap;
-use keelway_format::{Era, NsId, Page, PublicKey, Seq, Time, Token, limits};
+use keelway_format::{Era, NsId, Page, PublicKey, Seq, limits};
 use keelway_marks::rule;
-use keelway_peer::{TIME_MARGIN_MS, Terms};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,21 +23,10 @@ const MOST_JOINED: usize = 256;
 /// What a followed namespace's source has said.
 struct Stream {
     origin: (PublicKey, Era),
-    /// The last entry that came in order with the news of revocations. Every granted follow may have those up to it.
+    /// The last entry that came in order with the news of revocations.
     streamed: Seq,
     /// The end of the relayed pages that have overtaken a grant, or 0.
     missed: Seq,
-    floor: Seq,
-    max_age_ms: u64,
-    /// The most that log time has been seen ahead of this node's monotonic clock.
-    lead_ms: u64,
-}
-
-impl Stream {
-    /// A time that log time has not passed.
-    fn latest(&self, now: Duration) -> Time {
-        Time(self.lead_ms.saturating_add(now.as_millis() as u64 + TIME_MARGIN_MS))
-    }
 }
 
 struct Kept {
@@ -61,18 +48,15 @@ pub(crate) struct Recent {
 }
 
 impl Recent {
-    pub fn heed(&mut self, ns: NsId, source: PublicKey, terms: Terms, now: Duration) {
-        let origin = (source, terms.era);
+    pub fn heed(&mut self, ns: NsId, origin: (PublicKey, Era)) {
         if self.streams.get(&ns).is_some_and(|stream| stream.origin != origin) {
             self.forget(ns);
         }
-        let new = Stream { origin, streamed: 0, missed: 0, floor: 1, max_age_ms: u64::MAX, lead_ms: 0 };
-        let stream = self.streams.entry(ns).or_insert(new);
-        if rule("gateway.fills_heed_the_terms") {
-            stream.floor = stream.floor.max(terms.floor);
-            stream.max_age_ms = stream.max_age_ms.min(terms.max_age_ms.unwrap_or(u64::MAX));
-        }
-        stream.lead_ms = stream.lead_ms.max(terms.latest.0.saturating_sub(now.as_millis() as u64));
+        self.streams.entry(ns).or_insert(Stream { origin, streamed: 0, missed: 0 });
+    }
+
+    pub fn is_followed(&self, ns: NsId) -> bool {
+        self.streams.contains_key(&ns)
     }
 
     pub fn forget(&mut self, ns: NsId) {
@@ -112,9 +96,7 @@ impl Recent {
 
     pub fn keep(&mut self, page: &Arc<Page>, now: Duration) {
         let (key, last) = ((page.head.item.ns, page.first()), page.last());
-        let era = page.head.certificate.statement.era();
-        if self.streams.get(&key.0).is_some_and(|stream| stream.origin.1 == era)
-            && self.pages.get(&key).map_or(page.left.size(), |kept| kept.last) < last
+        if self.is_of_this_era(page) && self.pages.get(&key).map_or(page.left.size(), |kept| kept.last) < last
         {
             self.drop_page(key);
             let bytes = PAGE_BYTES + RUN_BYTES * page.runs.len() + page.payload_bytes();
@@ -125,23 +107,21 @@ impl Recent {
         }
     }
 
-    /// Whether a follower with this token may have entries from `first` on without the leader's word.
-    pub fn allows(&self, ns: NsId, first: Seq, token: Option<&Token>, now: Duration) -> bool {
-        self.streams.get(&ns).is_some_and(|stream| {
-            let latest = stream.latest(now).0;
-            let in_time = latest..latest.saturating_add(limits::TOKEN_AHEAD_MS - 2 * TIME_MARGIN_MS);
-            first >= stream.floor
-                && stream.max_age_ms > TIME_MARGIN_MS
-                && token.is_none_or(|token| {
-                    in_time.contains(&token.expires.0) || !rule("gateway.fills_heed_the_terms")
-                })
-        })
+    fn is_of_this_era(&self, page: &Page) -> bool {
+        let era = page.head.certificate.statement.era();
+        self.streams.get(&page.head.item.ns).is_some_and(|stream| stream.origin.1 == era)
     }
 
-    /// A page that starts at `first` and ends by `last`, if the first entry is here and has not aged out.
+    pub fn holds(&self, ns: NsId, seq: Seq) -> bool {
+        self.pages.range((ns, 0)..=(ns, seq)).next_back().is_some_and(|(_, kept)| seq <= kept.last)
+    }
+
+    pub fn holds_start_of(&self, page: &Page) -> bool {
+        self.is_of_this_era(page) && self.holds(page.head.item.ns, page.first())
+    }
+
+    /// A page that starts at `first` and ends by `last`, if the first entry is here.
     pub fn read(&mut self, ns: NsId, first: Seq, last: Seq, now: Duration) -> Option<Arc<Page>> {
-        let stream = self.streams.get(&ns)?;
-        let aged = Time(stream.latest(now).0.saturating_sub(stream.max_age_ms));
         let (mut parts, mut next, mut bytes) = (Vec::new(), first, 0);
         while next <= last
             && parts.len() < MOST_JOINED
@@ -163,7 +143,7 @@ impl Recent {
             parts.push(part);
         }
         self.thin(now);
-        join(&parts).filter(|page| page.runs[0].time >= aged)
+        join(&parts)
     }
 
     /// Drops the oldest pages, as far as their age or the room calls for.

@@ -2,13 +2,14 @@
 //!
 //! A relay passes each page to the leaves that come with it. Every grant, and every end of one, still comes from a member.
 //!
-//! No relay is trusted. Its pages are checked before any reader sees them, and the member now and then sends a pulse,
-//! which is a head that has had time to arrive. A leaf whose relay dies, forges a page or is behind a pulse asks the
-//! member for another. Its readers have the pulse, and fetch what they lack.
+//! No relay is trusted. A leaf takes only a page and terms that the member has sealed for it, and checks the entries
+//! before any reader sees them. The member now and then sends a pulse, which is a head that has had time to arrive. A leaf
+//! whose relay dies, forges a page or is behind a pulse asks the member for another. Its readers have the pulse, and fetch
+//! what they lack.
 
 use crate::scrutiny::check_page;
 use crate::{Context, Gateway};
-use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Seq};
+use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Seal, SealKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Part, Terms, ToGateway, ToMember};
 use std::collections::BTreeSet;
@@ -17,27 +18,28 @@ use std::sync::Arc;
 /// Where a leaf gets one namespace's pages.
 pub(crate) struct Relay {
     node: PublicKey,
-    /// The member that named it, and the size of the page that did so.
-    named: (PublicKey, Seq),
+    /// The member that named it.
+    source: PublicKey,
+    key: SealKey,
     /// Its latest page, if that is certified under a charter that this node has yet to learn.
-    unproved: Option<(Arc<Page>, Terms)>,
+    unproved: Option<(Arc<Page>, Terms, Seal)>,
 }
 
 impl Gateway {
     /// Passes the source's page to the leaves that come with it.
     pub(crate) fn pass_on(&mut self, page: &Arc<Page>, terms: Terms, part: &Part, cx: Context<'_>) {
         if let Part::Relay(leaves) = part {
-            for &(leaf, since) in leaves.iter().filter(|(leaf, _)| cx.nodes.contains_key(leaf)) {
-                self.out.tell_gateway(leaf, ToGateway::Relayed { page: page.clone(), terms, since });
+            for &(leaf, seal) in leaves.iter().filter(|(leaf, _)| cx.nodes.contains_key(leaf)) {
+                self.out.tell_gateway(leaf, ToGateway::Relayed { page: page.clone(), terms, seal });
             }
         }
     }
 
-    /// Notes where the pages after this one of the source's will come from.
-    pub(crate) fn take_part(&mut self, source: PublicKey, Head { ns, size, .. }: Head, part: &Part) {
+    /// Notes where the source's next pages will come from.
+    pub(crate) fn take_part(&mut self, source: PublicKey, ns: NsId, part: &Part) {
         match *part {
-            Part::Leaf(node) => {
-                self.follows.relays.insert(ns, Relay { node, named: (source, size), unproved: None })
+            Part::Leaf(node, key) => {
+                self.follows.relays.insert(ns, Relay { node, source, key, unproved: None })
             }
             Part::Relay(_) => self.follows.relays.remove(&ns),
             Part::Same => None,
@@ -49,22 +51,22 @@ impl Gateway {
         from: PublicKey,
         page: &Arc<Page>,
         terms: Terms,
-        since: Seq,
+        seal: Seal,
         cx: Context<'_>,
     ) {
         let ns = page.head.item.ns;
         let Some(source) = self.routes.source_of(ns, cx) else { return };
-        let is_named = |relay: &&mut Relay| (relay.node, relay.named) == (from, (source, since));
+        let is_named = |relay: &&mut Relay| (relay.node, relay.source) == (from, source);
         let Some(relay) = self.follows.relays.get_mut(&ns).filter(is_named) else { return };
-        // Anybody can get a head, so only entries show that the member has sent them.
-        if page.payload_bytes() == 0 || page.last() <= self.follows.recent.streamed(ns) {
+        let is_sealed = terms.seal(page, relay.key) == seal || !rule("gateway.relayed_pages_are_sealed");
+        if !is_sealed || page.payload_bytes() == 0 || page.last() <= self.follows.recent.streamed(ns) {
             return;
         }
         match check_page(page, cx) {
             // A move is no forgery. If the member knows of no such charter either, its next pulse ends the wait.
             Err(ProofError::UnknownCharter { .. }) if rule("gateway.relayed_pages_wait_for_charters") => {
                 mark("gateway.relayed_page_waits");
-                if relay.unproved.replace((page.clone(), terms)).is_none() {
+                if relay.unproved.replace((page.clone(), terms, seal)).is_none() {
                     self.out.tell_member(source, ToMember::Who(cx.directory.owner(ns).committee));
                 }
             }
@@ -82,12 +84,12 @@ impl Gateway {
 
     /// Takes up the relayed pages that waited for these committees' charters.
     pub(crate) fn check_unproved(&mut self, committees: &BTreeSet<Prefix>, cx: Context<'_>) {
-        let is_due =
-            |(page, _): &mut (Arc<Page>, _)| committees.contains(&page.head.certificate.statement.committee);
-        let take = |relay: &mut Relay| Some((relay.node, relay.named.1, relay.unproved.take_if(is_due)?));
-        for (node, since, (page, terms)) in Vec::from_iter(self.follows.relays.values_mut().filter_map(take))
-        {
-            self.receive(node, ToGateway::Relayed { page, terms, since }, cx);
+        let is_due = |(page, ..): &mut (Arc<Page>, _, _)| {
+            committees.contains(&page.head.certificate.statement.committee)
+        };
+        let take = |relay: &mut Relay| Some((relay.node, relay.unproved.take_if(is_due)?));
+        for (node, (page, terms, seal)) in Vec::from_iter(self.follows.relays.values_mut().filter_map(take)) {
+            self.receive(node, ToGateway::Relayed { page, terms, seal }, cx);
         }
     }
 

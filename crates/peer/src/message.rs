@@ -2,8 +2,8 @@
 
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::wire::{Judged, Reply, Request, Tag};
-use keelway_format::{Certificate, Era, NsId, Page, Prefix, Proof, PublicKey, Seq, Time};
+use keelway_format::wire::{Judged, Reply, Request};
+use keelway_format::{Certificate, Era, NsId, Page, Prefix, Proof, PublicKey, Seal, SealKey, Seq, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,6 @@ use std::time::Duration;
 pub const NAMESPACES_PER_SEEK: usize = 32;
 /// How many namespaces one [`ToMember::Watch`] or [`ToGateway::Grown`] names.
 pub const NAMESPACES_PER_WATCH: usize = 4096;
-/// A token or an entry that is this near its end is for the leader to judge.
-pub const TIME_MARGIN_MS: u64 = 10_000;
 
 /// A reader's key, or None for those who showed no token.
 pub type Reader = Option<PublicKey>;
@@ -62,19 +60,6 @@ pub enum ToMember {
         ns: NsId,
         relay: Option<PublicKey>,
     },
-    /// Answered by [`ToGateway::Answer`], with no batch.
-    Fill(Prefix, Fill),
-}
-
-/// Asks for entries on behalf of a reader for whom the sender follows the namespace at the receiver.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Fill {
-    pub session: Session,
-    pub tag: Tag,
-    pub ns: NsId,
-    pub reader: Reader,
-    pub from: Seq,
-    pub limit: u32,
 }
 
 /// What a gateway must know of a namespace's policy and time, as of one head.
@@ -84,19 +69,23 @@ pub struct Terms {
     pub is_public: bool,
     /// The latest that the time may be. The head's stamp may be early.
     pub latest: Time,
-    /// Entries below this are trimmed, or for the leader to judge.
-    pub floor: Seq,
-    pub max_age_ms: Option<u64>,
 }
 
-/// A gateway's part in spreading a namespace's pages.
+impl Terms {
+    /// A member's word to one leaf that it may hand out these entries on these terms.
+    pub fn seal(&self, page: &Page, key: SealKey) -> Seal {
+        key.seal(&(self, page.head.item, page.first(), page.last()))
+    }
+}
+
+/// A gateway's part in spreading a namespace's pages. Until the page is made, a member holds keys in place of seals.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Part {
-    /// It passes this page to these leaves, each with the size of the last page that the member sent it.
-    Relay(Vec<(PublicKey, Seq)>),
-    /// It gets the pages after this one from this relay.
-    Leaf(PublicKey),
-    /// This page has no entries, and changes nobody's part.
+pub enum Part<S = Seal> {
+    /// It passes this page to these leaves, each with its seal.
+    Relay(Vec<(PublicKey, S)>),
+    /// It gets the pages after this one from this relay, sealed with this key.
+    Leaf(PublicKey, SealKey),
+    /// Its part stays as it is.
     Same,
 }
 
@@ -148,6 +137,6 @@ pub enum ToGateway {
     /// From a member that was asked to watch them: these namespaces have so many committed entries.
     Grown(Vec<(NsId, Seq)>),
 
-    /// From a relay: a namespace's new entries, which the receiver checks. `since` is from [`Part::Relay`].
-    Relayed { page: Arc<Page>, terms: Terms, since: Seq },
+    /// From a relay: a namespace's new entries, which the receiver checks. `seal` is from [`Part::Relay`].
+    Relayed { page: Arc<Page>, terms: Terms, seal: Seal },
 }

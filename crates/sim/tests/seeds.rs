@@ -23,7 +23,6 @@ fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
 }
 
 #[test]
-#[ignore = "fails: a fill is judged by the last floor that its gateway or member has heard"]
 fn no_fill_goes_below_a_floor_that_was_told() {
     run(320_009_858, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

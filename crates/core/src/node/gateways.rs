@@ -91,12 +91,6 @@ impl Node {
                     replica.frontend.feed.unrelay(gateway, ns, relay, host.tuning.fan_out);
                 }
             }
-            ToMember::Fill(committee, fill) => match committees.get(&committee) {
-                Some(replica) => {
-                    crate::frontend::fill(&replica.frontend.feed, (committee, gateway), fill, host)
-                }
-                None => self.on_ask(gateway, committee, Vec::new()),
-            },
             ToMember::Probe { committee, requests } => {
                 if host.link.strain.slack(host.now.elapsed) < host.tuning.give_up / 2 {
                     self.on_ask(gateway, committee, requests);

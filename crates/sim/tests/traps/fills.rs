@@ -1,12 +1,13 @@
-//! A follower's gaps are filled by its gateway or a member, with no batch, and only with what the leader would allow.
+//! A follower's gaps are filled from its gateway's recent pages, and only with what the leader allows after they were asked for.
 
 use crate::audience::*;
 use crate::bare::{LEAKED, bare_reader, followed_at_d};
 use crate::stage::*;
-use keelway_format::wire::{Query, Request};
-use keelway_format::{Change, Page, Retention, SecretKey, Seq, Token};
+use keelway_core::Lane;
+use keelway_format::wire::{Query, Reply, Request};
+use keelway_format::{Change, Page, Prefix, Retention, SecretKey, Seq, Token, decode};
 use keelway_protocol::{Command, Read, Start};
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Failure, Party, ms};
 use std::sync::Arc;
 
 fn token(stage: &Stage, key: &SecretKey, lifetime_ms: u64) -> Option<Token> {
@@ -30,7 +31,7 @@ fn fill(
 #[test]
 fn late_readers_share_each_read_of_the_disk() {
     const SHARED: &str = "the member sends the log about once";
-    needs_at_each_member("gateway.gaps_need_no_batch", SHARED, |member| {
+    needs_at_each_member("gateway.fills_share_entries", SHARED, |member| {
         let mut plan = plan().near(member, [D]);
         plan.client.page_entries = 5;
         let mut stage = Stage::with(plan)?;
@@ -48,7 +49,7 @@ fn late_readers_share_each_read_of_the_disk() {
 }
 
 #[test]
-fn any_range_of_old_and_live_entries_is_filled_with_no_batch() {
+fn any_range_of_old_and_live_entries_is_filled_from_one_copy() {
     holds_at_each_member(|member| {
         let (mut stage, _) = followed_at_d(member)?;
         keep_bidding(&mut stage, ms(400))?;
@@ -58,24 +59,33 @@ fn any_range_of_old_and_live_entries_is_filled_with_no_batch() {
         stage.run_for(ms(100))?;
         let size = stage.bid(A, "the last")?;
         stage.run_for(ms(100))?;
-        let (token, batches) = (token(&stage, &reader, 60_000), total(&stage, |all| all.batches));
-        stage.take_letters();
+        let token = token(&stage, &reader, 60_000);
         fill(&mut stage, token, 1, 11)?;
+        stage.take_letters();
         for (from, last) in (1..=size).flat_map(|from| (from..=size).map(move |last| (from, last))) {
             let page = fill(&mut stage, token, from, (last + 1 - from) as u32)?;
             let is_right =
                 page.is_some_and(|page| (page.first(), page.last()) == (from, last) && page.open().is_ok());
             expect(is_right, "the page proves just those entries")?;
         }
-        expect(count_sent(&mut stage, D, "Fill") == 1, "the disk is read once")?;
-        expect(total(&stage, |all| all.batches) == batches, "no batch is made")?;
+        let answers = stage.take_letters().into_iter().filter(|one| (one.to, one.kind) == (D, "Answer"));
+        let entries = answers.map(|one| match decode::<(Prefix, u64, Reply)>(&one.body) {
+            Ok((.., Reply::Page { page, .. })) => page.last() - page.left.size(),
+            _ => 0,
+        });
+        let entries = Vec::from_iter(entries);
+        expect(entries.len() as u64 <= size * (size + 1) / 2, "a fill takes at most one answer")?;
+        expect(
+            entries.iter().max() == Some(&1),
+            "the member sends only the entry that shows the leader's leave",
+        )?;
         stage.end()
     });
 }
 
 #[test]
 fn a_stranger_or_a_revoked_reader_gets_no_recent_page() {
-    needs("gateway.fills_need_a_grant", LEAKED, || {
+    holds(|| {
         let (mut stage, _) = followed_at_d(B)?;
         let reader = bare_reader(&mut stage, 60_000)?;
         let (seq, token) = (stage.bid(A, "a secret")?, token(&stage, &reader, 60_000));
@@ -92,7 +102,7 @@ fn a_stranger_or_a_revoked_reader_gets_no_recent_page() {
 #[test]
 fn a_recent_page_outlasts_no_trim_no_retention_and_no_token() {
     for end in ["trim", "retention", "token"] {
-        needs("gateway.fills_heed_the_terms", LEAKED, || {
+        holds(|| {
             let (mut stage, _) = followed_at_d(B)?;
             let reader = bare_reader(&mut stage, 60_000)?;
             let seq = stage.bid(A, "a secret")?;
@@ -109,4 +119,64 @@ fn a_recent_page_outlasts_no_trim_no_retention_and_no_token() {
             stage.end()
         });
     }
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_a_revocation_a_trim_or_a_deletion_fills_nothing() {
+    for end in ["revocation", "trim", "deletion"] {
+        holds(|| {
+            let (mut stage, _) = followed_at_d(B)?;
+            let reader = bare_reader(&mut stage, 60_000)?;
+            let (seq, token) = (stage.bid(A, "a secret")?, token(&stage, &reader, 60_000));
+            expect(fill(&mut stage, token, seq, 1)?.is_some(), "the reader gets it")?;
+            stage.cut_one_way(Party::Node(B), Party::Node(D));
+            match end {
+                "revocation" => revoke(&mut stage, &reader)?,
+                "trim" => stage.change(Change::Trim { floor: seq + 1 })?,
+                _ => stage.change(Change::Delete)?,
+            };
+            expect(fill(&mut stage, token, seq, 1)?.is_none(), LEAKED)?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn a_fill_is_not_allowed_by_a_query_that_left_before_it_came() {
+    needs("gateway.fills_are_judged_afresh", LEAKED, || {
+        let (mut stage, _) = followed_at_d(B)?;
+        let reader = bare_reader(&mut stage, 60_000)?;
+        stage.run_for(ms(21_000))?;
+        let (ns, token, query) =
+            (stage.app.ns, token(&stage, &reader, 60_000), Query::Fill { from: 1, limit: 1 });
+        stage.hold(B, Lane::Read);
+        stage.request(D, Request::Query { tag: 2, ns, token, query });
+        stage.run_for(ms(20))?;
+        revoke(&mut stage, &reader)?;
+        stage.request(D, Request::Query { tag: 3, ns, token, query });
+        stage.run_for(ms(5))?;
+        stage.release(B);
+        stage.run_for(ms(100))?;
+        expect(stage.entries_on_bare_connection() == 1, LEAKED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_fill_is_not_allowed_by_anothers_token() {
+    needs("gateway.fills_are_judged_by_their_tokens", LEAKED, || {
+        let (mut stage, _) = followed_at_d(B)?;
+        let (reader, stranger) = (bare_reader(&mut stage, 60_000)?, stage.new_key());
+        stage.run_for(ms(21_000))?;
+        stage.tell("both fills wait for a member, and then join one line");
+        stage.cut(&[D], &[B]);
+        for (tag, key) in [(2, &reader), (3, &stranger)] {
+            let (ns, token) = (stage.app.ns, token(&stage, key, 60_000));
+            stage.request(D, Request::Query { tag, ns, token, query: Query::Fill { from: 1, limit: 1 } });
+            stage.run_for(ms(5))?;
+        }
+        stage.run_for(ms(3_000))?;
+        expect(stage.entries_on_bare_connection() == 1, LEAKED)?;
+        stage.end()
+    });
 }

@@ -193,7 +193,7 @@ fn nobody_moves((mut stage, readers): (Stage, Vec<Id>), slow_down: fn(&mut Stage
 /// The gateway's recent pages would spare it that.
 #[test]
 fn a_range_that_waits_for_slow_disks_is_not_taken_for_one_that_was_dropped() {
-    needs_beside("gateway.gaps_need_no_batch", "gateway.ranges_wait_for_slow_disks", "nobody moves", || {
+    needs_beside("gateway.fills_share_entries", "gateway.ranges_wait_for_slow_disks", "nobody moves", || {
         (0..64).try_for_each(|seed| {
             nobody_moves(gather(Stage::seeded(three_sites(), seed)?, GATEWAYS)?, slow_disks)
         })

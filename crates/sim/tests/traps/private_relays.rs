@@ -4,6 +4,7 @@ use crate::audience::*;
 use crate::bare::{LEAKED, bare_reader};
 use crate::overload::counters;
 use crate::stage::*;
+use keelway_format::{Era, Page, Seal, Time, decode};
 use keelway_protocol::ReadError;
 use keelway_sim::{Party, Plan, ms};
 
@@ -73,6 +74,53 @@ fn a_relay_or_a_leaf_gets_nothing_once_its_last_reader_is_revoked() {
                 LEAKED,
             )?;
         }
+        stage.end()
+    });
+}
+
+/// A `Relayed` message: the page, its era, whether it is public, the latest time, and the seal.
+type Relayed = (Page, Era, bool, Time, Seal);
+
+/// The last relayed page that was sent to `leaf` since the letters were last taken, and its relay.
+fn last_relayed(stage: &mut Stage, leaf: usize) -> (usize, Relayed) {
+    let letter = stage.take_letters().into_iter().rfind(|one| (one.to, one.kind) == (leaf, "Relayed"));
+    letter.map(|one| (one.from, decode(&one.body).expect("it is well formed"))).expect("it is a leaf")
+}
+
+#[test]
+fn a_relay_that_calls_a_page_public_keeps_no_follow_past_its_token() {
+    needs("gateway.relayed_pages_are_sealed", LEAKED, || {
+        let (mut stage, _) = audience(narrow(), [E, F])?;
+        bare_reader(&mut stage, 5_000)?;
+        stage.run_for(ms(6_000))?;
+        stage.take_letters();
+        stage.cut(&[E, F], &[D]);
+        keep_bidding(&mut stage, ms(50))?;
+        let (relay, (page, era, _, latest, seal)) = last_relayed(&mut stage, D);
+        stage.say(relay, D, "Relayed", (page, era, true, latest, seal));
+        stage.run_for(ms(20))?;
+        expect(stage.live_pages_on_bare_connection() == 1, LEAKED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_relay_cannot_pass_on_a_page_that_was_not_meant_for_its_leaf() {
+    needs("gateway.relayed_pages_are_sealed", LEAKED, || {
+        let (stage, _) = audience(narrow(), [E, F])?;
+        let (mut stage, _) = gather(stage, [D, F + 1])?;
+        stage.take_letters();
+        let reader = bare_reader(&mut stage, 60_000)?;
+        let (relay, (.., old_seal)) = last_relayed(&mut stage, D);
+        stage.cut_one_way(Party::Node(B), Party::Node(D));
+        revoke(&mut stage, &reader)?;
+        keep_bidding(&mut stage, ms(50))?;
+        let (_, (page, era, is_public, latest, others_seal)) = last_relayed(&mut stage, F + 1);
+        for seal in [old_seal, others_seal] {
+            stage.say(relay, D, "Relayed", (&page, era, is_public, latest, seal));
+        }
+        stage.run_for(ms(20))?;
+        expect(stage.live_pages_on_bare_connection() == 1, LEAKED)?;
         stage.end()
     });
 }

@@ -35,7 +35,6 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),
     (Anybody, &["Watch", "Unwatch"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
-    (Anybody, &["Fill"], &["Answer", "Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
     (Member, &["Approved"], &[]),

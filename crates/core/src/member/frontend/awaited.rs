@@ -11,11 +11,13 @@ use keelway_feed::{Feed, Publication};
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
-    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, Statement, Time,
+    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, SealKey, Statement,
+    Time,
 };
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use keelway_store::Growth;
+use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -78,7 +80,9 @@ impl Awaited {
             let may_read =
                 |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
-            let publication = feed.advance(ns, tree, changed.contains(&ns), host.tuning.fan_out, may_read);
+            let new_key = || SealKey(host.random.random());
+            let publication =
+                feed.advance(ns, tree, changed.contains(&ns), (host.tuning.fan_out, new_key), may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {
                 for reader in [*reader].into_iter().chain(is_public.then_some(None)) {
                     feed.subscribe(*gateway, *gateway == host.out.me, ns, reader, tree);
@@ -86,13 +90,7 @@ impl Awaited {
             }
             if follows.is_some() || publication.is_some() {
                 let (head, tree) = (tip.log.head(section.time), tree.clone());
-                // The leader alone knows the floor of a frozen namespace, or of one whose members have yet to agree on it.
-                let plain =
-                    policy.filter(|one| !one.awaits_owners(era) && !host.upkeep.retention.is_inherited(ns));
-                let floor = plain.map_or(u64::MAX, |policy| policy.floor());
-                let max_age_ms = plain.and_then(|policy| policy.retention().max_age_ms);
-                let terms =
-                    Terms { era: self.statement.era(), is_public, latest: head.time, floor, max_age_ms };
+                let terms = Terms { era: self.statement.era(), is_public, latest: head.time };
                 self.heads.insert(at, Stated { head, position: items - 1, tree, terms, publication });
             }
         }
@@ -184,14 +182,12 @@ impl Awaited {
             let (proof, certificate) = (self.tree.prove([*position]), certificate.clone());
             let head = Certified { item: *head, position: *position, proof, certificate };
             terms.latest = terms.latest.max(self.latest.unwrap_or_default());
-            terms.floor = terms.floor.max(host.upkeep.retention.floor(head.item.ns).unwrap_or(1));
             let end = Arc::new(Page {
                 left: tree.clone(),
                 runs: Vec::new(),
                 right: Vec::new(),
                 head: head.clone(),
             });
-            feed.certify(&end, *terms);
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
                 let section = (self.batch.entries(sections[*at as usize]), &end, *terms);

@@ -9,7 +9,6 @@
 //! and the gateways are told to ask again.
 
 mod awaited;
-mod fills;
 mod forwarder;
 mod lag;
 mod locate;
@@ -18,7 +17,6 @@ mod timed;
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
 pub(crate) use crate::messages::notes::Forward;
 pub(crate) use awaited::Awaited;
-pub(crate) use fills::fill;
 
 use crate::batch::{Batch, Op};
 use crate::host::{Host, Recipient};
