@@ -4,19 +4,23 @@
 //! starts no later. Only the entries are shared. Fills wait in lines, and each line has one query out at a time. That
 //! asks for a single entry if the [recent pages](crate::recent) hold the rest.
 
+use crate::follows::Follows;
 use crate::sessions::{Call, Open};
-use crate::{Context, Gateway, Kind, Way};
+use crate::{BUSY_RETRY_MS, Context, Gateway, Kind, Way};
 use foldhash::HashMap;
 use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq, Time};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, Question, Session, What};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The session of the lines' queries. It is not one of the node's own, so it has a client's rights and no more.
 pub(crate) const FILLER: Session = Session(Session::FIRST_OWN - 1);
+
+/// A page may be a copy, which no client is charged for until the poll is over.
+const MADE_BYTES_PER_POLL: usize = 16 << 20;
 
 /// A token's key and expiry, which are all that the leader judges.
 type Right = Option<(PublicKey, Time)>;
@@ -71,6 +75,16 @@ pub(crate) struct Fills {
     sent: HashMap<Tag, LineId>,
     /// The lines that may need a query.
     restless: BTreeSet<LineId>,
+    /// The size of the pages that have been made since the last poll.
+    made_bytes: usize,
+}
+
+impl Fills {
+    /// The tag of the query that no other fill waits for, and when that left.
+    pub fn query_only_for(&self, call: Call) -> Option<(Tag, Duration)> {
+        let line = self.lines.get(self.line_of.get(&call)?).filter(|line| line.waiting.len() == 1)?;
+        line.out.map(|sent| (sent.tag, sent.at))
+    }
 }
 
 /// The first and the last entry, if this is a fill.
@@ -129,6 +143,7 @@ impl Gateway {
 
     /// Sends a query for the earliest entry that each line wants, unless it has one that may yet be answered.
     pub(crate) fn ask_for_lines(&mut self, cx: Context<'_>) {
+        self.follows.fills.made_bytes = 0;
         while let Some(id) = self.follows.fills.restless.pop_first() {
             let is_free = |line: &&Line| line.out.is_none_or(|sent| sent.at + self.limits.give_up <= cx.now);
             let line = self.follows.fills.lines.get(&id).filter(is_free);
@@ -167,17 +182,30 @@ impl Gateway {
         }
         // Otherwise a line that was formed again would settle only one fill in each round trip.
         let goes_on = page.is_some_and(|page| self.follows.recent.holds_start_of(page));
+        let mut made = BTreeMap::new();
         for (_, call @ (session, tag)) in self.follows.fills.lines[&id].waiting.clone() {
             let open = self.sessions.get(call).expect("a fill leaves its line when it is closed");
             let ((first, last), is_judged) = (range(open).expect("it is a fill"), sent.speaks_for(open));
             let answer = match (page, reply) {
                 (Some(page), _) if is_judged && first >= sent.first => {
                     let last = last.min(page.head.item.size);
-                    let kept =
-                        goes_on.then(|| self.follows.recent.read(id.ns, first, last, cx.now)).flatten();
-                    kept.inspect(|_| mark("gateway.filled_from_memory"))
-                        .or_else(|| (first == sent.first && page.last() <= last).then(|| page.clone()))
-                        .map(|page| Reply::Page { tag, page })
+                    let Follows { fills, recent, .. } = &mut self.follows;
+                    if fills.made_bytes >= MADE_BYTES_PER_POLL
+                        && !made.contains_key(&(first, last))
+                        && rule("gateway.a_poll_makes_few_pages")
+                    {
+                        Some(Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } })
+                    } else {
+                        let make = || {
+                            let page = goes_on.then(|| recent.read(id.ns, first, last, cx.now))??;
+                            mark("gateway.filled_from_memory");
+                            fills.made_bytes += page.payload_bytes();
+                            Some(page)
+                        };
+                        let kept = made.entry((first, last)).or_insert_with(make).clone();
+                        kept.or_else(|| (first == sent.first && page.last() <= last).then(|| page.clone()))
+                            .map(|page| Reply::Page { tag, page })
+                    }
                 }
                 (Some(_), _) if goes_on => {
                     self.send_fill_again(call, |same| same, cx);

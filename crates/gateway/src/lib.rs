@@ -4,7 +4,7 @@
 //! in the order of arrival, whenever the member that it asked has failed. That is safe because a write that has
 //! landed is found to be a duplicate.
 //!
-//! - `sessions` holds the open requests, within their limits.
+//! - `sessions` holds the open requests, within their limits, and `abandoned` those that nobody waits for any more.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
@@ -12,6 +12,7 @@
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once the leader allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
+mod abandoned;
 mod api;
 mod arrears;
 mod barred;
@@ -40,7 +41,7 @@ use barred::Barred;
 use fills::FILLER;
 use follows::{Follows, SCOUT};
 use keelway_flow::Budget;
-use keelway_format::wire::{Reply, Tag, Verdicts};
+use keelway_format::wire::{Judged, Reply, Verdicts};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Question, Session, ToGateway, ToMember, What};
@@ -85,6 +86,7 @@ enum Answer {
 pub struct Gateway {
     limits: Limits,
     sessions: Sessions,
+    abandoned: abandoned::Abandoned,
     routes: Routes,
     /// The routes that may be holding writes.
     holding: BTreeSet<Prefix>,
@@ -112,6 +114,7 @@ impl Gateway {
         Self {
             limits,
             sessions,
+            abandoned: Default::default(),
             routes,
             holding,
             parked: 0,
@@ -176,7 +179,7 @@ impl Gateway {
     }
 
     pub fn close(&mut self, session: Session) {
-        self.sessions.calls_of(session).into_iter().for_each(|call| self.remove(call, true));
+        self.sessions.calls_of(session).into_iter().for_each(|(_, tag)| self.cancel(session, tag));
         self.sessions.close(session);
         self.goodwill.close(session);
     }
@@ -211,11 +214,6 @@ impl Gateway {
         self.send(call, cx);
     }
 
-    /// Gives up a request, whose answer may still come.
-    pub fn cancel(&mut self, session: Session, tag: Tag) {
-        self.remove((session, tag), true);
-    }
-
     pub fn receive(&mut self, from: PublicKey, message: ToGateway, cx: Context<'_>) {
         if self.catches_forgery(from, &message, cx) {
             return;
@@ -227,6 +225,12 @@ impl Gateway {
         if matches!(&message, ToGateway::Answer { reply: Reply::Page { page, .. }, .. } if !page.runs.is_empty())
         {
             self.sending(from, cx);
+        }
+        if let ToGateway::Answer { committee, session, reply } = &message
+            && let Reply::Page { tag, .. } | Reply::Declined { tag, .. } = reply
+            && let session @ (SCOUT | FILLER) = self.out.alias(*session)
+        {
+            self.ends_abandoned((*committee, from), (session, *tag), cx);
         }
         let out = &mut self.out;
         match message {
@@ -245,6 +249,17 @@ impl Gateway {
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
                 (SCOUT, reply) => self.on_grant((committee, from), reply, cx),
                 (FILLER, reply) => self.on_line_answered((committee, from), &reply, cx),
+                (session, Reply::Declined { tag, why })
+                    if self.ends_abandoned((committee, from), (session, tag), cx) =>
+                {
+                    if why == Decline::Invalid(Refusal::BadSignature) {
+                        self.goodwill.hear_of_forgery(cx.now);
+                    }
+                }
+                (
+                    session,
+                    Reply::Page { tag, .. } | Reply::Policy { tag, .. } | Reply::Located { tag, .. },
+                ) if self.ends_abandoned((committee, from), (session, tag), cx) => {}
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
@@ -302,9 +317,9 @@ impl Gateway {
             charter.is_some_and(|charter| charter.everyone().all(|member| member.node != node))
         };
         self.witnesses.dismiss(is_gone, cx.now);
-        let moved =
-            self.sessions.select(|open| cx.directory.owner(open.ask.ns()).committee != open.committee);
-        self.move_on(moved, cx);
+        let has_moved = |open: &Open| cx.directory.owner(open.ask.ns()).committee != open.committee;
+        self.move_on(self.sessions.select(has_moved), cx);
+        self.void_abandoned(has_moved, cx);
         self.check_unproved(committees, cx);
     }
 
@@ -313,6 +328,7 @@ impl Gateway {
         self.judge_sources(cx);
         self.leave_droppers(cx);
         self.resend_void(cx);
+        self.expire_abandoned(cx);
         let overdue = self.routes.check(self.limits.give_up, &mut self.out, cx);
         self.judge_stalls(overdue.doubtful, cx);
         self.seek_children(overdue.stalled);
@@ -320,9 +336,10 @@ impl Gateway {
             let is_hopeless =
                 |open: &Open| self.is_owed(open, cx.now) && overdue.hopeless.contains(&open.committee);
             for (session, tag) in self.sessions.select(is_hopeless) {
-                self.cancel(session, tag);
+                self.remove((session, tag), true);
                 self.out.decline(session, tag, Decline::Unavailable);
             }
+            self.void_abandoned(|open| overdue.hopeless.contains(&open.committee), cx);
         }
         self.holding.retain(|committee| {
             let route = self.routes.of(*committee);
@@ -377,6 +394,9 @@ impl Gateway {
             return;
         }
         let open = self.sessions.get_mut(call).expect("it is open");
+        if self.abandoned.has(call) && !open.has_own_tag() {
+            return mark("gateway.request_waits_for_its_tag");
+        }
         let route = self.routes.of(open.committee);
         let kind = match &open.ask.what {
             What::Query(_) => Kind::Query,
@@ -448,10 +468,16 @@ impl Gateway {
 
     fn remove(&mut self, call: Call, is_abandoned: bool) {
         let Some(open) = self.sessions.remove(call, is_abandoned) else { return };
-        let (ns, committee) = (open.ask.ns(), open.committee);
         self.recall(&open);
-        self.routes.of(committee).remove(open.is_granted);
-        if open.follower().is_some() && self.follows.remove(&open, &mut self.out) {
+        self.routes.of(open.committee).remove(open.is_granted);
+        if open.follower().is_some() {
+            self.end_follow(&open);
+        }
+    }
+
+    fn end_follow(&mut self, open: &Open) {
+        let (ns, committee) = (open.ask.ns(), open.committee);
+        if self.follows.remove(open, &mut self.out) {
             self.witnesses.end(ns, &mut self.out);
             if let Some(member) = open.sent_to {
                 self.out.tell_member(member, ToMember::Unfollow { committee, ns });
@@ -474,11 +500,12 @@ impl Gateway {
         }
         let is_wanted = match &reply {
             Reply::Verdicts(batch) => {
-                let verdicts = batch.verdicts.iter();
-                verdicts
-                    .filter(|one| self.settle(from, (session, one.tag), Answer::Verdict(one.verdict), cx))
-                    .count()
-                    > 0
+                let is_wanted = |one: &&Judged| {
+                    let call = (session, one.tag);
+                    !self.ends_abandoned(from, call, cx)
+                        && self.settle(from, call, Answer::Verdict(one.verdict), cx)
+                };
+                batch.verdicts.iter().filter(is_wanted).count() > 0
             }
             Reply::Page { tag, .. } if self.sessions.get((session, *tag)).is_some_and(Open::has_own_tag) => {
                 false
@@ -584,6 +611,7 @@ impl Gateway {
             self.out.tell_member(node, ToMember::Unfollow { committee, ns });
         }
         self.move_on(calls, cx);
+        self.void_abandoned(is_lost, cx);
     }
 
     /// Sends requests again because their member has changed, which may cut a follow's stream short.

@@ -3,6 +3,7 @@
 //! Urgency comes from the signers' rights, and a gateway does not hold the policy. So it lets each connection put a
 //! little before the leader at once, and bars the keys that the leader turns away.
 
+use crate::sessions::Open;
 use keelway_marks::rule;
 use keelway_peer::{Ask, What, is_long_list, may_be_urgent};
 
@@ -28,7 +29,7 @@ impl Passes {
         (self.0, node.0) = (self.0 + ask.bytes, node.0 + ask.bytes);
     }
 
-    pub fn give_back(&mut self, ask: &Ask, node: &mut Self) {
-        (self.0, node.0) = (self.0 - ask.bytes, node.0 - ask.bytes);
+    pub fn give_back(&mut self, open: &Open) {
+        self.0 -= if open.has_pass { open.ask.bytes } else { 0 };
     }
 }

@@ -11,11 +11,12 @@ use keelway_marks::rule;
 use keelway_peer::{Ask, Reader, Session, What};
 use std::time::Duration;
 
-/// Follows stay open, so they have room of their own and never crowd out reads and writes.
+/// Follows stay open, so they have room of their own and never crowd out reads and writes. Each takes about 1 KiB.
 const FOLLOWS_PER_SESSION: usize = 1 << 16;
-const FOLLOWS: usize = 1 << 20;
-/// The last quarter of them is for connections with fewer than this, which is enough for 16,384 connections.
+const FOLLOWS: usize = 1 << 19;
+/// The last half of them is for connections with fewer than this, which is enough for 16,384 connections.
 const FEW_FOLLOWS: usize = 16;
+const KEPT_SLOTS: usize = 32;
 const LOCATION_BYTES: usize = 32 << 10;
 /// How fast a connection may bring new keys that have no right to write.
 const STRANGERS: Rate = Rate::new(100, 256);
@@ -107,7 +108,6 @@ struct Client {
     open: HashMap<Tag, Open>,
     bytes: usize,
     follows: usize,
-    strangers: Budget,
     passes: Passes,
     /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
     abandoned: Option<Tag>,
@@ -116,6 +116,8 @@ struct Client {
 #[derive(Default)]
 pub(crate) struct Sessions {
     clients: HashMap<Session, Client>,
+    /// By [connection](Session::connection).
+    strangers: HashMap<Session, Budget>,
     passes: Passes,
     bytes: usize,
     follows: usize,
@@ -161,20 +163,22 @@ impl Sessions {
         let is_full = match open.follower() {
             Some(_) => {
                 let is_light = client.follows < FEW_FOLLOWS;
-                let room = if is_light { FOLLOWS } else { FOLLOWS - FOLLOWS / 4 };
+                let room = if is_light { FOLLOWS } else { FOLLOWS / 2 };
                 client.follows >= FOLLOWS_PER_SESSION || self.follows >= room
             }
-            None => !has_room(client.bytes, self.bytes, limits) || client.strangers.is_spent(STRANGERS, now),
+            None => {
+                !has_room(client.bytes, self.bytes, limits)
+                    || self
+                        .strangers
+                        .get(&open.ask.asker.session.connection())
+                        .is_some_and(|budget| budget.is_spent(STRANGERS, now))
+            }
         };
         if is_full && !(open.has_pass && self.bytes < 2 * limits.gateway_bytes) {
             return None;
         }
-        if open.has_pass {
-            client.passes.take(&open.ask, &mut self.passes);
-        }
-        let follows = usize::from(open.follower().is_some());
-        (client.bytes, client.follows) = (client.bytes + open.session_bytes(), client.follows + follows);
-        (self.bytes, self.follows) = (self.bytes + open.bytes(), self.follows + follows);
+        self.charge(&open);
+        let client = self.clients.get_mut(&open.ask.asker.session)?;
         Some(client.open.entry(open.ask.tag).insert_entry(open).into_mut())
     }
 
@@ -182,16 +186,34 @@ impl Sessions {
     pub fn remove(&mut self, (session, tag): Call, is_abandoned: bool) -> Option<Open> {
         let client = self.clients.get_mut(&session)?;
         let open = client.open.remove(&tag)?;
+        shrink(&mut client.open);
         if is_abandoned {
             client.abandoned = client.abandoned.max(Some(tag));
         }
+        self.refund(&open);
+        Some(open)
+    }
+
+    /// Counts a request of a session that is open.
+    pub fn charge(&mut self, open: &Open) {
+        let client = self.clients.get_mut(&open.ask.asker.session).expect("it is open");
         if open.has_pass {
-            client.passes.give_back(&open.ask, &mut self.passes);
+            client.passes.take(&open.ask, &mut self.passes);
         }
         let follows = usize::from(open.follower().is_some());
-        (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
+        (client.bytes, client.follows) = (client.bytes + open.session_bytes(), client.follows + follows);
+        (self.bytes, self.follows) = (self.bytes + open.bytes(), self.follows + follows);
+    }
+
+    /// The session may have closed since the request was charged.
+    pub fn refund(&mut self, open: &Open) {
+        let follows = usize::from(open.follower().is_some());
         (self.bytes, self.follows) = (self.bytes - open.bytes(), self.follows - follows);
-        Some(open)
+        self.passes.give_back(open);
+        if let Some(client) = self.clients.get_mut(&open.ask.asker.session) {
+            (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
+            client.passes.give_back(open);
+        }
     }
 
     /// Whether an answer under this tag can only be for the request that is open under it.
@@ -201,9 +223,11 @@ impl Sessions {
 
     /// The session has brought one more key with no right to write.
     pub fn count_stranger(&mut self, session: Session, now: Duration) {
-        if let Some(client) = self.clients.get_mut(&session) {
-            client.strangers.spend(STRANGERS, now);
+        if self.strangers.len() == self.strangers.capacity() {
+            self.strangers.retain(|_, budget| !budget.is_whole(now));
+            self.strangers.reserve(self.strangers.len() + 1);
         }
+        self.strangers.entry(session.connection()).or_default().spend(STRANGERS, now);
     }
 
     /// In no fixed order.
@@ -218,6 +242,13 @@ impl Sessions {
 
     pub fn calls_of(&self, session: Session) -> Vec<Call> {
         in_order(self.clients.get(&session).into_iter().flat_map(|client| client.open.values()))
+    }
+}
+
+/// Gives back what a burst has made a table take. That costs a constant for each removal.
+pub(crate) fn shrink<K: Eq + std::hash::Hash>(table: &mut HashMap<K, Open>) {
+    if table.capacity() > KEPT_SLOTS.max(8 * table.len()) {
+        table.shrink_to(2 * table.len());
     }
 }
 
@@ -278,6 +309,15 @@ mod tests {
         let taken =
             Vec::from_iter((0..FOLLOWS / FOLLOWS_PER_SESSION).map(|_| fill(&mut sessions, Query::Follow)));
         assert_eq!((taken[0], fill(&mut sessions, Query::Follow)), (FOLLOWS_PER_SESSION, FEW_FOLLOWS));
+    }
+
+    #[test]
+    fn a_connection_keeps_no_room_for_requests_that_have_ended() {
+        let mut sessions = Sessions::default();
+        for tag in 0..fill(&mut sessions, Query::Follow) {
+            sessions.remove((Session(0), tag as Tag), false);
+        }
+        assert!(sessions.clients[&Session(0)].open.capacity() <= KEPT_SLOTS);
     }
 
     #[test]

@@ -10,13 +10,26 @@ use std::time::Duration;
 /// What a request costs in memory beyond its payload.
 pub const OVERHEAD_BYTES: usize = 512;
 
-/// A client's connection. The driver never uses a number twice in one start, or one of 2^63 or more.
+/// A client's socket, or one request on an HTTP connection. No two connections of one start share a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u64);
 
 impl Session {
     /// Sessions above this number are the node's own, which may fetch any namespace's policy entries.
     pub const FIRST_OWN: u64 = 1 << 63;
+
+    /// These bits tell apart the sessions of one connection.
+    const REQUEST_BITS: u64 = (1 << 62) - (1 << 44);
+
+    /// The `nth` session of the same connection.
+    pub fn nth(self, nth: u64) -> Self {
+        Self(self.connection().0 | nth << Self::REQUEST_BITS.trailing_zeros() & Self::REQUEST_BITS)
+    }
+
+    /// The same for all sessions of one connection. Floods are slowed by this.
+    pub fn connection(self) -> Self {
+        Self(self.0 & !Self::REQUEST_BITS)
+    }
 
     pub fn is_own(self) -> bool {
         self.0 >= Self::FIRST_OWN

@@ -46,7 +46,11 @@ pub(crate) enum Sender {
 impl Sender {
     pub fn of(asker: Asker, me: PublicKey) -> Self {
         let is_client = asker.gateway == me && asker.via.is_none();
-        if is_client { Self::Client(asker.session) } else { Self::Gateway(asker.gateway, asker.via) }
+        if is_client {
+            Self::Client(asker.session.connection())
+        } else {
+            Self::Gateway(asker.gateway, asker.via)
+        }
     }
 }
 

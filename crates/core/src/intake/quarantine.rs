@@ -65,7 +65,7 @@ impl Quarantine {
         }
         let sender = Sender::of(asker, me);
         self.sieve |= bit(sender);
-        for (session, grace) in [(Some(asker.session), Duration::ZERO), (None, GRACE)] {
+        for (session, grace) in [(Some(asker.session.connection()), Duration::ZERO), (None, GRACE)] {
             let suspect = self.suspects.entry((sender, session)).or_default();
             if suspect.until <= now {
                 suspect.since = now;
@@ -78,7 +78,7 @@ impl Quarantine {
         let sender = Some(Sender::of(asker, me)).filter(|sender| self.sieve & bit(*sender) != 0)?;
         let is_held =
             |culprit: &Culprit| self.suspects.get(culprit).is_some_and(|one| one.is_held && now < one.until);
-        [(sender, None), (sender, Some(asker.session))].into_iter().find(is_held)
+        [(sender, None), (sender, Some(asker.session.connection()))].into_iter().find(is_held)
     }
 
     pub fn holds(&mut self, asker: Asker, me: PublicKey, now: Duration) -> bool {
@@ -114,6 +114,14 @@ impl Quarantine {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_forgery_is_held_against_the_later_requests_of_its_connection() {
+        let (mut quarantine, me) = (Quarantine::default(), PublicKey([1; 32]));
+        quarantine.accuse(Asker::direct(me, Session(7).nth(1)), me, TERM);
+        let held = [7, 8].map(|number| quarantine.holds(Asker::direct(me, Session(number).nth(2)), me, TERM));
+        assert_eq!(held, [true, false]);
+    }
 
     #[test]
     fn a_forgery_is_blamed_on_its_connection_and_on_its_gateway_only_if_more_follow() {

@@ -28,11 +28,16 @@ pub(crate) struct Favours {
     sweep_at: usize,
     /// Those that were made since the node last sent anything.
     rounds: BTreeSet<(PublicKey, Round)>,
+    /// The size of the answers to look-ups that were made since then, and the connections that have had one.
+    pub located_bytes: usize,
+    pub located_for: BTreeSet<(PublicKey, crate::Session)>,
 }
 
 impl Favours {
     pub fn polled(&mut self) {
         self.rounds.clear();
+        self.located_for.clear();
+        self.located_bytes = 0;
     }
 }
 

@@ -8,6 +8,8 @@ use keelway_format::{Action, Body, Change, Grants, Role, SecretKey, Token, Write
 use keelway_protocol::{Command, Draft, Id, Outcome, Read};
 use keelway_sim::{Failure, Party, ms};
 
+/// A request waits for the answer to the last under its tag, but not for ever.
+const TAGS_WAIT: &str = "gateway.abandoned_requests_keep_their_room";
 pub const LEAKED: &str = "the bare connection gets no page";
 
 /// The owner's follow brings the private auction's pages to D, from `member`.
@@ -34,7 +36,7 @@ pub fn bare_reader(stage: &mut Stage, lifetime_ms: u64) -> Result<SecretKey, Fai
 
 #[test]
 fn the_answer_to_another_query_under_the_same_tag_grants_no_follow() {
-    needs_at_each_member("core.follows_have_own_tags", LEAKED, |member| {
+    let script = |member| {
         let (mut stage, _) = followed_at_d(member)?;
         let (private, missing) = (stage.app.ns, stage.app_under(root()).ns);
         let head = Query::Read { from: 1, limit: 0 };
@@ -48,7 +50,10 @@ fn the_answer_to_another_query_under_the_same_tag_grants_no_follow() {
         stage.run_for(ms(100))?;
         expect(stage.live_pages_on_bare_connection() == 0, LEAKED)?;
         stage.end()
-    });
+    };
+    for member in [A, B] {
+        needs_beside(TAGS_WAIT, "core.follows_have_own_tags", LEAKED, || script(member));
+    }
 }
 
 #[test]
@@ -89,7 +94,7 @@ fn a_reader_is_cut_off_though_its_revocations_batch_is_never_certified() {
 
 #[test]
 fn a_stranger_cannot_have_anothers_key_barred_by_using_a_tag_twice() {
-    needs("core.reused_tags_bar_no_key", "the bidder is not slowed", || {
+    needs_beside(TAGS_WAIT, "core.reused_tags_bar_no_key", "the bidder is not slowed", || {
         let mut stage = Stage::new()?;
         let (stranger, ns, deadline) = (stage.new_key(), stage.app.ns, stage.time().plus_ms(30_000));
         let overheard = stage.signed_bid("overheard", 30_000);

@@ -180,3 +180,25 @@ fn a_fill_is_not_allowed_by_anothers_token() {
         stage.end()
     });
 }
+
+#[test]
+fn a_burst_of_fills_is_answered_only_in_part() {
+    const FEW: &str = "a gateway makes few pages at once";
+    needs("gateway.a_poll_makes_few_pages", FEW, || {
+        let (mut stage, _) = followed_at_d(B)?;
+        let (reader, user) = (bare_reader(&mut stage, 60_000)?, stage.via(A));
+        let first = stage.bid(A, "a small one")? + 1;
+        (0..40).for_each(|_| _ = send_bid(&mut stage, user, vec![7; 100_000]));
+        stage.run_for(ms(1_000))?;
+        let (ns, token) = (stage.app.ns, token(&stage, &reader, 60_000));
+        stage.freeze(B);
+        for tag in 2..92 {
+            let query = Query::Fill { from: first + tag % 30, limit: 7 + tag as u32 / 31 };
+            stage.request(D, Request::Query { tag, ns, token, query });
+        }
+        stage.run_for(ms(20))?;
+        stage.thaw(B);
+        stage.run_for(ms(500))?;
+        expect((100..400).contains(&stage.entries_on_bare_connection()), FEW)
+    });
+}

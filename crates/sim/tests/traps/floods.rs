@@ -1,6 +1,7 @@
 //! A node of the roster that asks short questions without end.
 
 use crate::stage::*;
+use keelway_format::wire::{Query, Request};
 use keelway_format::{Reach, encode};
 use keelway_sim::{Kind, ms};
 
@@ -47,5 +48,59 @@ fn messages_that_come_together_cost_one_look_at_all_replicas() {
             expect(count(&mut stage, D, "Report") == 1, "one report answers all")?;
         }
         stage.end()
+    });
+}
+
+#[test]
+fn a_write_that_is_replaced_or_cancelled_keeps_its_credit_until_its_answer() {
+    const BOUNDED: &str = "the gateway sends no more than its credit";
+    for cancels in [false, true] {
+        needs("gateway.abandoned_requests_keep_their_room", BOUNDED, || {
+            let mut stage = Stage::new()?;
+            stage.bid(D, "the route is known")?;
+            let (ns, key, deadline) = (stage.app.ns, stage.new_key(), stage.time().plus_ms(60_000));
+            let write = stage.world.sign(ns, &key, keelway_format::Action::data(vec![7; 500_000]), deadline);
+            stage.slow_down(D, A, ms(100));
+            let before = stage.hosts[D].sent_bytes;
+            for _ in 0..20 {
+                stage.request(D, Request::Write { tag: 1, write: write.clone() });
+                stage.run_for(ms(2))?;
+                if cancels {
+                    stage.request(D, Request::Cancel { tag: 1 });
+                }
+            }
+            expect(stage.hosts[D].sent_bytes - before < 3 << 20, BOUNDED)?;
+            stage.run_for(ms(1_000))?;
+            expect(stage.answers_on_bare_connection() == u64::from(!cancels), "only the last is answered")?;
+            stage.bid(D, "the credit is back").map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_burst_of_look_ups_is_answered_only_in_part() {
+    const FEW: &str = "a member makes few locations at once";
+    needs("core.a_poll_makes_few_locations", FEW, || {
+        let mut stage = Stage::new()?;
+        stage.take_letters();
+        let query = |tag| Request::Query { tag, ns: stage.app.ns, token: None, query: Query::Locate };
+        let requests = Vec::from_iter((0..6_000).map(|tag| (1u64, query(tag))));
+        for nodes in [[A, B, D], [A, B, C]].repeat(2) {
+            stage.move_to(root(), &nodes)?;
+        }
+        stage.make_leader(root(), A)?;
+        stage.hold(A, keelway_core::Lane::Cpu);
+        stage.say(G, A, "Ask", (root(), requests));
+        stage.cut(&[A], &[B, C]);
+        stage.release(A);
+        stage.run_for(ms(10))?;
+        stage.freeze(A);
+        stage.mend();
+        stage.run_for(ms(50))?;
+        stage.thaw(A);
+        stage.run_for(ms(500))?;
+        let answers = stage.take_letters().into_iter().filter(|one| (one.to, one.kind) == (G, "Answer"));
+        let bytes: usize = answers.map(|one| one.body.len()).sum();
+        expect((1 << 20..6 << 20).contains(&bytes), FEW)
     });
 }

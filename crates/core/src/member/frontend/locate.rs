@@ -11,6 +11,9 @@ use keelway_raft::Config;
 use std::collections::VecDeque;
 
 const MAX_WAITING: usize = 65_536;
+/// Each answer is a copy of the chain, which nobody is charged for until the poll is over. The last three quarters of
+/// this are for each connection's first.
+const BYTES_PER_POLL: usize = 16 << 20;
 
 struct Locating {
     to: Recipient,
@@ -40,6 +43,13 @@ impl Locator {
                 return mark("core.location_waits");
             }
             self.0.pop_front();
+            let favours = &mut host.link.favours;
+            let is_first = favours.located_for.insert((to.gateway, to.session.connection()));
+            let room = if is_first { BYTES_PER_POLL } else { BYTES_PER_POLL / 4 };
+            if favours.located_bytes >= room && rule("core.a_poll_makes_few_locations") {
+                host.out.answer_busy(to);
+                continue;
+            }
             let chain = match query {
                 Query::LocateAfter(known) => host.chain_after(&to.committee, known),
                 _ => host.chain(&to.committee),
@@ -47,6 +57,7 @@ impl Locator {
             let members =
                 config.all_voters().filter_map(|member| host.nodes.get(&member.node)).cloned().collect();
             let location = Box::new(Location { chain, leader, members, size });
+            host.link.favours.located_bytes += borsh::object_length(&location).expect("it has a length");
             host.out.answer(to, Reply::Located { tag: to.tag, location });
         }
     }
