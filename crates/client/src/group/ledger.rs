@@ -21,6 +21,9 @@ pub(super) struct Member {
     lease_ms: u32,
     /// The log time at which its lease ends.
     until: u64,
+    /// Whether it has called its shares done only because it follows them.
+    #[serde(default)]
+    follows: bool,
 }
 
 impl Member {
@@ -70,14 +73,21 @@ impl Ledger {
                 }
             }
             Some(Record::Claim { worker, lease_ms, shares, own_places }) => {
-                if self.workers.remove(&worker).is_none() {
-                    self.last_join = seq;
+                match self.workers.remove(&worker) {
+                    Some(member) => self.end_claim(member),
+                    None => self.last_join = seq,
                 }
                 self.has_own_places = own_places;
                 let (shares, fence) = (self.unheld(shares), (u64::from(self.era) << SEQ_BITS) + seq);
                 self.workers.insert(
                     worker,
-                    Member { fence, shares, lease_ms, until: time.plus_ms(lease_ms.into()).0 },
+                    Member {
+                        fence,
+                        shares,
+                        lease_ms,
+                        until: time.plus_ms(lease_ms.into()).0,
+                        follows: false,
+                    },
                 );
             }
             Some(Record::Save { worker, fence, places, done, as_of }) => {
@@ -86,6 +96,7 @@ impl Ledger {
                     return;
                 };
                 member.until = time.plus_ms(member.lease_ms.into()).0;
+                member.follows |= done && as_of == 0;
                 let shares = member.shares;
                 self.set_places(places.into_iter().filter(|cursor| shares.covers(cursor.ns)));
                 // Those that it owes to a newcomer are for that one to finish, from its own places.
@@ -98,6 +109,7 @@ impl Ledger {
             Some(Record::Leave { worker }) => self.drop_workers(|one, _| *one == worker),
             Some(Record::Seek { places }) => {
                 self.drop_workers(|_, _| true);
+                self.done_at.fill(0);
                 self.set_places(places);
             }
             Some(Record::Snapshot { .. }) | None => {}
@@ -113,8 +125,15 @@ impl Ledger {
 
     /// One that goes may have failed with a first batch in hand, so no start moves after that.
     fn drop_workers(&mut self, goes: impl Fn(&String, &mut Member) -> bool) {
-        if self.workers.extract_if(.., goes).count() > 0 {
+        for (_, member) in Vec::from_iter(self.workers.extract_if(.., goes)) {
+            self.end_claim(member);
             self.older.clear();
+        }
+    }
+
+    fn end_claim(&mut self, member: Member) {
+        if member.follows {
+            member.shares.iter().for_each(|share| self.done_at[usize::from(share)] = 0);
         }
     }
 

@@ -97,7 +97,7 @@ export class Ledger {
       }
     } else if (record?.op === "claim") {
       const { worker, lease_ms } = record;
-      if (!this.workers.delete(worker)) this.lastJoin = seq;
+      if (!this.endClaim(worker)) this.lastJoin = seq;
       this.hasOwnPlaces = record.own_places ?? false;
       const shares = this.unheld().filter((share) => record.shares.includes(share));
       this.workers.set(worker, {
@@ -110,6 +110,7 @@ export class Ledger {
       const member = this.workers.get(record.worker);
       if (member?.fence !== record.fence) return;
       member.until = time + member.lease_ms;
+      member.follows ||= record.done && !record.as_of;
       this.setPlaces(record.places.filter((cursor) => member.shares.includes(shareOf(cursor))));
       // Those that it owes to a newcomer are for that one to finish, from its own places.
       const kept = this.due(record.worker).filter((share) => member.shares.includes(share));
@@ -118,6 +119,7 @@ export class Ledger {
       this.drop(record.worker);
     } else if (record?.op === "seek") {
       for (const worker of this.workers.keys()) this.drop(worker);
+      this.doneAt.fill(0);
       this.setPlaces(record.places);
     }
   }
@@ -160,7 +162,14 @@ export class Ledger {
 
   /** One that goes may have failed with a first batch in hand, so no start moves after that. */
   private drop(worker: string): void {
-    if (this.workers.delete(worker)) this.older.clear();
+    if (this.endClaim(worker)) this.older.clear();
+  }
+
+  /** Returns whether the worker had one. */
+  private endClaim(worker: string): boolean {
+    const member = this.workers.get(worker);
+    if (member?.follows) for (const share of member.shares) this.doneAt[share] = 0;
+    return this.workers.delete(worker);
   }
 
   private unheld(): number[] {

@@ -15,6 +15,8 @@ export interface Member {
   lease_ms: number;
   /** The log time at which its lease ends. */
   until: number;
+  /** Whether it has called its shares done only because it follows them. */
+  follows?: boolean;
 }
 
 export type GroupRecord =
@@ -77,7 +79,7 @@ const CHECKS = new Map<unknown, Check>([
       at: isWhole,
       part: isWhole,
       parts: isWhole,
-      workers: mapOf(has({ fence: isWhole, shares, lease_ms, until: isWhole })),
+      workers: mapOf(has({ fence: isWhole, shares, lease_ms, until: isWhole, follows: perhaps(isFlag) })),
       done_at: listOf(isWhole),
       era: isBelow(2 ** 32),
       resumed_at: perhaps(isWhole),
