@@ -129,3 +129,15 @@ def test_text_that_the_database_cannot_hold_is_booked_as_bytes() -> None:
         with psycopg.connect(url, client_encoding="utf8") as narrow:
             rows = narrow.execute("select data, bytes from keelway_entries where seq > 1 order by seq")
             assert list(rows) == [("café", None), (None, "é €".encode()), ("é", None)]
+
+
+def test_groups_share_a_table_if_their_rows_are_equal() -> None:
+    with open_house() as house:
+        lots, bids = house.create(range(2)), []
+        for group in "ab":
+            bids += house.bid(lots)
+            house.cli("pipe", "--app", "house", "--group", group, "--to", house.database)
+            assert sorted(house.db.execute(BOOKED["pipe"].encode())) == sorted(bids)
+        house.db.execute("update keelway_entries set data = 'lost' where seq = 2")
+        ran = subprocess.run(house.command(*PIPE, house.database), capture_output=True, check=False)
+        assert (ran.returncode, b"another row" in ran.stderr) == (1, True)

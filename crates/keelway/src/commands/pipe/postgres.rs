@@ -34,14 +34,33 @@ const HELD: &str = "
             select from keelway_fences where grp = $1 and share = any($2) and fence = $3 order by share for share) shares
     )";
 
+const ROWS: &str = "
+    , given (ns, seq, time, kind, signer, data, bytes) as (
+        select unnest($6), unnest($7), to_timestamp(0) + unnest($8) * interval '1 ms',
+            unnest($9), unnest($10), unnest($11), unnest($12)
+    )";
+
+/// For a table in which another group has booked some of the entries. Only an equal row is a repeat, since a recovery
+/// gives numbers again, so the second insert fails on any other. The order keeps two groups from a deadlock.
+const BOOK_LACKING: &str = "
+    , lacking as (
+        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
+        select given.* from given, held where is_whole order by ns, seq on conflict (ns, seq) do nothing
+    ), differing as (
+        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
+        select given.* from held, given join ENTRIES stored using (ns, seq)
+        where is_whole and (given.time, given.signer, given.data, given.bytes)
+            is distinct from (stored.time, stored.signer, stored.data, stored.bytes)
+    )";
+
 /// `ENTRIES` stands for the table's name.
 const BOOK: &str = "
     , booked as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
-        select unnest($6), unnest($7), to_timestamp(0) + unnest($8) * interval '1 ms',
-            unnest($9), unnest($10), unnest($11), unnest($12)
-        from held where is_whole
-    ), moved as (
+        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes) select given.* from given, held where is_whole
+    )";
+
+const MOVE: &str = "
+    , moved as (
         insert into keelway_places select $1, left(cursor, 64), cursor from held, unnest($13) cursor where is_whole
         on conflict (grp, ns) do update set cursor = excluded.cursor
     )";
@@ -86,8 +105,9 @@ impl Database {
             task.spawn(connection);
             client
         };
-        let (known, last_moved, characters) = Default::default();
-        let mut session = Session { database: self, client, _task: task, known, last_moved, characters };
+        let (known, last_moved, shares_table, characters) = Default::default();
+        let mut session =
+            Session { database: self, client, _task: task, known, last_moved, shares_table, characters };
         session.prepare().await?;
         Ok(session)
     }
@@ -95,8 +115,8 @@ impl Database {
     async fn answer<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T> {
         let answer = tokio::time::timeout(self.timeout, call).await;
         answer.map_err(|_| Passing("no answer came within --timeout".into()))?.map_err(|error| {
-            let (can_pass, why) = (can_pass(&error), format!("{:#}", anyhow!(error)));
-            if can_pass { Passing(why).into() } else { anyhow!("PostgreSQL: {why}") }
+            let (can_pass, error) = (can_pass(&error), anyhow!(error));
+            if can_pass { Passing(format!("{error:#}")).into() } else { error.context("PostgreSQL") }
         })
     }
 }
@@ -122,6 +142,8 @@ pub struct Session<'a> {
     known: HashMap<String, String>,
     /// A namespace of the last batch. A restore that undoes any batch undoes that one.
     last_moved: Option<String>,
+    /// Whether it has met rows that were there already. Until then it needs no right to read them.
+    shares_table: bool,
     /// Whether the database's encoding has each character that has been met. None if it takes all text.
     characters: Option<HashMap<char, bool>>,
 }
@@ -221,8 +243,21 @@ impl Session<'_> {
             (&others, Type::BYTEA_ARRAY),
             (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
         ];
-        let work = BOOK.replace("ENTRIES", &self.database.table);
-        self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await?;
+        loop {
+            let book =
+                if self.shares_table { BOOK_LACKING } else { BOOK }.replace("ENTRIES", &self.database.table);
+            let work = format!("{ROWS}{book}{MOVE}");
+            let Err(error) =
+                self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await
+            else {
+                break;
+            };
+            ensure!(error.downcast_ref().and_then(Error::code) == Some(&SqlState::UNIQUE_VIOLATION), error);
+            if std::mem::replace(&mut self.shares_table, true) {
+                return Err(error
+                    .context("the table has another row for an entry: delete it if a recovery has lost it"));
+            }
+        }
         self.known.extend(cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())));
         self.last_moved = cursors.first().map(|cursor| cursor.ns.to_string());
         Ok(())
