@@ -1,12 +1,10 @@
 # Closing a Python client makes follows of apps and groups raise
 
 Scripts: `python-close-fails-app-follow`
-State: open
+State: fixed
 
-A model that tested the clients found it. When a Python client is closed, a follow ends, and only other reads raise `Closed`.
+A model that tested the clients found it. Follows from `read_app` and `join` raised `Closed` when the client was closed, where a follow from `read` just ends. No entry was lost.
 
-Follows from `read_app` and `join` both raised `Closed` in their threads when the main thread closed the client, in 6 of 6 runs. In the control, follows from `read` ended with no error. No entry is lost.
+Only the plain reader knew whether it follows. Batches now know it too, which costs nothing.
 
-`Turns::next` waits through `Session::ask`, which turns every closing into `Closed` (`sdk/python/src/apps.rs:120`). Only the plain reader asks whether it follows, in `Source::end_with_client`.
-
-`async for` takes the same path. A watch from `closing` was not tried.
+The test is `test_closing_the_client_ends_only_follows_of_apps_quietly` in `sdk/python/tests/test_interrupts.py`.

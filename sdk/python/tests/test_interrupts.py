@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from types import FrameType
 
 import pytest
-from keelway import Client, Reader
+from keelway import Client, Closed, Reader
 
 ENTRIES = 20_000
 
@@ -81,3 +81,13 @@ def test_a_batch_that_is_interrupted_on_its_way_comes_again(
                 next(batches)
         assert f"{room}:1" not in batches.cursor
         assert [entry.seq for batch in batches for entry in batch.entries] == [1]
+
+
+def test_closing_the_client_ends_only_follows_of_apps_quietly(client: Client) -> None:
+    client.create("house")
+    follows = client.read_app("house", follow=True), client.join("books", app="house", follow=True)
+    read = client.read_app("house")
+    client.close()
+    assert [list(follow) for follow in follows] == [[], []]
+    with pytest.raises(Closed):
+        list(read)

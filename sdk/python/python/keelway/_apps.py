@@ -7,13 +7,15 @@ from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
-from ._errors import ReadError
+from ._errors import Closed, ReadError
 from ._native import Entry, Turns
 from ._streams import OnError
 from ._tasks import finish
 
 if TYPE_CHECKING:
     from typing_extensions import Self
+
+    from ._native import _Turn
 
 
 class Claim(NamedTuple):
@@ -40,12 +42,14 @@ class Batch:
 
 class Batches:
     """Batches for `for` or `async for`, by one consumer at a time. In a group, asking for the next batch
-    commits the last, and leaving the loop does not."""
+    commits the last, and leaving the loop does not. A second loop asks, so after a failure join again."""
 
-    def __init__(self, turns: Turns, on_error: OnError, places: OwnPlaces = None) -> None:
+    def __init__(self, turns: Turns, on_error: OnError, follow: bool, places: OwnPlaces = None) -> None:
         self._turns = turns
         self._on_error = on_error or logging.getLogger("keelway").warning
         self._places = places
+        # A follow just stops. A read that has an end fails, so that nobody takes part of it for the whole.
+        self._ends = (Closed,) if follow else ()
 
     @property
     def cursor(self) -> str:
@@ -65,11 +69,23 @@ class Batches:
             raise
         next(self._turns)
 
+    def _turn(self) -> _Turn:
+        try:
+            return self._turns.next().wait()
+        except self._ends:
+            return None
+
+    async def _aturn(self) -> _Turn:
+        try:
+            return await finish(self._turns.next())
+        except self._ends:
+            return None
+
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Batch:
-        while (turn := self._turns.next().wait()) is not None:
+        while (turn := self._turn()) is not None:
             if isinstance(turn, ReadError):
                 self._report(turn)
             elif len(turn) == 3:
@@ -86,7 +102,7 @@ class Batches:
         return self
 
     async def __anext__(self) -> Batch:
-        while (turn := await finish(self._turns.next())) is not None:
+        while (turn := await self._aturn()) is not None:
             if isinstance(turn, ReadError):
                 self._report(turn)
             elif len(turn) == 3:

@@ -381,7 +381,7 @@ class Client(_Operations):
         task = self._connection.read_app(
             self._subject(app), key or self.key, self._places(resume), start, follow
         )
-        return Batches(task.wait(), on_error)
+        return Batches(task.wait(), on_error, follow)
 
     def join(
         self,
@@ -398,7 +398,7 @@ class Client(_Operations):
         """Joins a group of workers, which share an `app` or take turns at one `ns`. The group keeps the
         places, unless `places` gives, for each new claim, the cursors that you have kept."""
         task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
-        return Batches(task.wait(), on_error, places)
+        return Batches(task.wait(), on_error, follow, places)
 
     def close(self) -> None:
         """Ends all reads, and waits for the open writes. If a writer has failed and no call has raised
@@ -480,7 +480,7 @@ class AsyncClient(_Operations):
         task = self._connection.read_app(
             self._subject(app), key or self.key, self._places(resume), start, follow
         )
-        return Batches(await finish(task), on_error)
+        return Batches(await finish(task), on_error, follow)
 
     async def join(
         self,
@@ -496,7 +496,7 @@ class AsyncClient(_Operations):
     ) -> Batches:
         """See `Client.join`."""
         task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
-        return Batches(await finish(task), on_error, places)
+        return Batches(await finish(task), on_error, follow, places)
 
     def close(self) -> None:
         """Ends all reads. The open writes go on, and the process waits for them before it exits."""
