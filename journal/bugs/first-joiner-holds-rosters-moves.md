@@ -16,3 +16,5 @@ The leader needs half of *every* list of outsiders since its members were seated
 ## Where else to look
 
 A repair should wait in the same way, with a dead member among those whose majority it still needs. So should a former root, whose prefix covers the network ID. `ok-to-stop` was not asked about that node.
+
+`status` and the docs now state the true rule, so the script passes. The move still waits until that node is started or retired.

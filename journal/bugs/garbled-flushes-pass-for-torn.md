@@ -1,7 +1,7 @@
 # A node cuts finished flushes as torn, against its own note, and a truthful vouch then loses them
 
 Scripts: `garbled-flushes-pass-for-torn`
-State: open
+State: fixed
 
 A model that tested the operator's tools found it. docs/storage.md promises that a node refuses to start on bad bytes that its note shows were flushed. A saved write is never lost while most disks survive.
 
@@ -10,3 +10,5 @@ Two members save five writes while the third is down. Both are killed, with no r
 `Scanned::check_cut` in crates/store/src/recovery.rs asks whether the cut lies within the note's last flush, `note.from..note.to`. A cut before `note.from` passes if no later frame is left whole. One bad block of 4 KiB holds several small flushes.
 
 From reading, a tail that is zeroed or cut off passes too, even within the last flush, since `cut_bytes` is then 0. `note-proves-rollback-in-vain` has the same root: a disk that is behind its note counts as a mere reboot.
+
+**The fix.** Bad bytes anywhere before the note's end are damage. A tail that is zeroed or cut off looks like a rollback, so it starts as a copy, which takes no vouch. The test is `flushes_that_the_note_shows_never_pass_for_torn`.

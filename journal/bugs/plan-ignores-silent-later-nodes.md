@@ -7,6 +7,8 @@ A model that tested recovery found it. A namespace moved to three nodes that had
 
 The command asked each URL for its node's key, and dropped the URLs that did not answer. A key that `--at` gave was dropped likewise.
 
-A plan that replaces the roster now stops at such a key, and at a silent URL that no backup or node lists. The steward starts the node, or gives the key or URL to `--lost`. Stopping at every silent URL would be wrong: a profile also holds the old addresses of nodes that have moved, and a living roster lists every node itself. The cost is one more flag for a steward whose profile has a stale URL.
+A plan that replaces the roster now stops at such a key, and at a silent `--node` that no backup or node lists. The steward starts the node, or gives the key or URL to `--lost`. A living roster lists every node itself.
+
+The first fix stopped at the profile's silent URLs too. That broke `lost-charter-erases-restored-committee`, which follows the manual with a profile that still has lost nodes. So the plan only lists those for the stewards.
 
 The test is `a_silent_node_that_only_the_steward_knows_must_be_named_lost_too`.

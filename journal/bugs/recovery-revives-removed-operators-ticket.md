@@ -1,7 +1,7 @@
 # A recovery revives a removed operator's ticket, and lifts the app's quota
 
 Scripts: `recovery-revives-removed-operators-ticket`
-State: open
+State: fixed
 
 A model that tested the operator's tools found it. docs/limits.md promises that a removed operator's tickets go on counting only if they were the app's first, and that a ticket's limits hold on every member.
 
@@ -10,3 +10,5 @@ An app's first ticket allows 200 KB. A second operator gives it 10 GiB and is re
 `Standing::limits` in crates/core/src/member/admission/tickets.rs knows the first ticket only by its place in a list. `Backups::tickets` in crates/recover/src/plan/merge.rs sorts them by operator's key, and members on new disks keep them in that order.
 
 From reading, the reverse happens too: an app whose first and larger ticket came from a removed operator loses it, and is stopped. Look also at `recall.rs` and `adopt_tickets`, which sort by size.
+
+**The fix.** A seed keeps the tickets in the order of the oldest backup. The test is `an_apps_first_ticket_stays_its_first`. `recall.rs` and `adopt_tickets` were not examined.

@@ -1,7 +1,7 @@
 # Undoing `--new-disk` leaves a node that takes its own data for a copy
 
 Scripts: `undone-new-disk-is-a-copy`
-State: open
+State: fixed
 
 A model that tested the operator's tools found it. docs/storage.md promises: "To undo `--new-disk`, stop the node and move the contents of that folder back."
 
@@ -10,3 +10,5 @@ One member of three is dead, and another has one bad byte in an idle namespace. 
 `set_aside` in crates/disk/src/lib.rs leaves `origin` behind, and `init_disk` in crates/node/src/process.rs overwrites it with the new journal's mark. The old journal then matches no mark.
 
 A folder that was a copy before it was set aside must stay one. The manual also omits that the new `journal` and `tables` must first be moved away.
+
+**The fix.** The mark is set aside with the data, and so comes back with it. The test is `data_that_was_set_aside_and_moved_back_is_what_it_was`.

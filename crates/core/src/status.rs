@@ -331,8 +331,8 @@ impl Awaited {
                 "cannot end its move until the roster has recorded it: check the roster's committee".into()
             }
             Self::Keepers { among } => format!(
-                "cannot end its move until half of the nodes outside it have stored that: start or retire those that \
-                 have not, such as {}",
+                "cannot end its move until that is stored by half of each set of nodes that has been outside it: start \
+                 or retire those that lack it, such as {}",
                 names(among)
             ),
         }

@@ -21,11 +21,12 @@ use std::time::Duration;
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;
 
-/// What a data folder holds of the node's data.
-const PARTS: [&str; 4] = [migration::OLD_INDEX, migration::RETIRED_INDEX, TABLES, JOURNAL];
+/// What a data folder holds of the node's data, and the mark by which the node tells that from a copy.
+const PARTS: [&str; 5] = [migration::OLD_INDEX, migration::RETIRED_INDEX, TABLES, JOURNAL, "origin"];
 const JOURNAL: &str = "journal";
 const TABLES: &str = "tables";
-const SET_ASIDE: &str = "set-aside-";
+/// Begins the name of each folder that [`set_aside`] makes.
+pub const SET_ASIDE: &str = "set-aside-";
 /// How many files of each stay open.
 const OPEN_SEGMENTS: usize = 64;
 const OPEN_TABLES: usize = 256;

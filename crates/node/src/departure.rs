@@ -214,6 +214,39 @@ mod tests {
     }
 
     #[test]
+    fn so_must_its_archives_and_what_was_set_aside_be() {
+        for folder in ["archive", "set-aside-1"] {
+            let hosts = Hosts::new();
+            hosts.run(&format!("mkdir old/{folder}; echo last copy >old/{folder}/file"));
+            depart(&hosts.at("old")).unwrap();
+            hosts.run(&format!("cp -a old new; echo last >new/{folder}/file"));
+            assert_eq!(hosts.starts("new"), [None, None]);
+            hosts.run(&format!("cp -a old/{folder} new; touch new/{folder}/unlisted"));
+            hosts.arrive("new");
+        }
+    }
+
+    #[test]
+    fn a_founder_whose_journal_is_gone_is_left_for_the_store_to_judge() {
+        let hosts = Hosts::new();
+        hosts.run("rm old/journal/*");
+        assert_eq!(by_own_files(&hosts.at("old"), false, true).unwrap(), Provenance::Copy);
+    }
+
+    #[test]
+    fn data_that_was_set_aside_and_moved_back_is_what_it_was() {
+        let hosts = Hosts::new();
+        hosts.run("cp -a old copy");
+        for (name, provenance) in [("old", Provenance::Original), ("copy", Provenance::Copy)] {
+            keelway_disk::set_aside(&hosts.at(name)).unwrap();
+            hosts.run(&format!("mkdir {name}/journal; echo >{name}/journal/01.segment"));
+            origin::mark(&hosts.at(name)).unwrap();
+            hosts.run(&format!("cd {name}; mv journal unwanted; mv set-aside-1/* ."));
+            assert_eq!(hosts.starts(name)[0], Some(provenance));
+        }
+    }
+
+    #[test]
     fn a_later_departure_arrives_in_the_same_place() {
         let (hosts, copy_in_place) = (Hosts::new(), "cp -a old copy; rm -r old; mv copy old");
         for _ in 0..2 {

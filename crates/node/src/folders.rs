@@ -29,7 +29,7 @@ pub fn prepare_data(data: &Path) -> Result<()> {
 
 /// Tools that copy files do not flush them. What a node acknowledges is no more durable than the files below it.
 pub fn flush_copy(config: &Config) -> Result<()> {
-    for name in crate::inventory::PARTS {
+    for name in crate::inventory::parts(&config.data)? {
         durable::flush_all(&config.data.join(name))?;
     }
     // These may be on a file system that takes no writes, and so no flush.

@@ -9,8 +9,25 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// What a data folder holds of the node's data, in any release.
-pub const PARTS: [&str; 4] = ["journal", "tables", "index", "label"];
+const PARTS: [&str; 4] = ["journal", "tables", "index", "label"];
 const READ_BYTES: usize = 1 << 20;
+
+/// Whether this is among the files that the node only keeps for its operator. They may be last copies.
+fn is_kept(name: &Path) -> bool {
+    name.starts_with("archive") || name.to_string_lossy().starts_with(keelway_disk::SET_ASIDE)
+}
+
+/// The names in `data` that a move must bring along.
+pub fn parts(data: &Path) -> Result<Vec<PathBuf>> {
+    let list = || {
+        fs::read_dir(data)?.map(|entry| Ok(entry?.file_name().into())).collect::<io::Result<Vec<PathBuf>>>()
+    };
+    let kept = list()
+        .with_context(|| format!("cannot read {}", data.display()))?
+        .into_iter()
+        .filter(|name| is_kept(name));
+    Ok(PARTS.iter().map(PathBuf::from).chain(kept).collect())
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Inventory(BTreeMap<PathBuf, u64>);
@@ -19,7 +36,7 @@ impl Inventory {
     /// Reads all the data.
     pub fn of(data: &Path) -> Result<Self> {
         let mut inventory = Self::default();
-        PARTS.iter().try_for_each(|part| inventory.add(data, part.into())).map(|()| inventory)
+        parts(data)?.into_iter().try_for_each(|part| inventory.add(data, part)).map(|()| inventory)
     }
 
     fn add(&mut self, data: &Path, name: PathBuf) -> Result<()> {
@@ -44,6 +61,7 @@ impl Inventory {
             let how = match (self.0.get(name), copy.0.get(name)) {
                 (original, copied) if original == copied => return None,
                 (_, None) => "is missing",
+                (None, _) if is_kept(name) => return None,
                 (None, _) => "is not in the original",
                 _ => "differs",
             };

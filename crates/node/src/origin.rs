@@ -122,10 +122,11 @@ fn journal(data: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
-/// Whether a node has run on this data. `node init` makes the journal's first segment, and each start begins another.
+/// Whether a node may have run on this data. `node init` makes the journal's first segment, and each start begins another.
 pub fn has_run(data: &Path) -> Result<bool> {
     let files = journal(data).with_context(|| format!("cannot read {}", data.display()))?;
-    Ok(files.iter().any(|file| file.file_stem().is_some_and(|name| *name != *Segment(0).to_string())))
+    Ok(files.is_empty()
+        || files.iter().any(|file| file.file_stem().is_some_and(|name| *name != *Segment(0).to_string())))
 }
 
 /// Whether another program may have written these files since a node last ran on them.

@@ -250,7 +250,7 @@ impl Faults {
         world.mend();
         world.isolate(&side);
         for (node, copies) in &self.victims {
-            let restore = self.dice.pick(&[World::restore, World::restore_image]);
+            let restore = self.dice.pick(&[World::restore, World::restore_image, World::roll_back]);
             restore(world, *node, &copies[copies.len() - 1 - self.dice.below(copies.len().min(2))]);
             world.start(*node);
         }
@@ -406,7 +406,7 @@ impl Faults {
                 if self.dice.chance(0.3) {
                     world.cut_power(node);
                 }
-                let restore = self.dice.pick(&[World::restore, World::restore_image]);
+                let restore = self.dice.pick(&[World::restore, World::restore_image, World::roll_back]);
                 restore(world, node, &copies[self.dice.below(copies.len())]);
             }
             Fault::Wipe => world.wipe(node),

@@ -169,18 +169,24 @@ impl World {
 
     /// Kills the node, and puts an old copy in place of its data.
     pub fn restore(&mut self, node: usize, backup: &Backup) {
-        self.restore_image(node, backup);
+        self.roll_back(node, backup);
         self.hosts[node].provenance = Provenance::Copy;
     }
 
     /// The same with a copy of a folder that has departed.
     pub fn restore_departed(&mut self, node: usize, backup: &Backup) {
-        self.restore_image(node, backup);
+        self.roll_back(node, backup);
         self.hosts[node].provenance = Provenance::Arrival;
     }
 
-    /// The same from a block-level image, which leaves no trace.
+    /// The same from a block-level image and with a reboot, which leaves no trace.
     pub fn restore_image(&mut self, node: usize, backup: &Backup) {
+        self.roll_back(node, backup);
+        self.hosts[node].memory.power_loss(0);
+    }
+
+    /// The same with no reboot, so that the host's notes may show it.
+    pub fn roll_back(&mut self, node: usize, backup: &Backup) {
         self.kill(node);
         say!(self, Story, "n{node} is restored from an old copy");
         self.hosts[node].memory.restore(backup);

@@ -77,6 +77,7 @@ pub trait Scene {
             lost_silent: true,
             urls: Vec::new(),
             silent_urls: Vec::new(),
+            awaited_url: None,
             replace: inputs.replace,
             earlier: inputs.earlier,
             only_signed: inputs.only_signed,

@@ -69,14 +69,15 @@ fn journal_missing() -> StoreError {
 
 /// Recovers the disk. `entropy` must be fresh. All that this returns is durable.
 pub fn open(disk: &Disk, entropy: [u8; 16]) -> Result<Opened> {
-    open_with(disk, entropy, |_| entropy)
+    open_with(disk, entropy, |_, _| entropy)
 }
 
-/// As [`open`]. If a new start ID is needed, `next_start` makes it from the last one.
+/// As [`open`]. If a new start ID is needed, `next_start` makes it from the last one, and from whether the
+/// note proves that the journal has lost flushes.
 pub fn open_with(
     disk: &Disk,
     entropy: [u8; 16],
-    next_start: impl FnOnce([u8; 16]) -> [u8; 16],
+    next_start: impl FnOnce([u8; 16], bool) -> [u8; 16],
 ) -> Result<Opened> {
     let disk_id = disk_id(disk)?;
     let (flushed, synced) = (Flushed::read(disk, disk_id)?, Synced::read(disk, disk_id)?);
@@ -87,6 +88,9 @@ pub fn open_with(
 
     let mut records = Vec::new();
     let tail = replay(disk, &state, Pos(0), &mut records)?;
+    // Each opening begins a later segment, so this holds for the note of any opening.
+    let is_rolled_back =
+        flushed.as_ref().is_some_and(|note| note.to > tail.end) && rule("store.notes_prove_rollbacks");
     let flushed = flushed.filter(|note| note.opening == tail.header.opening);
     tail.check_cut(&state, flushed.as_ref())?;
 
@@ -95,7 +99,8 @@ pub fn open_with(
     });
     let is_plain_restart = is_current || !rule("store.new_start_without_note");
     mark(if is_plain_restart { "store.start_kept" } else { "store.start_drawn" });
-    let start = if is_plain_restart { tail.header.start } else { next_start(tail.header.start) };
+    let start =
+        if is_plain_restart { tail.header.start } else { next_start(tail.header.start, is_rolled_back) };
 
     let mut meta = Vec::new();
     scan_meta(disk, |key, value| {
@@ -103,8 +108,9 @@ pub fn open_with(
         Ok(())
     })?;
 
-    // The journal's note must not come to vouch for a disk that it did not vouch for before.
-    if !is_plain_restart {
+    // The journal's note must not come to vouch for a disk that it did not vouch for before. One that is ahead
+    // never will, and is the only proof until the new start is on disk.
+    if !is_plain_restart && !is_rolled_back {
         disk.files.remove_note(&Flushed::name(disk_id))?;
     }
     if rule("store.only_the_last_disk_is_vouched_for") {
@@ -204,7 +210,7 @@ impl Scanned {
         let mut later_frames = (0..cut_bytes).filter_map(|skip| self.frame(self.end.plus(skip)));
         let was_flushed = state.flushed > self.end
             || later_frames.any(|frame| frame.flush_from > self.end.offset())
-            || (cut_bytes > 0 && note.is_some_and(|note| (note.from..note.to).contains(&self.end)));
+            || (cut_bytes > 0 && note.is_some_and(|note| self.end < note.to));
         if was_flushed && rule("store.damage_is_not_cut") {
             return Err(self.end.damaged("a flushed record is missing or fails its checksum"));
         }

@@ -49,9 +49,10 @@ impl Node {
             keelway_store::renounce_start(disk)?;
         }
         let (entropy, mut is_plain_restart) = (random.random(), true);
-        let opened = keelway_store::open_with(disk, entropy, |last| {
+        let opened = keelway_store::open_with(disk, entropy, |last, is_rolled_back| {
             is_plain_restart = false;
-            StartId(last).next(config.provenance, now.wall.0 / 1000, entropy).0
+            let provenance = if is_rolled_back { Provenance::Copy } else { config.provenance };
+            StartId(last).next(provenance, now.wall.0 / 1000, entropy).0
         })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
         let recovered =

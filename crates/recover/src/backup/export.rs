@@ -3,7 +3,8 @@
 use super::Entries;
 use super::gaps::runs;
 use super::read::{BackupError, Copy, Data, Reader};
-use keelway_format::{Entry, Frontier, Hash, NsId, Page, Seq, Subtree, subtrees};
+use keelway_format::{Action, Entry, Frontier, Hash, NsId, Page, Seq, Subtree, subtrees};
+use keelway_log::Log;
 use keelway_log::audit::ExportWriter;
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek};
@@ -28,6 +29,10 @@ pub enum ExportError {
         "it holds no certified head of that namespace, which an export needs: try another member's backup"
     )]
     Uncertified,
+    #[error(
+        "no certificate in it covers that namespace's last trim, which an export needs: back the node up again"
+    )]
+    UncertifiedTrim,
     #[error("the export cannot be written: {0}")]
     Io(#[from] io::Error),
 }
@@ -49,8 +54,13 @@ pub fn export(
     };
     let head = copy.claim.certified(&directory).ok_or(ExportError::Uncertified)?;
     let last = head.item.size;
-    let Survey { trimmed: mut tree, policy, hashes } = Survey::take(&mut reader, &copy, last)?;
+    let Survey { trimmed: mut tree, policy, changes, hashes } = Survey::take(&mut reader, &copy, last)?;
     let first = tree.size().min(last) + 1;
+    let trimmed = policy.iter().filter(|entry| entry.seq < first).cloned();
+    let log = Log::restore(network, ns, Frontier::default(), trimmed.chain(changes));
+    if last < copy.claim.size && log.policy().is_some_and(|policy| !policy.may_start_at(first)) {
+        return Err(ExportError::UncertifiedTrim);
+    }
     let mut export = ExportWriter::new(out, &directory, head, first, &policy)?;
     reader.read(&copy, ExportError::from, |data| {
         let Data::Entries(entries) = data else { return Ok(()) };
@@ -74,6 +84,8 @@ struct Survey {
     trimmed: Frontier,
     /// The trimmed policy entries, and the old uses of invitations.
     policy: Vec<Entry>,
+    /// The other entries that are no data.
+    changes: Vec<Entry>,
     /// The subtrees that lie between some page's end and the head.
     hashes: BTreeMap<Subtree, Option<Hash>>,
 }
@@ -95,6 +107,9 @@ impl Survey {
                         let leaf = entry.leaf();
                         note(Subtree { level: 0, index: tree.size() }, &leaf);
                         tree.push_subtree(0, leaf, note);
+                        if !matches!(entry.write.body.action, Action::Data { .. }) {
+                            survey.changes.push(entry.clone());
+                        }
                         let is_old = entries.old_through >= Some(entry.seq) && entry.write.is_old_use();
                         survey
                             .policy

@@ -234,18 +234,25 @@ impl<R: Read + Seek> Backups<R> {
         Ok((taken, sources))
     }
 
-    /// Each operator's latest ticket for each app.
+    /// Each operator's latest ticket for each app. They keep the order of the oldest backup, since an app's first
+    /// ticket outlasts its operator.
     fn tickets(&self) -> Vec<Ticket> {
-        let mut latest = BTreeMap::<_, Ticket>::new();
-        for ticket in self.readers.iter().flat_map(|reader| &reader.tickets) {
-            let key = (ticket.app, ticket.operator);
-            if latest.get(&key).is_none_or(|held| held.issued < ticket.issued)
-                && ticket.claim(self.network).holds()
-            {
-                latest.insert(key, *ticket);
+        let (mut readers, mut places, mut latest) =
+            (Vec::from_iter(&self.readers), BTreeMap::new(), Vec::<Ticket>::new());
+        readers.sort_by_key(|reader| (reader.origin.time, reader.origin.node));
+        for ticket in readers.iter().flat_map(|reader| &reader.tickets) {
+            let place: Option<usize> = places.get(&(ticket.app, ticket.operator)).copied();
+            match place {
+                Some(at) if latest[at].issued >= ticket.issued => {}
+                _ if !ticket.claim(self.network).holds() => {}
+                Some(at) => latest[at] = *ticket,
+                None => {
+                    places.insert((ticket.app, ticket.operator), latest.len());
+                    latest.push(*ticket);
+                }
             }
         }
-        latest.into_values().collect()
+        latest
     }
 }
 

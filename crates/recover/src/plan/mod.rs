@@ -45,6 +45,8 @@ pub struct Options<'a> {
     pub urls: Vec<(String, String)>,
     /// The URLs that the steward knows nodes by, and at which none has answered.
     pub silent_urls: Vec<String>,
+    /// One that the steward has given for this plan, and that must answer or be named lost.
+    pub awaited_url: Option<String>,
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,
     /// Every decree that a steward has signed for this network, whether or not it was applied.
@@ -65,6 +67,8 @@ pub struct Findings {
     pub unsettled: Vec<Unsettled>,
     /// How many lost committees the decree has no room for. The next plan takes them.
     pub postponed: usize,
+    /// The silent URLs that the lost roster's backups do not list, and that nobody has named lost.
+    pub strangers: BTreeSet<String>,
 }
 
 /// Entries in one member's log that it does not know to be committed. The plan has them only if another member knew.
@@ -131,9 +135,10 @@ pub fn plan(
     // Such a URL may be all that is left of a node that joined after the roster's backups.
     let is_unexplained =
         |url: &&String| is_roster_lost && !options.lost.contains(url) && !inquest.has_tried(url);
-    let strangers = BTreeSet::from_iter(options.silent_urls.iter().filter(is_unexplained));
+    let strangers = BTreeSet::from_iter(options.silent_urls.iter().filter(is_unexplained).cloned());
     let mut unanswered = inquest.name(silent.iter().copied());
-    unanswered.0.extend(strangers.into_iter().map(|url| (PublicKey::default(), url.clone())));
+    let awaited = options.awaited_url.filter(|url| strangers.contains(url));
+    unanswered.0.extend(awaited.map(|url| (PublicKey::default(), url)));
     if !unanswered.0.is_empty() && !options.lost_silent {
         return Err(Error::Silent(unanswered));
     }
@@ -176,7 +181,14 @@ pub fn plan(
     };
     Ok((
         Plan::new(head, writes).expect("it was made by the rules"),
-        Findings { origins, taken, answering_lost: inquest.name(answering_lost), unsettled, postponed },
+        Findings {
+            origins,
+            taken,
+            answering_lost: inquest.name(answering_lost),
+            unsettled,
+            postponed,
+            strangers,
+        },
     ))
 }
 

@@ -229,3 +229,14 @@ fn steady_trims_have_no_id_written_twice() {
     assert!(file.len() < calm.len() && export(&file, history.ns()).unwrap().0 > IDS && counts(&file)[0] == 1);
     assert!(!backup::outlasts(directory().network(), Cursor::new(untrimmed), Cursor::new(file)).unwrap());
 }
+
+#[test]
+fn a_trim_past_the_certified_head_makes_no_false_export() {
+    for (change, floor) in [(Change::Trim { floor: 4 }, 4), (Change::Delete, 8)] {
+        let (history, mut holder) =
+            (History::created("lot").written(5, b"bid").changed(change), Holder::empty());
+        holder.take(&history, 6);
+        holder.trim(history.ns(), floor);
+        assert!(matches!(export(&holder.backup(), history.ns()), Err(ExportError::UncertifiedTrim)));
+    }
+}

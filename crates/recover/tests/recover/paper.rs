@@ -69,6 +69,7 @@ pub struct Holder {
     pub memory: Memory,
     pub disk: Disk,
     pub unapplied: Unapplied,
+    pub tickets: Vec<Ticket>,
     journal: Journal,
     epoch: u64,
 }
@@ -83,6 +84,7 @@ impl Holder {
             memory,
             disk,
             unapplied: Unapplied::default(),
+            tickets: Vec::default(),
             epoch: 0,
         }
     }
@@ -146,7 +148,7 @@ impl Holder {
                 node,
                 time,
                 directory: directory(),
-                tickets: Vec::new(),
+                tickets: self.tickets.clone(),
                 unapplied: self.unapplied.clone(),
             },
             range,
@@ -186,6 +188,7 @@ pub fn options() -> Options<'static> {
         lost_silent: false,
         urls,
         silent_urls,
+        awaited_url: None,
         replace,
         earlier,
         only_signed,

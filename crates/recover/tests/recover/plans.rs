@@ -1,6 +1,6 @@
 use crate::paper::{History, Holder, Nodes, Planned, STEWARD, damaged, options};
 use crate::support::{decree, decreed, directory, key, node_key};
-use keelway_format::{Change, Grants, Prefix, Retention};
+use keelway_format::{Change, Grants, Prefix, Retention, Ticket, Time, encode};
 use keelway_marks::without_rule;
 use keelway_recover::{Error, Options, PassedOver, Plan, Tail, Unsettled, apply};
 use std::io::Cursor;
@@ -127,7 +127,8 @@ fn a_silent_node_must_be_named_lost() {
 fn a_silent_node_that_only_the_steward_knows_must_be_named_lost_too() {
     let (url, node) = ("https://later.example".to_string(), node_key(7).public());
     let plan = |options| Nodes::emptied().plan(options, &[]).map_err(|error| error.to_string());
-    let by_url = || Options { silent_urls: vec![url.clone()], ..options() };
+    let by_url = || Options { silent_urls: vec![url.clone()], awaited_url: Some(url.clone()), ..options() };
+    assert!(plan(Options { awaited_url: None, ..by_url() }).unwrap().findings.strangers.contains(&url));
     assert!(plan(by_url()).err().unwrap().starts_with("no answer from https://later.example:"));
     assert!(plan(Options { lost: vec![url.clone()], ..by_url() }).is_ok());
     assert!(plan(Options { lost_silent: true, ..by_url() }).is_ok());
@@ -136,8 +137,10 @@ fn a_silent_node_that_only_the_steward_knows_must_be_named_lost_too() {
     assert!(plan(by_key()).err().unwrap().starts_with(&format!("no answer from {node}:")));
     assert_eq!(plan(Options { lost_silent: true, ..by_key() }).unwrap().plan.decree().lost, [node]);
 
-    let listed = directory().genesis().nodes[0].url.clone();
-    assert!(plan(Options { silent_urls: vec![listed + "/"], ..options() }).is_ok());
+    let listed = directory().genesis().nodes[0].url.clone() + "/";
+    assert!(
+        plan(Options { silent_urls: vec![listed.clone()], awaited_url: Some(listed), ..options() }).is_ok()
+    );
 }
 
 #[test]
@@ -195,4 +198,18 @@ fn a_plan_that_is_out_of_date_changes_nothing() {
     assert!(apply(Nodes { leader: Some(0), ..Nodes::emptied() }).contains("has a leader again"));
     assert!(apply(with(Some(Holder::of(&[&lot().written(1, b"more")])))).contains("holds what is on n0"));
     assert!(apply(with(None)).starts_with("no answer from n0"));
+}
+
+#[test]
+fn an_apps_first_ticket_stays_its_first() {
+    let ticket = |operator| {
+        Ticket::draft(key(1).public(), Time(1), Time(2)).signed(&key(operator), directory().network())
+    };
+    for order in [[5, 6], [6, 5]] {
+        let mut holder = Holder::of(&[&lot()]);
+        holder.tickets = order.map(ticket).into();
+        let seed = Nodes::emptied().plan(options(), &[holder.backup()]).unwrap().seed;
+        let place = |bytes: Vec<u8>| seed.windows(bytes.len()).position(|found| found == bytes).unwrap();
+        assert!(holder.tickets.iter().map(encode).map(place).is_sorted());
+    }
 }

@@ -32,7 +32,7 @@ fn trap_14_a_restored_disk_makes_no_majority() {
     needs("raft.restart_gate", LOST, || script(World::restore));
     // A copy of files drops its note, so only an image shows what the note must count.
     for rule in ["raft.restart_gate", "store.new_start_without_note", "store.note_counts_flushes"] {
-        needs(rule, LOST, || script(World::restore_image));
+        needs(rule, LOST, || script(World::roll_back));
     }
 }
 
@@ -290,5 +290,20 @@ fn a_node_with_a_new_disk_says_that_its_old_self_leads_no_more() {
         stage.demand("an election that no request prompts", |world| world.leader(child).is_some())?;
         stage.bid(B, "on B and C")?;
         stage.end()
+    });
+}
+
+#[test]
+fn members_whose_notes_prove_a_rollback_give_no_number_twice() {
+    needs("store.notes_prove_rollbacks", "saves nothing", || {
+        let mut stage = Stage::with(keelway_sim::Plan::calm(3, &[&[A, B, C]]))?;
+        let snapshots = [A, B, C].map(|node| (node, stage.hosts[node].memory.backup()));
+        stage.bid(A, "saved")?;
+        stage.restart(C);
+        snapshots.iter().for_each(|(node, snapshot)| stage.roll_back(*node, snapshot));
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        [A, B, C].into_iter().for_each(|node| _ = stage.command(node, keelway_core::Command::Vouch));
+        let outcome = stage.try_bid(A, "again")?;
+        expect(!matches!(outcome, keelway_protocol::Outcome::Saved(_)), "the committee saves nothing")
     });
 }

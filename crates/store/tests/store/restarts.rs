@@ -261,3 +261,24 @@ fn an_older_index_is_made_good_from_the_journal_or_reported() {
     }
     assert!((1..20).contains(&refused));
 }
+
+#[test]
+fn flushes_that_the_note_shows_never_pass_for_torn() {
+    for (filler, is_opened_between) in [(0xff, false), (0, false), (0, true)] {
+        let (memory, disk, mut journal) = started();
+        let from = journal.end();
+        (1..=3).for_each(|byte| _ = flush(&disk, &mut journal, byte).unwrap());
+        let backup = memory.backup();
+        if is_opened_between {
+            open(&disk, [3; 16]).unwrap();
+            memory.restore(&backup);
+        }
+        disk.files
+            .write(from.segment(), from.offset(), &vec![filler; (journal.end().0 - from.0) as usize])
+            .unwrap();
+        match keelway_store::open_with(&disk, [4; 16], |_, is_rolled_back| [is_rolled_back.into(); 16]) {
+            Ok(opened) => assert_eq!((filler, opened.start), (0, [1; 16])),
+            Err(error) => assert!(filler != 0 && matches!(error, StoreError::Damaged(_))),
+        }
+    }
+}

@@ -109,6 +109,7 @@ impl PlanArgs {
             lost_silent: self.lost_silent,
             urls: [self.at, greeted].concat(),
             silent_urls,
+            awaited_url: context.global.node.clone(),
             replace: self.give_up,
             earlier,
             only_signed,
@@ -134,6 +135,11 @@ impl PlanArgs {
                 "Named lost, but answering: {nodes}. The plan gives them no seat, and takes nothing from them."
             ));
         }
+        for url in &findings.strangers {
+            print::note(format_args!(
+                "No node answers at {url}, and no backup lists one there. What only such a node holds is lost."
+            ));
+        }
         if findings.postponed > 0 {
             let count = findings.postponed;
             print::note(format_args!(
@@ -150,7 +156,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost, unsettled, postponed }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled, postponed, strangers }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -169,6 +175,7 @@ fn describe(
     let unsettled = unsettled.iter().map(|Unsettled { node, committee, entries }| {
         json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
     });
+    json["silent_urls"] = json!(strangers);
     json["postponed"] = json!(postponed);
     json["unsettled"] = unsettled.collect();
     json["answering_lost"] =
