@@ -86,7 +86,9 @@ fn a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once
         stage.slow_down(B, C, ms(40));
         let (mut term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
         // The wait counts from the term that elects a leader, since a vote may be split.
+        let last_term = term + 2;
         while !matches!(stage.leader(root()), Some(B | C)) {
+            expect(term < last_term, "at most one vote is split")?;
             let has_risen = |world: &keelway_sim::World, node| {
                 world.replica(node, root()).is_some_and(|one| one.term > term)
             };

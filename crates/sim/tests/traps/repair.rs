@@ -332,6 +332,7 @@ fn trap_32_leaders_that_see_the_same_empty_node_do_not_all_move_to_it() {
         let on_d = committees().filter(|committee| stage.members(*committee).contains(&D)).count();
         let moves: u64 = committees().filter_map(|one| stage.led(one)).map(|led| led.generation / 2).sum();
         expect((3..=5).contains(&on_d), "A and D share their site's seats")?;
+        expect(moves <= 16, "few moves are wasted in any run")?;
         stage.end().map(|()| moves)
     };
     // Four moves would do. Leaders draw lots, so one run in ten takes more than eight.
