@@ -2,6 +2,7 @@
 
 import json
 import sys
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
 from typing import Any
@@ -38,6 +39,7 @@ class Adapter:
         self.writer: keelway.Writer | None = None
         self.pending: list[keelway.Pending | None] = []
         self.readers: dict[str, keelway.Reader] = {}
+        self.watches: dict[str, Iterator[keelway.Closing]] = {}
         self.failed: list[keelway.ReadError] = []
 
     def url(self) -> Json:
@@ -98,6 +100,11 @@ class Adapter:
 
     def policy(self, key: keelway.Key, ns: str) -> Json:
         return {"kinds": [entry.kind for entry in self.client.policy(ns, key=key).entries]}
+
+    def watch(self, key: keelway.Key, ns: str) -> Json:
+        if ns not in self.watches:
+            self.watches[ns] = iter(self.client.closing(ns, key=key))
+        return {"closed": next(self.watches[ns]).closed}
 
     def dated_write(self, key: keelway.Key, ns: str, data: str) -> Json:
         saved = self.client.write(ns, bytes.fromhex(data), key=key)

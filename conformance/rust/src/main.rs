@@ -78,6 +78,7 @@ enum Op {
     },
     Flush,
     Policy,
+    Watch,
     Open {
         start: Option<Value>,
         to: Option<u64>,
@@ -99,6 +100,7 @@ struct Adapter {
     client: Client,
     writer: Option<(Writer, Vec<Pending>)>,
     readers: HashMap<NsId, Reader>,
+    watches: HashMap<NsId, keelway_client::ClosingWatch>,
     batches: Option<apps::Batches>,
 }
 
@@ -110,6 +112,7 @@ async fn main() -> Result<()> {
     let mut adapter = Adapter {
         client: Client::connect_with(options).await?,
         writer: None,
+        watches: HashMap::new(),
         readers: HashMap::new(),
         batches: None,
     };
@@ -186,6 +189,13 @@ impl Adapter {
                 let (_writer, pending) = self.writer.take().context("nothing was appended")?;
                 let all = futures::future::join_all(pending).await;
                 json!({"seqs": all.iter().map(|written| written.saved().ok()).collect::<Vec<_>>()})
+            }
+            Op::Watch => {
+                match self.watches.get_mut(&ns) {
+                    Some(watch) => drop(watch.changed().await?),
+                    None => drop(self.watches.insert(ns, client.closing(ns, key()?.into()).await?)),
+                }
+                json!({"closed": self.watches[&ns].state().closed})
             }
             Op::Policy => {
                 let entries = client.policy(ns, key()?.into()).await?.entries;

@@ -1,52 +1,70 @@
 //! Watching a namespace's closing time, and its close.
 
 use crate::{Client, Reader};
-use futures::TryStreamExt;
-use keelway_format::{Entry, Head, NsId};
-use keelway_log::{ClosingBounds, ClosingState};
-use keelway_protocol::{Access, Read, ReadError};
-use std::time::Duration;
+use keelway_format::{Entry, Era, Head, NsId, Time};
+use keelway_log::{ClosingBounds, ClosingState, Eras, PolicyTrail};
+use keelway_protocol::{Access, Cursor, Lineage, Read, ReadError, Start};
+use std::time::{Duration, UNIX_EPOCH};
+use tokio::time::Instant;
 
-/// The shortest pause between two questions whether the closing time has come.
-const ASK_AFTER_MS: u64 = 20;
+/// The shortest and the longest pause between two questions whether the closing time has come.
+const ASK_AFTER_MS: (u64, u64) = (20, 5_000);
+/// The pause after a question that got no head.
+const RETRY_MS: u64 = 500;
 
 /// What is known of one namespace's close. All of it comes from certified entries and heads.
 #[derive(Debug)]
 pub struct ClosingWatch {
     client: Client,
+    /// It starts after the first head.
     read: Read,
     bounds: ClosingBounds,
     follow: Option<Reader>,
+    /// A time that the log had reached at some moment.
+    reached: (Time, Instant),
+    ask_from: Instant,
 }
 
 impl Client {
     /// When a namespace closes, with the extensions so far, and whether it has.
     pub async fn closing(&self, ns: NsId, access: Access) -> Result<ClosingWatch, ReadError> {
         let policy = self.policy(ns, access.clone()).await?;
-        self.closing_at(&policy.entries, &policy.head.item, access).await
+        self.survey(&policy.entries, policy.head.item, policy.head.certificate.statement.era(), access).await
     }
 
-    /// As [`Client::closing`], as of a head whose policy entries the caller has.
-    pub async fn closing_at(
+    /// As [`Client::closing`], as of a trail's head.
+    pub async fn closing_at(&self, trail: &PolicyTrail, access: Access) -> Result<ClosingWatch, ReadError> {
+        let head = trail.head().filter(|head| head.size > 0).ok_or(ReadError::NotFound)?;
+        self.survey(trail.entries(), head, trail.era(), access).await
+    }
+
+    async fn survey(
         &self,
         policy: &[Entry],
-        head: &Head,
+        head: Head,
+        era: Era,
         access: Access,
     ) -> Result<ClosingWatch, ReadError> {
-        if head.size == 0 {
-            return Err(ReadError::NotFound);
-        }
-        let (mut bounds, read) = (ClosingBounds::new(policy, head), Read { access, ..Read::new(head.ns) });
+        let (mut bounds, began) = (ClosingBounds::new(policy, &head, era), Instant::now());
+        let read = Read { access, ..Read::new(head.ns) };
         if let Some(seq) = bounds.unread() {
-            match async { self.read(read.clone().from(seq).to(seq)).await?.try_next().await }.await {
-                Ok(Some(entry)) => bounds.learn(entry.time),
+            match async { self.read(read.clone().from(seq).to(seq)).await?.next_batch().await.transpose() }
+                .await
+            {
+                Ok(Some(batch)) => {
+                    bounds.learn(batch.entries[0].time, batch.page.head.certificate.statement.era())
+                }
                 Ok(None) | Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => {
-                    bounds.learn_dropped(policy)
+                    let later = self.head(head.ns, read.access.clone()).await?;
+                    bounds.learn_dropped(&later.item, later.certificate.statement.era());
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(ClosingWatch { client: self.clone(), read, bounds, follow: None })
+        let lineage = Lineage::of(&Eras::of(policy), head.size);
+        let cursor = Cursor { ns: head.ns, seq: head.size, root: Some(head.root), era, lineage };
+        let (read, reached) = (read.start(Start::After(cursor)).follow(), (head.time, began));
+        Ok(ClosingWatch { client: self.clone(), read, bounds, follow: None, reached, ask_from: began })
     }
 }
 
@@ -57,31 +75,68 @@ impl ClosingWatch {
 
     /// Follows the namespace until its state changes. None if it had closed already.
     pub async fn changed(&mut self) -> Result<Option<ClosingState>, ReadError> {
-        let Self { client, read, bounds, follow } = self;
-        let before = bounds.state();
+        let before = self.state();
         if before.closed == Some(true) {
-            *follow = None;
+            self.follow = None;
             return Ok(None);
         }
-        let follow = match follow {
-            Some(follow) => follow,
-            None => follow.insert(client.read(read.clone().from(bounds.last_seq() + 1).follow()).await?),
-        };
-        while bounds.state() == before {
-            let wait =
-                bounds.wait_ms().map_or(Duration::MAX, |ms| Duration::from_millis(ms.max(ASK_AFTER_MS)));
-            match tokio::time::timeout(wait, follow.next_batch()).await {
-                Ok(batch) => {
-                    batch.ok_or(ReadError::Stopped)??.entries.iter().for_each(|entry| bounds.see(entry))
+        while self.state() == before {
+            match self.step().await {
+                // A watch that has begun waits through an outage, and for the owners.
+                Err(error @ (ReadError::Timeout(_) | ReadError::Frozen { .. })) => {
+                    if let ReadError::Frozen { era } = error {
+                        self.bounds.see_era(era);
+                    }
+                    self.pause(RETRY_MS);
                 }
-                // No entry marks the close. A later head with no new entry proves it.
-                Err(_) => match client.head(read.ns, read.access.clone()).await {
-                    Ok(head) if head.item.size == bounds.last_seq() => bounds.see_head(&head.item),
-                    Ok(_) | Err(ReadError::Timeout(_)) => {}
-                    Err(error) => return Err(error),
-                },
+                // The policy still has the entry that explains it.
+                Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => {
+                    self.follow = None;
+                    *self = self.client.closing(self.read.ns, self.read.access.clone()).await?;
+                    self.pause(RETRY_MS);
+                }
+                result => result?,
             }
         }
-        Ok(Some(bounds.state()))
+        Ok(Some(self.state()))
     }
+
+    /// Takes in the next entries, or a head if the closing time may have come.
+    async fn step(&mut self) -> Result<(), ReadError> {
+        let left_ms = self.bounds.left_ms(self.reckoned_time().max(local_time())).unwrap_or(u64::MAX);
+        let Some(follow) = &mut self.follow else {
+            tokio::time::sleep_until(self.ask_from).await;
+            self.follow = Some(self.client.read(self.read.clone()).await?);
+            return Ok(());
+        };
+        // It looks at the clocks again now and then, since timers stand still while the machine sleeps.
+        let until = Instant::now() + Duration::from_millis(left_ms.min(ASK_AFTER_MS.1));
+        if let Ok(batch) = tokio::time::timeout_at(until.max(self.ask_from), follow.next_batch()).await {
+            let batch = batch.unwrap_or(Err(ReadError::Stopped)).inspect_err(|_| self.follow = None)?;
+            batch.entries.iter().for_each(|entry| self.bounds.see(entry));
+            self.bounds.see_era(batch.page.head.certificate.statement.era());
+        } else if left_ms <= ASK_AFTER_MS.1 {
+            // No entry marks the close. A later head with no new entry proves it.
+            let head = self.client.head(self.read.ns, self.read.access.clone()).await?;
+            self.bounds.see_head(&head.item, head.certificate.statement.era());
+            self.pause(self.bounds.left_ms(head.item.time).filter(|ms| *ms > 0).unwrap_or(RETRY_MS));
+        }
+        if self.bounds.now() > self.reckoned_time() {
+            self.reached = (self.bounds.now(), Instant::now());
+        }
+        Ok(())
+    }
+
+    fn reckoned_time(&self) -> Time {
+        self.reached.0.plus_ms(self.reached.1.elapsed().as_millis() as u64)
+    }
+
+    fn pause(&mut self, ms: u64) {
+        self.ask_from = Instant::now() + Duration::from_millis(ms.clamp(ASK_AFTER_MS.0, ASK_AFTER_MS.1));
+    }
+}
+
+/// It only says when to ask.
+fn local_time() -> Time {
+    Time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }

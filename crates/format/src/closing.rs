@@ -11,7 +11,7 @@ pub struct Closing {
     pub close_at: Option<Time>,
     pub extend_ms: Option<u64>,
     pub close_by: Option<Time>,
-    /// Whether there has been a `Close`.
+    /// Whether there has been a `Close` or a `Delete`.
     is_ended: bool,
     /// None until an extension is set, and then `Time(0)` until there is data.
     last_data: Option<Time>,
@@ -50,7 +50,7 @@ impl Closing {
     }
 
     pub fn see_change(&mut self, change: &Change) {
-        self.is_ended |= *change == Change::Close;
+        self.is_ended |= matches!(change, Change::Close | Change::Delete);
         for setting in change.settings().iter() {
             match *setting {
                 Setting::CloseAt(time) => self.close_at = time,

@@ -2,8 +2,11 @@
 //!
 //! Policy entries give the settings, and the number of the last data entry. Its time takes one more read. If that
 //! entry has been dropped, the entries around it still bound its time.
+//!
+//! All of it is concluded as of one head. An answer that was given later counts only if it is of the same history.
 
-use keelway_format::{Action, Closing, Entry, Head, Retention, Seq, Time};
+use crate::Policy;
+use keelway_format::{Action, Change, Closing, Entry, Era, Hash, Head, Retention, Seq, Time};
 use serde::{Serialize, Serializer};
 
 /// How far a head's stamp may be behind the time by which a retention has dropped entries.
@@ -11,10 +14,10 @@ const RETENTION_LEAD_MS: u64 = 5_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct ClosingState {
-    /// The closing time, with the extensions so far. None if there is none, or dropped data leaves it unknown.
+    /// The closing time, with the extensions so far. None if there is none, or it is unknown.
     #[serde(serialize_with = "as_text")]
     pub closes_at: Option<Time>,
-    /// None if dropped data leaves it unknown.
+    /// None if dropped data leaves it unknown, or the namespace is frozen and may yet get lost entries back.
     pub closed: Option<bool>,
 }
 
@@ -32,29 +35,52 @@ pub struct ClosingBounds {
     last: Seq,
     /// A time that the log has reached with no later entry.
     now: Time,
+    /// The era in which the log was last resumed, and that of its committee.
+    resumed: Era,
+    era: Era,
+    is_deleted: bool,
+    retention: Retention,
+    /// That of the first head.
+    policy_hash: Hash,
 }
 
 impl ClosingBounds {
-    /// From all the policy entries up to a head.
-    pub fn new(policy_entries: &[Entry], head: &Head) -> Self {
-        let mut bounds = Self::default();
+    /// From all the policy entries up to a head of `era`.
+    pub fn new(policy_entries: &[Entry], head: &Head, era: Era) -> Self {
+        let mut bounds = Self { era, policy_hash: head.policy_hash, ..Self::default() };
         policy_entries.iter().for_each(|entry| bounds.see(entry));
-        bounds.see_head(head);
+        bounds.skip_to(head.size, head.time);
         bounds
     }
 
-    /// Takes in a later entry. Any that come between must be data.
+    /// Takes in a later entry. Any that come between must be data. One that was seen before is passed over.
     pub fn see(&mut self, entry: &Entry) {
+        if entry.seq <= self.last {
+            return;
+        }
         self.skip_to(entry.seq.saturating_sub(1), entry.time);
         self.earliest.see(entry);
         self.latest.see(entry);
         self.unread.take_if(|_| matches!(entry.write.body.action, Action::Data { .. }));
         self.last = entry.seq;
+        self.resumed = self.resumed.max(entry.write.resumed_era().unwrap_or(0));
+        for change in entry.write.body.action.changes() {
+            self.is_deleted |= matches!(change, Change::Delete);
+            self.retention = self.retention.after(change).unwrap_or(self.retention);
+        }
     }
 
-    /// Takes in a head that has no policy entry which was not seen.
-    pub fn see_head(&mut self, head: &Head) {
-        self.skip_to(head.size, head.time);
+    /// Takes in the era that the namespace's committee is in now.
+    pub fn see_era(&mut self, era: Era) {
+        self.era = era;
+    }
+
+    /// Takes in a later head. If it has just the entries that were seen, the log has reached its time without more.
+    pub fn see_head(&mut self, head: &Head, era: Era) {
+        self.see_era(era);
+        if (era, head.size) == (self.resumed, self.last) {
+            self.now = self.now.max(head.time);
+        }
     }
 
     fn skip_to(&mut self, last: Seq, time: Time) {
@@ -66,35 +92,36 @@ impl ClosingBounds {
         self.now = self.now.max(time);
     }
 
-    /// The number of the last entry that it accounts for.
-    pub fn last_seq(&self) -> Seq {
-        self.last
-    }
-
     /// The entry whose time would make it exact, unless it is.
     pub fn unread(&self) -> Option<Seq> {
         self.unread
     }
 
-    /// Takes in the time of [`ClosingBounds::unread`].
-    pub fn learn(&mut self, time: Time) {
-        self.latest.see_data(time);
-        (self.earliest, self.unread) = (self.latest, None);
+    /// Takes in the time of [`ClosingBounds::unread`], as it was read in `era`.
+    pub fn learn(&mut self, time: Time, era: Era) {
+        if era == self.era {
+            self.latest.see_data(time);
+            (self.earliest, self.unread) = (self.latest, None);
+        }
+        self.see_era(era);
     }
 
-    /// Takes in that [`ClosingBounds::unread`] has been dropped. If only its age explains that, it is so old.
-    pub fn learn_dropped(&mut self, policy_entries: &[Entry]) {
-        let changes = policy_entries.iter().flat_map(|entry| entry.write.body.action.changes());
-        let retention =
-            changes.fold(Retention::default(), |so_far, change| so_far.after(change).unwrap_or(so_far));
-        if let Retention { max_age_ms: Some(age_ms), max_bytes: None } = retention
-            && self.unread == Some(self.last)
+    /// Takes in that [`ClosingBounds::unread`] was dropped before the head `later` of `era`. If no change of policy
+    /// can explain that, but only its age, it is so old.
+    pub fn learn_dropped(&mut self, later: &Head, era: Era) {
+        if let Retention { max_age_ms: Some(age_ms), max_bytes: None } = self.retention
+            && (era, later.policy_hash, Some(self.last)) == (self.era, self.policy_hash, self.unread)
         {
-            self.latest.see_data(Time(self.now.0.saturating_sub(age_ms.saturating_sub(RETENTION_LEAD_MS))));
+            let aged = Time(later.time.0.saturating_sub(age_ms.saturating_sub(RETENTION_LEAD_MS)));
+            self.latest.see_data(aged.min(self.now));
         }
+        self.see_head(later, era);
     }
 
     pub fn state(&self) -> ClosingState {
+        if self.resumed < self.era && !self.is_deleted {
+            return ClosingState { closes_at: None, closed: None };
+        }
         let is_closed = self.latest.is_closed(self.now);
         ClosingState {
             closes_at: self.latest.time().filter(|_| self.earliest.time() == self.latest.time()),
@@ -102,8 +129,25 @@ impl ClosingBounds {
         }
     }
 
-    /// How long until it is surely closed, if no entry comes.
-    pub fn wait_ms(&self) -> Option<u64> {
-        self.latest.time().map(|time| time.0.saturating_sub(self.now.0))
+    /// How long after `time` it is surely closed, if no entry comes.
+    pub fn left_ms(&self, time: Time) -> Option<u64> {
+        self.latest.time().map(|closing| closing.0.saturating_sub(time.0))
+    }
+
+    /// The latest time that the log is known to have reached.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+}
+
+impl Policy {
+    /// Whether data that is stamped `time` extends the close less than it would at `latest`.
+    pub fn extends_less(&self, time: Time, latest: Time) -> bool {
+        let after = |time| {
+            let mut closing = self.closing;
+            closing.see_data(time);
+            closing.time()
+        };
+        after(time) < after(latest)
     }
 }

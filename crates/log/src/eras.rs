@@ -55,9 +55,9 @@ impl Policy {
             && rule("numbers-name-their-era")
     }
 
-    /// Whether the namespace waits for its owners, in a committee of `era`.
+    /// Whether the namespace waits for its owners, in a committee of `era`. A deleted one has no later entry to lose.
     pub fn is_frozen(&self, era: Era) -> bool {
-        self.era() < era && rule("recovered-namespaces-freeze")
+        self.era() < era && self.deleted_at().is_none() && rule("recovered-namespaces-freeze")
     }
 
     /// Whether it is frozen, or its owners have resumed it shut and may still be repeating lost changes.

@@ -113,6 +113,11 @@ impl PolicyTrail {
         self.proved.map(|(head, _)| head)
     }
 
+    /// The era of that head.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
     /// That head's policy entries.
     pub fn entries(&self) -> &[Entry] {
         &self.entries[..self.proved.map_or(0, |(_, count)| count)]
@@ -154,7 +159,7 @@ impl PolicyTrail {
             // No data follows a close.
             Some(false)
         } else {
-            ClosingBounds::new(before, &Head { size: seq - 1, time: earliest, ..head }).state().closed
+            ClosingBounds::new(before, &Head { size: seq - 1, time: earliest, ..head }, 0).state().closed
         };
         // A freeze is no entry. It shows in the head's certificate, or in the `Resume` that ended it.
         let era = match this.and_then(|entry| entry.write.resumed_era()) {
@@ -164,12 +169,12 @@ impl PolicyTrail {
         };
         Some(if let Some(at) = policy.deleted_at() {
             MayWrite::Deleted { at }
+        } else if policy.is_frozen(era) {
+            MayWrite::Frozen { era }
         } else if let Some(at) = policy.revoked_at(key) {
             MayWrite::Revoked { at }
         } else if is_closed == Some(true) {
             MayWrite::Closed
-        } else if policy.is_frozen(era) {
-            MayWrite::Frozen { era }
         } else if !invited && !policy.may_write(key, Time(0)) {
             if policy.is_shut() { MayWrite::Shut { era } } else { MayWrite::NotWriter }
         } else if is_soft {

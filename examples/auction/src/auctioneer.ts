@@ -4,7 +4,15 @@
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, type ClosingState, saved, type Settings, WriteError, type Written } from "keelway";
+import {
+  type Client,
+  type ClosingState,
+  ReadError,
+  saved,
+  type Settings,
+  WriteError,
+  type Written,
+} from "keelway";
 import { fold, type Lot, type Price } from "./rules.js";
 
 /** Prices are published no more often than this, however fast bids come. */
@@ -53,26 +61,46 @@ export async function openLot(client: Client, name: string, lot: Lot, inviter: s
 export const hammer = (client: Client, { bids }: Room): Promise<number> =>
   insist(() => client.change(bids, { kind: "close" }, { id: "hammer" }));
 
-async function lastPrice(client: Client, room: Room): Promise<{ price: Price; seq: number }> {
-  let last!: { price: Price; seq: number };
-  for await (const { text, seq } of await client.read(room.prices, { from: "last" })) {
-    last = { price: JSON.parse(text) as Price, seq };
+/** A recovery gives numbers again, so a price says by a cursor which bids it takes in. */
+type Placed = Price & { cursor?: string };
+
+const eraOf = ({ cursor = "" }: Placed): number => parseInt(cursor.split("@")[1] ?? "0");
+
+/** `seq` is the namespace's last number, which may be that of a later change of policy. */
+async function lastPrice(client: Client, room: Room): Promise<{ price: Placed; seq: number }> {
+  const { lastSeq: seq } = await client.head(room.prices);
+  for (let at = seq; at > 0; at--) {
+    for await (const { kind, text } of await client.read(room.prices, { from: at, to: at }))
+      if (kind === "data") return { price: JSON.parse(text) as Placed, seq };
   }
-  return last;
+  throw new Error("the lot has no price: open it first");
 }
 
 const isOvertaken = (error: unknown): boolean =>
-  error instanceof WriteError && ["conflict", "seq_passed"].includes(error.written.reason);
+  error instanceof WriteError &&
+  ["conflict", "seq_passed", "seq_ahead", "other_era"].includes(error.written.reason);
 
 /** Folds bids into prices until the lot is closed, and returns the result. */
 export async function conduct(client: Client, room: Room): Promise<Price> {
+  for (let isAfresh = false; ; isAfresh = true) {
+    try {
+      return await foldBids(client, room, isAfresh);
+    } catch (error) {
+      // A recovery has lost bids that the price takes in, and a fold cannot be undone.
+      if (!(error instanceof ReadError && error.recovery)) throw error;
+    }
+  }
+}
+
+async function foldBids(client: Client, room: Room, isAfresh: boolean): Promise<Price> {
   let last = await lastPrice(client, room);
   let { price } = last;
   if (price.closed) return price;
+  if (isAfresh) price = { lot: price.lot, through: 0, bids: 0, leads: [], closed: false };
 
   let closing: ClosingState | undefined;
   /** A lot is shown as closed only once its last bid is folded in. */
-  const present = (): Price => ({
+  const present = (): Placed => ({
     ...price,
     lot: { ...price.lot, closesAt: closing?.closesAt ?? price.lot.closesAt },
     closed: closing?.closed === true && closing.lastSeq <= price.through,
@@ -82,7 +110,8 @@ export async function conduct(client: Client, room: Room): Promise<Price> {
       await sleep(PUBLISH_EVERY_MS, undefined, { signal: stop.signal });
       const [now, expectSeq] = [present(), last.seq + 1];
       const isNews = now.closed || now.lot.closesAt > last.price.lot.closesAt;
-      if (now.through < last.price.through + (isNews ? 0 : 1)) continue;
+      const lead = eraOf(now) - eraOf(last.price) || now.through - last.price.through;
+      if (lead < (isNews ? 0 : 1)) continue;
       // With `expectSeq`, a second auctioneer cannot publish an older price after a newer.
       const write = () =>
         client.write(room.prices, JSON.stringify(now), { id: `price ${expectSeq}`, expectSeq });
@@ -96,9 +125,13 @@ export async function conduct(client: Client, room: Room): Promise<Price> {
     }
   };
   const stop = new AbortController();
-  const reader = await client.read(room.bids, { from: price.through + 1, follow: true });
+  const reader = await client.read(room.bids, {
+    resume: price.cursor ?? `${room.bids}:${price.through}`,
+    follow: true,
+  });
   const read = async () => {
-    for await (const entry of reader) price = fold(price, entry);
+    for await (const entries of reader.batches())
+      price = { ...entries.reduce(fold, price), cursor: reader.cursor() };
   };
   const watch = async () => {
     for await (const state of client.closing(room.bids)) {

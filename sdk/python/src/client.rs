@@ -259,8 +259,7 @@ impl Connection {
         self.0.ask(|client| async move {
             let failed = |error| subject.error(error, client.trust());
             let trail = client.policy_trail(subject.ns, access.clone()).await.map_err(failed)?;
-            let head = trail.head().expect("the namespace exists");
-            let closing = client.closing_at(trail.entries(), &head, access).await.map_err(failed)?;
+            let closing = client.closing_at(&trail, access).await.map_err(failed)?;
             Ok::<_, Raised>(Policy(trail, closing.state()))
         })
     }

@@ -24,12 +24,14 @@ impl Watch {
 
 #[pymethods]
 impl Watch {
-    /// The state after its next change, or the last one if it has closed.
-    fn changed(&self) -> PyResult<Task> {
+    /// The state once it differs from `told`, so that a wait which is cancelled as it ends loses nothing.
+    fn changed(&self, told: (Option<f64>, Option<bool>)) -> PyResult<Task> {
         let shared = self.0.clone();
         self.1.ask(|client| async move {
             let mut watch = shared.0.lock().await;
-            watch.changed().await.map_err(|error| shared.1.error(error, client.trust()))?;
+            if state(watch.state()) == told {
+                watch.changed().await.map_err(|error| shared.1.error(error, client.trust()))?;
+            }
             Ok::<_, Raised>(state(watch.state()))
         })
     }

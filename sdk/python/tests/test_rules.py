@@ -1,5 +1,7 @@
 """Limits on writers, and the soft close."""
 
+import asyncio
+
 import keelway
 import pytest
 
@@ -26,3 +28,15 @@ def test_a_bid_extends_the_close_and_the_watch_ends_with_it(client: keelway.Clie
     assert next(states) == (now + 7200, False)
     client.close_namespace("room")
     assert [closed for _, closed in states] == [True]
+
+
+def test_a_cancelled_wait_does_not_end_a_watch(client: keelway.Client) -> None:
+    async def watch() -> list[bool | None]:
+        states = aiter(client.closing("room"))
+        await anext(states)
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(anext(states), 0.05)
+        client.close_namespace("room")
+        return [state.closed async for state in states]
+
+    assert asyncio.run(watch()) == [True]

@@ -363,7 +363,12 @@ export class Client {
 
   /** When the namespace closes, then each new time, and last that it has closed. Leave the loop to stop. */
   closing(ns: string, options: AccessOptions = {}): AsyncGenerator<ClosingState, void> {
-    return watchClosing(this, this.id(ns), options);
+    return watchClosing({
+      session: this.session,
+      ns: this.id(ns),
+      access: this.access(options),
+      timeoutMs: this.timeout(options),
+    });
   }
 
   /** The app with this catalog. `create` makes a catalog, as it does any namespace. */

@@ -1,124 +1,135 @@
 /** Watching a namespace's closing time, and its close. */
 
-import type { AccessOptions, Client } from "./client.js";
 import { settledBy } from "./clock.js";
-import { Closing } from "./format/closing.js";
-import type { Entry } from "./format/page.js";
-import type { Settings } from "./format/settings.js";
+import { Bounds, type ClosingState } from "./closing-bounds.js";
+import type { Span } from "./feed.js";
+import { toHex } from "./format/hash.js";
+import type { Entry, OpenPage } from "./format/page.js";
 import { ReadError } from "./outcome.js";
+import { fetchPolicy, lineageOf } from "./policy.js";
+import type { Access } from "./queries.js";
+import { Reader } from "./reader.js";
+import type { Session } from "./session.js";
 
-/** The shortest pause between two questions whether the closing time has come. */
-const ASK_AFTER_MS = 20;
-/** How far a head's stamp may be behind the time by which a retention has dropped entries. */
-const RETENTION_LEAD_MS = 5_000;
+export type { ClosingState };
 
-export interface ClosingState {
-  /** The closing time, with the extensions so far. `null` if there is none, or dropped data leaves it unknown. */
-  closesAt: number | null;
-  /** `null` if dropped data leaves it unknown. */
-  closed: boolean | null;
-  /** The last entry that this takes in. Once the namespace is closed, no later one is data. */
-  lastSeq: number;
+/** The pause between two questions whether the closing time has come. */
+const ASK_AFTER_MS = { least: 20, most: 5_000 };
+/** The pause after a question that got no head. */
+const RETRY_MS = 500;
+
+interface Target {
+  session: Session;
+  ns: string;
+  access: Access;
+  timeoutMs: number;
 }
 
-const dataAt = (time: number) => ({ kind: "data", time, settings: {} }) as const;
+const hasCode = (error: unknown, ...codes: ReadError["code"][]): boolean =>
+  error instanceof ReadError && codes.includes(error.code);
 
-/** For `catch`: gives `undefined` for a read that failed in one of these ways. */
-const excusing =
-  (...codes: ReadError["code"][]) =>
-  (error: unknown): undefined => {
-    if (!(error instanceof ReadError && codes.includes(error.code))) throw error;
-  };
+const ask = ({ session, ns, access, timeoutMs }: Target, from: number, limit: number): Promise<OpenPage> =>
+  session.queries.ask(ns, { kind: "read", from, limit }, access, timeoutMs);
 
-/** The earliest and the latest close that the entries seen so far allow. */
-class Bounds {
-  readonly earliest = new Closing();
-  readonly latest = new Closing();
-  /** The last data entry, if it was skipped. */
-  unread: number | undefined;
-  lastSeq = 0;
-  now = 0;
+class Watch {
+  private follow: { reader: Reader; batches: AsyncGenerator<Entry[], void> } | undefined;
+  private next: Promise<IteratorResult<Entry[], void>> | undefined;
+  /** By `performance.now()`. */
+  private askFrom = 0;
 
-  see(entry: Entry): void {
-    this.skipTo(entry.seq - 1, entry.time);
-    this.earliest.see(entry);
-    this.latest.see(entry);
-    if (entry.kind === "data") this.unread = undefined;
-    this.lastSeq = entry.seq;
-  }
+  private constructor(
+    private readonly target: Target,
+    readonly bounds: Bounds,
+    /** It starts after the first head. */
+    private readonly span: Span,
+    /** How far the log's time is ahead of `performance.now()`, at least. */
+    private aheadMs: number,
+  ) {}
 
-  /** Any entries up to `lastSeq` are data, and none is stamped after `time`. */
-  skipTo(lastSeq: number, time: number): void {
-    if (lastSeq > this.lastSeq) {
-      this.earliest.see(dataAt(this.now));
-      this.latest.see(dataAt(time));
-      this.unread = this.lastSeq = lastSeq;
+  static async survey(target: Target): Promise<Watch> {
+    const { session, ns, access, timeoutMs } = target;
+    const policy = await fetchPolicy(session.queries, ns, access, timeoutMs);
+    const { head, era, size } = policy;
+    if (size === 0) throw new ReadError("no_namespace", ns);
+    const [bounds, aheadMs] = [new Bounds(policy.entries, head, era), head.time - performance.now()];
+    if (bounds.unread !== undefined) {
+      const page = await ask(target, bounds.unread, 1).catch((error: unknown) => {
+        if (!hasCode(error, "trimmed", "deleted")) throw error;
+        return ask(target, 1, 0);
+      });
+      if (page.entries[0]) bounds.learn(page.entries[0].time, page.era);
+      else bounds.learnDropped(page.head, page.era);
     }
-    this.now = Math.max(this.now, time);
+    const from = { seq: size, root: toHex(head.root), era, lineage: lineageOf(policy) };
+    const span = { from, floor: { era, size }, to: Infinity, follow: true, wait: false, timeoutMs };
+    return new Watch(target, bounds, span, aheadMs);
   }
 
-  get state(): ClosingState {
-    const { earliest, latest, now, lastSeq } = this;
-    return {
-      closesAt: earliest.closesAt === latest.closesAt ? latest.closesAt : null,
-      closed: earliest.isClosed(now) && (latest.isClosed(now) || null),
-      lastSeq,
-    };
+  /** Takes in the next entries, or a head if the closing time may have come. */
+  async step(): Promise<void> {
+    const [{ bounds, target }, now] = [this, performance.now()];
+    if (!this.follow) return this.open();
+    // The local clock only says when to ask. It is looked at now and then, since timers stop while the machine sleeps.
+    const leftMs = bounds.leftMs(Math.max(now + this.aheadMs, Date.now()));
+    const until = Math.max(this.askFrom, now + Math.min(leftMs, ASK_AFTER_MS.most));
+    const batch = await settledBy((this.next ??= this.follow.batches.next()), until).catch(
+      (error: unknown) => {
+        this.close();
+        throw error;
+      },
+    );
+    if (batch?.done) throw new ReadError("stopped", target.ns);
+    if (batch) {
+      this.next = undefined;
+      for (const entry of batch.value) bounds.see(entry);
+      bounds.era = target.session.link.directory.era(target.ns);
+    } else if (leftMs <= ASK_AFTER_MS.most) {
+      // No entry marks the close. A later head with no new entry proves it.
+      const { head, era } = await ask(target, 1, 0);
+      bounds.seeHead(head, era);
+      this.pause(bounds.leftMs(head.time) || RETRY_MS);
+    }
+    this.aheadMs = Math.max(this.aheadMs, bounds.now - performance.now());
+  }
+
+  pause(ms: number): void {
+    this.askFrom = performance.now() + Math.min(ASK_AFTER_MS.most, Math.max(ASK_AFTER_MS.least, ms));
+  }
+
+  close(): void {
+    this.follow?.reader.close();
+    this.follow = this.next = undefined;
+  }
+
+  private async open(): Promise<void> {
+    const { session, ns, access } = this.target;
+    await new Promise((resolve) => setTimeout(resolve, Math.max(0, this.askFrom - performance.now())));
+    const reader = await Reader.open(session, new Map([[ns, this.span]]), access, undefined);
+    this.follow = { reader, batches: reader.batches() };
   }
 }
 
-async function survey(client: Client, ns: string, options: AccessOptions): Promise<Bounds> {
-  const [bounds, head] = [new Bounds(), await client.head(ns, options)];
-  const policy = await client.policy(ns, options);
-  for (const entry of policy) bounds.see(entry);
-  bounds.skipTo(head.lastSeq, head.time);
-  const seq = bounds.unread;
-  if (seq === undefined || !policy.some(({ settings }) => settings.extendMs)) return bounds;
-  const read = async () => {
-    for await (const entry of await client.read(ns, { ...options, from: seq, to: seq })) return entry;
-    return undefined;
-  };
-  const entry = await read().catch(excusing("trimmed", "deleted"));
-  const { maxAgeMs, maxBytes } = policy.reduce<Settings>((all, one) => Object.assign(all, one.settings), {});
-  if (entry) {
-    bounds.earliest.see(entry);
-    bounds.latest.see(entry);
-  } else if (maxAgeMs && typeof maxBytes !== "number" && seq === bounds.lastSeq) {
-    // Only its age can have dropped it.
-    bounds.latest.see(dataAt(bounds.now - Math.max(0, maxAgeMs - RETENTION_LEAD_MS)));
-  }
-  return bounds;
-}
-
-export async function* watchClosing(
-  client: Client,
-  ns: string,
-  options: AccessOptions,
-): AsyncGenerator<ClosingState, void> {
-  const bounds = await survey(client, ns, options);
-  let told = bounds.state;
-  yield told;
-  if (told.closed) return;
-  const reader = await client.read(ns, { ...options, from: bounds.lastSeq + 1, follow: true });
-  const batches = reader.batches();
-  let next: ReturnType<typeof batches.next> | undefined;
+export async function* watchClosing(target: Target): AsyncGenerator<ClosingState, void> {
+  let watch = await Watch.survey(target);
+  let told = watch.bounds.state;
   try {
+    yield told;
     while (!told.closed) {
-      const waitMs = Math.max(ASK_AFTER_MS, (bounds.latest.closesAt ?? Infinity) - bounds.now);
-      const batch = await settledBy((next ??= batches.next()), performance.now() + waitMs);
-      if (batch?.done) throw new ReadError("stopped", ns);
-      if (batch) {
-        next = undefined;
-        for (const entry of batch.value) bounds.see(entry);
-      } else {
-        // No entry marks the close. A later head with no new entry proves it.
-        const head = await client.head(ns, options).catch(excusing("timeout", "busy", "unavailable"));
-        if (head?.lastSeq === bounds.lastSeq) bounds.skipTo(head.lastSeq, head.time);
+      try {
+        await watch.step();
+      } catch (error) {
+        // The policy still has the entry that explains a trim. A watch waits through an outage, and for the owners.
+        if (hasCode(error, "trimmed", "deleted")) {
+          watch.close();
+          watch = await Watch.survey(target);
+        } else if (hasCode(error, "frozen")) watch.bounds.era = Infinity;
+        else if (!hasCode(error, "timeout", "busy", "unavailable")) throw error;
+        watch.pause(RETRY_MS);
       }
-      const { state } = bounds;
+      const { state } = watch.bounds;
       if (state.closesAt !== told.closesAt || state.closed !== told.closed) yield (told = state);
     }
   } finally {
-    reader.close();
+    watch.close();
   }
 }

@@ -338,7 +338,7 @@ export class Feed {
       return void (this.place = { ...place, era, lineage: upTo(log, place.seq) });
     // If the entries before the `resume` differ, the namespace was lost whole and created again.
     const kept = shared < at ? Math.min(shared, place.seq) : 0;
-    const root = kept > 0 && kept === size ? toHex(policy.root) : undefined;
+    const root = kept > 0 && kept === size ? toHex(policy.head.root) : undefined;
     const cursor = printPlace(ns, { seq: kept, root, era, lineage: kept > 1 ? log : [] });
     const recovery = { decree: this.queries.link.directory.decree(era)!, kept, cursor };
     throw new ReadError("diverged", ns, { at, recovery });

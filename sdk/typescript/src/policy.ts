@@ -1,8 +1,8 @@
 /** A namespace's policy entries: fetching them all, and what their `resume` entries say. */
 
-import type { Hash } from "./format/codec.js";
 import { eraOf } from "./format/decree.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
+import type { Head } from "./format/types.js";
 import { type Lineage, lineageAfter, ORIGINAL, resumedEra } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import type { Access, Queries } from "./queries.js";
@@ -12,10 +12,10 @@ const POLICY_BYTES = 256 << 20;
 
 export interface Policy {
   entries: Entry[];
-  /** The era, size and root of the head that proves them. The size is 0 if the namespace does not exist. */
+  /** The era and size of the head that proves them. The size is 0 if the namespace does not exist. */
   era: number;
   size: number;
-  root: Hash;
+  head: Head;
 }
 
 /** Each page has its own time-out. Nodes that keep lying get one in all, from the first lie. */
@@ -31,12 +31,12 @@ export async function fetchPolicy(
     for (let bytes = 0; bytes < POLICY_BYTES;) {
       const query = { kind: "policy", from: (entries.at(-1)?.seq ?? 0) + 1 } as const;
       const page = await queries.ask(ns, query, access, timeoutMs);
-      const [era, { size, root }] = [eraOf(page.head.certificate.statement), page.head.item];
-      if (size === 0) return { entries: [], era, size, root };
+      const [era, head, { size }] = [eraOf(page.head.certificate.statement), page.head.item, page.head.item];
+      if (size === 0) return { entries: [], era, size, head };
       entries = entries.concat(policyEntries(page));
       bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
       if (page.more && page.entries.length > 0) continue;
-      if (provesPolicy(entries, page.head.item)) return { entries, era, size, root };
+      if (provesPolicy(entries, page.head.item)) return { entries, era, size, head };
       break;
     }
     queries.link.blame("its policy entries do not match the head");

@@ -54,6 +54,7 @@ const first = JSON.parse((await lines.next()).value as string) as {
   timeout_ms: number;
 };
 const client = await connect({ ...first, timeoutMs: first.timeout_ms });
+const watches = new Map<string, ReturnType<typeof client.closing>>();
 const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
 const pending: Promise<Written>[] = [];
 let writer: Writer | undefined;
@@ -100,6 +101,10 @@ const ops: Record<string, (call: Call) => unknown> = {
     return { seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)) };
   },
   policy: async (call: Call) => ({ kinds: (await client.policy(call.ns, call)).map(({ kind }) => kind) }),
+  async watch({ ns, key }: Call) {
+    if (!watches.has(ns)) watches.set(ns, client.closing(ns, { key }));
+    return { closed: (await watches.get(ns)!.next()).value!.closed };
+  },
   async open(call: Call) {
     const reader = await client.read(call.ns, { ...call, from: call.start });
     readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });

@@ -134,3 +134,28 @@ test("a closing time in seconds is refused", async (t) => {
   assert.throws(() => saved(closing), /refused: .*not seconds/);
   assert.equal(saved(await bus.write(ns, "bid")), 2);
 });
+
+test("a watch asks again at once if its question at the closing time fails", async (t) => {
+  let [isDown, declined] = [false, 0];
+  const { bus, ns } = await behind(t, {
+    request(request, answer) {
+      if (!isDown || request.kind !== "query" || request.query.kind !== "read") return [request];
+      isDown = ++declined < 8;
+      answer({
+        kind: "declined",
+        tag: request.tag,
+        why: { kind: "not_yet", why: { kind: "frozen", era: 1 } },
+      });
+      return [];
+    },
+  });
+  await bus.set(ns, { closeAt: bus.time() + 3_600_000 });
+  const states = bus.closing(ns);
+  await states.next();
+  // By the local clock the hour is over, so only a wait that counts from the last head can take it.
+  const now = Date.now;
+  t.mock.method(Date, "now", () => now() + 3_600_000);
+  isDown = true;
+  assert.deepEqual([(await states.next()).value?.closed, (await states.next()).value?.closed], [null, false]);
+  await states.return();
+});

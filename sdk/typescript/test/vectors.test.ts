@@ -7,6 +7,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
 import { checkCovers, checkHead, Directory, headLeaf, receiptLeaf } from "../src/format/directory.js";
+import { Bounds } from "../src/closing-bounds.js";
 import { Closing } from "../src/format/closing.js";
 import { toHex } from "../src/format/hash.js";
 import { Entry, OpenPage, policyEntries, policyHash, provesPolicy } from "../src/format/page.js";
@@ -382,4 +383,22 @@ test("the receipt's file is proved and made again, and exports' pages open", asy
     }
   }
   assert(checked.receipts > 0 && checked.pages > 0);
+});
+
+test("a close is concluded from one history", () => {
+  type Step = { kind: string; era: number; bytes: string };
+  for (const { name, steps } of vectors<{ cases: { name: string; steps: Step[] }[] }>("closing").cases) {
+    let bounds!: Bounds;
+    for (const { kind, era, bytes, ...expected } of steps) {
+      const page = read(types.PolicyPage, bytes);
+      const [entries, head] = [policyEntries(page), page.head.item];
+      if (kind === "policy") bounds = new Bounds(entries, head, era);
+      else if (kind === "unread") bounds.learn(entries[0]!.time, era);
+      else if (kind === "entry") bounds.see(entries[0]!);
+      else if (kind === "dropped") bounds.learnDropped(head, era);
+      else bounds.seeHead(head, era);
+      const { closesAt, closed } = bounds.state;
+      assert.deepEqual({ unread: bounds.unread ?? null, closes_at: closesAt, closed }, expected, name);
+    }
+  }
 });

@@ -41,8 +41,7 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
 
 /// The close as of a trail's head.
 pub async fn state(context: &Context, trail: &PolicyTrail) -> Result<ClosingState> {
-    let head = trail.head().ok_or(ReadError::NotFound)?;
-    Ok(context.client()?.closing_at(trail.entries(), &head, context.access()?).await?.state())
+    Ok(context.client()?.closing_at(trail, context.access()?).await?.state())
 }
 
 /// `keelway ns closing`.
@@ -54,7 +53,7 @@ pub async fn show(context: &Context, out: &mut Out, ns: NsId, follow: bool) -> R
             (Some(true), _) => "closed".into(),
             (Some(false), Some(time)) => format!("closes at {time}"),
             (Some(false), None) => "open".into(),
-            (None, _) => "not known, since its last data has been dropped".into(),
+            (None, _) => "not known, since it is frozen or its last data has been dropped".into(),
         };
         out.result(&state, text)?;
         out.flush()?;

@@ -308,15 +308,15 @@ impl Story {
         assert_eq!(restored.head(room.time), room.log.head(room.time));
         self.assert_same_policy(&restored);
 
-        let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item);
+        let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item, 0);
         let truth = ClosingState {
             closes_at: room.policy().closing_time(),
-            closed: Some(self.naive.is_closed(room.time)),
+            closed: Some(self.naive.is_closed(room.time) || self.naive.deleted_at().is_some()),
         };
         let ClosingState { closes_at, closed } = bounds.state();
         assert_eq!((closes_at.or(truth.closes_at), closed.or(truth.closed)), (truth.closes_at, truth.closed));
         if let Some(seq) = bounds.unread() {
-            bounds.learn(room.entries[seq as usize - 1].time);
+            bounds.learn(room.entries[seq as usize - 1].time, 0);
         }
         assert_eq!(bounds.state(), truth);
 

@@ -57,14 +57,22 @@ pub async fn get(
 
 /// Reads the last data entry, if the close depends on it.
 async fn closing(api: &Api, policy: &PolicyPage, read: Read) -> Result<ClosingState, ReadError> {
-    let mut bounds = ClosingBounds::new(&policy.entries, &policy.head.item);
+    let mut bounds =
+        ClosingBounds::new(&policy.entries, &policy.head.item, policy.head.certificate.statement.era());
     let Some(seq) = bounds.unread() else { return Ok(bounds.state()) };
-    let mut local = Local::start(api, Command::Read(read.from(seq).to(seq)));
+    let mut local = Local::start(api, Command::Read(read.clone().from(seq).to(seq)));
     loop {
         match local.next_event().await {
-            Event::Entries(_, batch) => batch.entries.iter().for_each(|entry| bounds.learn(entry.time)),
+            Event::Entries(_, batch) => {
+                bounds.learn(batch.entries[0].time, batch.page.head.certificate.statement.era())
+            }
             Event::Ended(_, Ok(()) | Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. })) => {
-                bounds.learn_dropped(&policy.entries);
+                let timeout = read.timeout.expect("every read over HTTP has one");
+                if let Answer::Head(later) =
+                    Local::ask(api, read.ns, read.access, Question::Head, timeout).await?
+                {
+                    bounds.learn_dropped(&later.item, later.certificate.statement.era());
+                }
             }
             Event::Ended(_, Err(error)) => return Err(error),
             _ => continue,

@@ -2,7 +2,7 @@
 
 use crate::pauses::quiet;
 use crate::stage::*;
-use keelway_format::{Change, Prefix, Retention, Seq};
+use keelway_format::{Change, Prefix, Retention, Seq, Setting};
 use keelway_protocol::{Access, Answer, Command, Outcome, Question};
 use keelway_sim::{Failure, ms};
 
@@ -181,5 +181,28 @@ fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_need
         stage.start(B);
         stage.bid(A, "on A and B")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_bid_whose_stamp_may_be_early_does_not_lose_its_extension() {
+    const EXTENDED: &str = "the lot is open for the whole extension";
+    needs("core.extensions_wait_for_clocks", EXTENDED, || {
+        let mut stage = Stage::new()?;
+        let close_at = Some(stage.time().plus_ms(35_000));
+        stage.change(Change::set([Setting::CloseAt(close_at), Setting::Extend(Some(30_000))]))?;
+        stage.run_for(ms(20_000))?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.hosts[B].clock_ms = -HOUR_MS;
+        [A, B].into_iter().for_each(|node| stage.start(node));
+        stage.make_leader(root(), A)?;
+        let first = stage.signed_bid("first", 30_000);
+        stage.plant(A, &first);
+        stage.run_for(ms(2_000))?;
+        stage.start(C);
+        expect(matches!(stage.offer(A, &first)?, Outcome::Saved(_)), "the first bid is saved")?;
+        stage.run_for(ms(20_000))?;
+        let second = stage.signed_bid("second", 30_000);
+        expect(matches!(stage.offer(A, &second)?, Outcome::Saved(_)), EXTENDED)
     });
 }

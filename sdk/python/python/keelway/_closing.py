@@ -7,7 +7,7 @@ from ._tasks import finish
 
 
 class Closing:
-    """When a namespace closes, and whether it has. `closed` is None if dropped data leaves that unknown.
+    """When a namespace closes, and whether it has. `closed` is None if that is unknown.
 
     `for` and `async for` give it now and after each change, and end once the namespace has closed.
     """
@@ -17,13 +17,38 @@ class Closing:
         self.closes_at, self.closed = state
 
     def __iter__(self) -> Iterator["Closing"]:
-        yield self
-        while not self.closed:
-            self.closes_at, self.closed = self._watch.changed().wait()
-            yield self
+        return _States(self, self._watch)
 
-    async def __aiter__(self) -> AsyncIterator["Closing"]:
-        yield self
-        while not self.closed:
-            self.closes_at, self.closed = await finish(self._watch.changed())
-            yield self
+    def __aiter__(self) -> AsyncIterator["Closing"]:
+        return _States(self, self._watch)
+
+
+class _States:
+    """It is no generator, which a cancelled wait would end."""
+
+    def __init__(self, closing: Closing, watch: Watch) -> None:
+        self._closing, self._watch, self._has_begun = closing, watch, False
+
+    def __iter__(self) -> "_States":
+        return self
+
+    def __aiter__(self) -> "_States":
+        return self
+
+    def __next__(self) -> Closing:
+        it = self._closing
+        if self._has_begun:
+            if it.closed:
+                raise StopIteration
+            it.closes_at, it.closed = self._watch.changed((it.closes_at, it.closed)).wait()
+        self._has_begun = True
+        return it
+
+    async def __anext__(self) -> Closing:
+        it = self._closing
+        if self._has_begun:
+            if it.closed:
+                raise StopAsyncIteration
+            it.closes_at, it.closed = await finish(self._watch.changed((it.closes_at, it.closed)))
+        self._has_begun = True
+        return it

@@ -131,7 +131,7 @@ class Turns:
 
 @final
 class Watch:
-    def changed(self) -> Task[tuple[float | None, bool | None]]: ...
+    def changed(self, told: tuple[float | None, bool | None]) -> Task[tuple[float | None, bool | None]]: ...
 
 @final
 class Bell:

@@ -19,7 +19,12 @@ export class Closing {
     }
     Object.assign(this.#settings, entry.settings);
     this.#heedsData ||= Boolean(this.#settings.extendMs);
-    this.#isEnded ||= kind === "close";
+    this.#isEnded ||= kind === "close" || kind === "delete";
+  }
+
+  /** Whether the times of data entries count from here on. */
+  get heedsData(): boolean {
+    return this.#heedsData;
   }
 
   /** The closing time, unless more data extends it. */

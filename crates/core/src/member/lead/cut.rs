@@ -440,8 +440,11 @@ fn permit(
     if !policy.may_read_in(era, question.token.as_ref().map(|token| &token.key)) {
         // Its right may come back with the owners' `Resume`, so a follow should wait for that.
         let may_wait = |token: Token| policy.awaits_owners(era) && policy.revoked_at(&token.key).is_none();
-        let is_frozen = question.token.is_some_and(may_wait);
-        return Err(if is_frozen { Decline::NotYet(NotYet::Frozen { era }) } else { Decline::NotReader });
+        return Err(match (question.token.is_some_and(may_wait), policy.deleted_at()) {
+            (true, None) => Decline::NotYet(NotYet::Frozen { era }),
+            (true, Some(at)) => Decline::Deleted { at },
+            (false, _) => Decline::NotReader,
+        });
     }
     if question.token.is_some_and(|token| stamp.leaves_open(token.expires)) && !policy.may_read(None) {
         mark("core.token_at_a_doubtful_time");

@@ -118,9 +118,15 @@ impl Stamp {
         if fits { Ok(()) } else { Err(Decline::TokenTime { now }) }
     }
 
-    /// Whether a write that is good at the stamp may in truth be too late.
+    /// Whether a write that is good at the stamp may in truth be too late, or have earned a longer extension.
     pub fn may_be_past(&self, action: &Action, policy: Option<&Policy>) -> bool {
+        let is_cut_short = |(policy, latest): (&Policy, Time)| {
+            matches!(action, Action::Data { .. })
+                && policy.extends_less(self.time, latest)
+                && rule("core.extensions_wait_for_clocks")
+        };
         ends(action, policy).any(|end| self.leaves_open(end))
+            || policy.zip(self.doubt()).is_some_and(is_cut_short)
     }
 }
 

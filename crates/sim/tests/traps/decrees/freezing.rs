@@ -160,3 +160,22 @@ fn a_number_from_before_the_recovery_does_not_act_on_the_new_eras_entries() {
         expect(anew == Outcome::Saved(last + 1), "a new trim is saved")
     });
 }
+
+#[test]
+fn a_guest_is_told_that_a_deleted_namespace_is_deleted() {
+    for is_deleted_while_shut in [false, true] {
+        holds(|| {
+            let mut stage = recovered(|stage| {
+                stage.change(Change::Grant { role: Role::Reader, keys: vec![stage.bidder.public()] })?;
+                if is_deleted_while_shut { Ok(()) } else { stage.change(Change::Delete).map(drop) }
+            })?;
+            let (app, user) = (stage.app.clone(), stage.via(G));
+            if is_deleted_while_shut {
+                stage.resume(user, &app, 1, false)?;
+                stage.change(Change::Delete)?;
+            }
+            let read = stage.read(G, Read::new(app.ns).key(&stage.bidder).timeout(ms(10_000)))?;
+            expect(matches!(read, Err(ReadError::Deleted { .. })), "it is told so")
+        });
+    }
+}

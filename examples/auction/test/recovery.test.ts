@@ -1,0 +1,28 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { connect, Key, ReadError, saved } from "keelway";
+import { conduct, hammer, openLot } from "../src/auctioneer.js";
+import { startDevnet } from "../src/devnet.js";
+
+const { options } = await startDevnet(3);
+
+test("an auctioneer passes over a change of policy, and folds afresh if its bids were lost", async (t) => {
+  const client = await connect(options);
+  t.after(() => client.close());
+  const lot = { title: "", description: "", opening: 100, step: 10, closesAt: client.time() + 600_000 };
+  const room = await openLot(client, "recovered", lot, (await Key.generate()).public);
+  const through = saved(await client.write(room.bids, JSON.stringify({ name: "Cat", amount: 200 })));
+  const [leads, cursor] = [[{ name: "Ben", amount: 500, key: "", seq: through }], "of lost bids"];
+  saved(
+    await client.write(room.prices, JSON.stringify({ lot, through, bids: 1, leads, closed: false, cursor })),
+  );
+  saved(await client.set(room.prices, { public: true }));
+  await hammer(client, room);
+
+  const read = client.read.bind(client);
+  const diverged = new ReadError("diverged", room.bids, { recovery: { decree: { era: 1 } } as never });
+  t.mock.method(client, "read", (...[ns, given]: Parameters<typeof read>) =>
+    given?.resume === cursor ? Promise.reject(diverged) : read(ns, given),
+  );
+  assert.equal((await conduct(client, room)).leads[0]?.name, "Cat");
+});
