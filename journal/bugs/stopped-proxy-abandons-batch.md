@@ -1,12 +1,12 @@
-# A stopped proxy leaves a batch half saved, and reports none of it
+# A stopped proxy left a batch half saved, and reported none of it
 
 Scripts: `stopped-proxy-abandons-batch`
-State: open
+State: fixed
 
-A model that tested the clients found it. On SIGINT or SIGTERM, the proxy first reports the outcome of everything that it has sent.
+A model that tested the clients found it. After one SIGTERM, a proxy on a slow link went on sending an ordered batch of 5,000 bids, and then closed the connection. About 2,300 were in the log, under IDs that nobody had been told.
 
-A caller posted an ordered batch of 5,000 bids of 1 kB, to a proxy with an uplink of 2 Mbit/s. After one SIGTERM the proxy went on sending, and then closed the connection with no answer. About 2,300 bids were in the log, under automatic IDs that nobody had been told. It showed in 6 of 6 runs. The control, with no signal, reported all 5,000.
+The proxy gave its calls one time-out, but each write's time-out starts only when it gets room.
 
-The proxy gives its calls one time-out and a second, on the belief that each write has its answer by then (`crates/keelway/src/commands/proxy/mod.rs:151`). An ordered writer starts each write's time-out only when that write gets room, so a batch can take many time-outs. `write_batch` does not look at the stop either. The script accepts a proxy that finishes the batch, and one that sends no more and answers.
+A stopped proxy now sends no more of an ordered batch, and reports the rest with no ID. It also waits for every call that writes, however many steps that has, and cuts off only callers that have stalled. A stop can so take longer than one time-out.
 
-From reading, a write with `receipt=true`, a creation with settings or an app, and a change of several entries can also take more than one time-out.
+The test is `a_stopped_proxy_sends_no_more_of_a_batch_and_answers_for_all_of_it`.

@@ -64,6 +64,31 @@ fn a_stopped_write_and_a_stopped_proxy_answer_for_what_they_sent() {
 }
 
 #[test]
+fn a_stopped_proxy_sends_no_more_of_a_batch_and_answers_for_all_of_it() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create log; seq -f %0700g 10000 | jq -Rn '{writes: [{data: inputs}]}' >batch");
+    let proxy = shell.start("keelway proxy --json 2>said");
+    let served = proxy.next().unwrap();
+    let pids = shell.nodes().iter().map(|node| node["pid"].to_string()).collect::<Vec<_>>().join(" ");
+    shell.ok(&format!("kill -STOP {pids}"));
+    let post = shell.start(&format!(
+        "curl -sv --noproxy '*' -H 'Expect: 100-continue' -H 'Authorization: Bearer {}' -d @batch {}/v1/ns/log/batch 2>trace",
+        text(&served["token"]),
+        text(&served["url"])
+    ));
+    shell.ok("timeout 60 bash -c 'until grep -qs \"100 Continue\" trace; do sleep 0.02; done'");
+    proxy.signal("TERM");
+    shell.ok(&format!(
+        "timeout 60 bash -c 'until grep -qs Stopping said; do sleep 0.02; done'; kill -CONT {pids}"
+    ));
+
+    let outcomes = post.finish().0[0].as_array().unwrap().clone();
+    let sent = outcomes.iter().filter(|outcome| outcome["id"].is_string()).count();
+    assert!(sent < outcomes.len());
+    assert_eq!((outcomes.len(), shell.data("keelway read log").len()), (10_000, sent));
+}
+
+#[test]
 fn a_read_that_a_stopped_proxy_cuts_short_never_looks_whole() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create log");

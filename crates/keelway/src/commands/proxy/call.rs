@@ -45,6 +45,8 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
         body => body.map_err(usage)?,
     };
     drop(room.split(most - body.len()));
+    let may_write = !parts.method.is_safe() && parts.uri.path().starts_with("/v1/ns");
+    let _writing = if may_write { Some(proxy.writing.read().await) } else { None };
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
     answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
 }

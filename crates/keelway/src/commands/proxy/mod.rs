@@ -66,6 +66,8 @@ struct Proxy {
     budget: Arc<Budget>,
     workers: workers::Workers,
     stop: CancellationToken,
+    /// Each call that may write shares this until it has its answer.
+    writing: tokio::sync::RwLock<()>,
 }
 
 #[derive(utoipa::OpenApi)]
@@ -131,6 +133,7 @@ impl Args {
             budget: Arc::default(),
             workers: Default::default(),
             stop: stop.clone(),
+            writing: Default::default(),
         });
         let listener = (tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, self.port)).await)
             .with_context(|| format!("cannot listen on port {}: pick another with --port", self.port))?;
@@ -147,10 +150,12 @@ impl Args {
             .layer(DefaultBodyLimit::disable())
             .layer(middleware::from_fn_with_state(proxy.clone(), call::guard))
             .with_state(proxy.clone());
-        // Each write has its answer within the time-out. Only a caller that has stalled takes longer.
+        // A call of several writes can take many time-outs. Only a caller that has stalled is cut off.
         let overdue = async {
             stop.cancelled().await;
-            tokio::time::sleep(context.global.timeout.saturating_add(LAST_ANSWERS)).await;
+            tokio::time::sleep(context.global.timeout).await;
+            let _no_more = proxy.writing.write().await;
+            tokio::time::sleep(LAST_ANSWERS).await;
         };
         tokio::select! {
             served = axum::serve(listener, routes).with_graceful_shutdown(stop.clone().cancelled_owned()) => served?,

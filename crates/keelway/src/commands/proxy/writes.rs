@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::future::join_all;
-use keelway_client::{Access, Draft, Outcome, Written};
+use keelway_client::{Access, Doubt, Draft, Outcome, Written};
 use keelway_format::{Action, NsId, Refusal, limits};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -84,7 +84,7 @@ struct Item {
 /// Writes many entries, and answers with an outcome for each.
 ///
 /// Without IDs, the log gets the first so many, in order. If any has an ID they may be saved in any order, and those
-/// with IDs are safe to repeat.
+/// with IDs are safe to repeat. An `Idempotency-Key` cannot stand for them.
 #[utoipa::path(post, path = "/v1/ns/{ns}/batch", tag = "entries", params(Ns, As), request_body = Batch,
     responses((status = 200, description = "Each write's outcome.", body = Vec<Report>), Failures))]
 pub async fn write_batch(
@@ -111,8 +111,12 @@ pub async fn write_batch(
     let mut outcomes = Vec::new();
     if ids.iter().all(Option::is_none) {
         let writer = call.client.writer(ns, &call.signer.key);
-        outcomes =
-            join_all(join_all(drafts.into_iter().map(|draft| writer.append(draft.action))).await).await;
+        let mut sent = Vec::new();
+        for draft in drafts.into_iter().take_while(|_| !call.proxy.stop.is_cancelled()) {
+            sent.push(writer.append(draft.action).await);
+        }
+        outcomes = join_all(sent).await;
+        outcomes.resize(ids.len(), Written::bare(Outcome::Unknown(Doubt::Stopped)));
     } else {
         if is_invited {
             outcomes.push(call.client.send(drafts.remove(0)).await);
