@@ -172,7 +172,10 @@ impl Candidate {
             }
             let tip = host.spaces.tip(section.ns).expect("it was awake a moment ago");
             tip.log.set_old_through(self.batch.old_through(section.ns, is_old));
-            let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects);
+            let age = std::time::Duration::from_millis(host.now.wall.0.saturating_sub(section.time.0));
+            let witness =
+                |tip: &Tip, write: &Hashed| host.apps.witness(&tip.log, write, host.now.elapsed, age);
+            let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects, witness);
             tip.log.set_old_through(0);
             if let Err(why) = repeated {
                 return Check::Invalid(why);
@@ -196,6 +199,7 @@ fn repeat<'a>(
     (committee, era): (Prefix, Option<Era>),
     tip: &mut Tip,
     effects: &mut Effects,
+    mut witness: impl FnMut(&Tip, &Hashed),
 ) -> Result<(), &'static str> {
     let Section { ns, time, .. } = *section;
     if is_behind(section, tip) {
@@ -227,6 +231,7 @@ fn repeat<'a>(
         if !growing.tip.allows(write, time, era) && rule("core.followers_repeat_checks") {
             return Err("it accepts a write that the namespace does not");
         }
+        witness(growing.tip, write);
         growing.append(write);
     }
     let len = section.accepted.len as usize - skipped;

@@ -92,7 +92,7 @@ fn a_leaders_clock_that_jumps_neither_ends_nor_stretches_an_extension() {
 }
 
 #[test]
-fn a_key_gets_one_amount_from_each_leader_and_none_from_a_clock() {
+fn a_key_gets_no_further_amount_from_a_new_leader_or_a_clock() {
     needs("core.keys_have_rates", "two bids are saved", || {
         let mut stage = Stage::new()?;
         let rate = Rate { amount: 2, per_ms: 3_600_000 };
@@ -112,7 +112,7 @@ fn a_key_gets_one_amount_from_each_leader_and_none_from_a_clock() {
         expect(saved(&mut stage)? == 0, "a step of the clock gives nothing")?;
         stage.hosts[A].clock_ms = 0;
         stage.make_leader(root(), B)?;
-        expect(saved(&mut stage)? == 2, "a new leader gives one more amount")?;
+        expect(saved(&mut stage)? == 0, "a new leader gives nothing")?;
         stage.make_leader(root(), A)?;
         expect(saved(&mut stage)? == 0, "an earlier leader remembers")?;
         stage.change(Change::set([Setting::WritesPerKey(None)]))?;

@@ -298,6 +298,13 @@ impl Apps {
         Ok(())
     }
 
+    /// Counts against its key's rate a write that another leader has added to `log`, `age` ago.
+    pub fn witness(&mut self, log: &Log, write: &Write, now: Duration, age: Duration) {
+        if let Some(limits) = log.policy().and_then(|policy| policy.limits_on(write)) {
+            self.rates.count(write, limits, now, age);
+        }
+    }
+
     /// What to ask of the voters for the writes that were just judged.
     pub fn take_loan_requests(&mut self, now: Duration) -> Vec<(Member, LoanRequest)> {
         self.borrower.take_requests(now)

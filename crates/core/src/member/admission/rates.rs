@@ -1,7 +1,7 @@
 //! Holds each key to its namespace's [`Limits`].
 //!
-//! Only the leader counts, in memory and by its own steady clock. So a node that begins to lead gives each key a whole
-//! amount again, and no step of a clock gives or takes anything.
+//! The leader counts in memory and by its own steady clock, so no step of a clock gives or takes anything. Followers
+//! count the batches that they check, so that a new leader goes on from there.
 
 use foldhash::HashMap;
 use keelway_format::{Author, NotYet, NsId, Rate, Write};
@@ -14,6 +14,8 @@ use std::time::Duration;
 const TABLES: usize = 256;
 /// A table that would hold more forgets the half of its accounts that would be whole soonest.
 const TABLE_ACCOUNTS: usize = 3584;
+/// Added to the steady clock, so that an account can date from before this process.
+const PAST: Duration = Duration::from_secs(1 << 32);
 
 /// How much of its amounts a key had used at one moment.
 #[derive(Clone, Copy, Default)]
@@ -66,19 +68,8 @@ impl Rates {
         if writes_per_key.or(bytes_per_key).is_none() || !rule("core.keys_have_rates") {
             return Ok(None);
         }
-        let writer = (write.body.ns, write.author());
-        let table =
-            (foldhash::quality::FixedState::with_seed(self.salt).hash_one(writer) % TABLES as u64) as usize;
-        let before = self.tables.get(table).and_then(|table| table.get(&writer));
-        let before = before.filter(|account| account.whole_at > now).copied().unwrap_or_default();
-        let rested_ms = now.saturating_sub(before.at).as_secs_f64() * 1e3;
-        let after = |rate: Option<Rate>, used: f64, cost: u64| {
-            rate.map_or(0.0, |rate| {
-                (used - rested_ms * rate.amount as f64 / rate.per_ms as f64).max(0.0) + cost as f64
-            })
-        };
-        let (writes, bytes) =
-            (after(writes_per_key, before.writes, 1), after(bytes_per_key, before.bytes, len));
+        let charge = self.charge(write, limits, PAST + now);
+        let Account { writes, bytes, .. } = charge.account;
         let wait_ms =
             |rate: Option<Rate>, used: f64| regain_ms(rate, used - rate.map_or(0, |rate| rate.amount) as f64);
         let retry_ms = wait_ms(writes_per_key, writes).max(wait_ms(bytes_per_key, bytes));
@@ -88,10 +79,43 @@ impl Rates {
             let gap_ms = regain_ms(writes_per_key, 1.0).max(regain_ms(bytes_per_key, len as f64));
             return Err(NotYet::OverRate { retry_ms: retry_ms.max(gap_ms.min(100)) });
         }
+        Ok(Some(charge))
+    }
+
+    /// Counts data that another leader admitted `age` ago.
+    pub fn count(&mut self, write: &Write, limits: &Limits, now: Duration, age: Duration) {
+        if limits.writes_per_key.or(limits.bytes_per_key).is_some() {
+            self.pay(self.charge(write, limits, (PAST + now).saturating_sub(age)));
+        }
+    }
+
+    fn charge(
+        &self,
+        write: &Write,
+        &Limits { writes_per_key, bytes_per_key, .. }: &Limits,
+        now: Duration,
+    ) -> Charge {
+        let len = write.payload().map_or(0, |payload| payload.len() as u64);
+        let writer = (write.body.ns, write.author());
+        let table =
+            (foldhash::quality::FixedState::with_seed(self.salt).hash_one(writer) % TABLES as u64) as usize;
+        let before = self.tables.get(table).and_then(|table| table.get(&writer));
+        let before = before.filter(|account| account.whole_at > now).copied().unwrap_or_default();
+        let now = now.max(before.at);
+        let rested_ms = now.saturating_sub(before.at).as_secs_f64() * 1e3;
+        // What was used under an earlier rate counts for at most the whole of this one.
+        let after = |rate: Option<Rate>, used: f64, cost: u64| {
+            rate.map_or(0.0, |rate| {
+                (used.min(rate.amount as f64) - rested_ms * rate.amount as f64 / rate.per_ms as f64).max(0.0)
+                    + cost as f64
+            })
+        };
+        let (writes, bytes) =
+            (after(writes_per_key, before.writes, 1), after(bytes_per_key, before.bytes, len));
         let whole_in =
             Duration::from_millis(regain_ms(writes_per_key, writes).max(regain_ms(bytes_per_key, bytes)));
         let account = Account { writes, bytes, at: now, whole_at: now.saturating_add(whole_in) };
-        Ok(Some(Charge { table, writer, account }))
+        Charge { table, writer, account }
     }
 
     pub fn pay(&mut self, Charge { table, writer, account }: Charge) {
@@ -146,6 +170,14 @@ mod tests {
         assert_eq!(send(rates, limits, 2, 0, 50), Ok(()));
         assert_eq!(send(rates, limits, 1, 0, 200), Ok(()));
         assert_eq!(send(rates, &writes(6, 1000), 1, 0, 200), Ok(()), "a higher limit counts at once");
+    }
+
+    #[test]
+    fn a_key_owes_no_more_than_the_whole_of_a_new_amount() {
+        let rates = &mut Rates::default();
+        (0..9000).for_each(|_| send(rates, &writes(10_000, 86_400_000), 1, 0, 0).unwrap());
+        assert_eq!(send(rates, &writes(1, 1000), 1, 0, 500), Err(NotYet::OverRate { retry_ms: 500 }));
+        assert_eq!(send(rates, &writes(1, 1000), 1, 0, 1000), Ok(()));
     }
 
     #[test]
