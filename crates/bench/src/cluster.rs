@@ -11,7 +11,6 @@ use std::path::Path;
 use std::sync::Arc;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 
 /// The shell's code for a program that Ctrl-C ended.
 const INTERRUPTED: i32 = 130;
@@ -93,8 +92,7 @@ impl Cluster {
     fn clean_up_if_interrupted(&self, keep: bool, runtime: &Handle) -> Result<()> {
         let (_inside, devnet, folder) =
             (runtime.enter(), Arc::downgrade(&self.devnet), self.folder.path().to_owned());
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (mut interrupt, mut terminate) = keelway_node::ending::take_signals()?;
         runtime.spawn(async move {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
             _ = devnet.upgrade().map(|devnet| devnet.stop());

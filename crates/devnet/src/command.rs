@@ -7,7 +7,6 @@ use serde_json::{Value, json};
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::Path;
-use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Debug, clap::Args)]
 #[group(id = "dev")]
@@ -150,8 +149,7 @@ fn start(
         return report(&devnet, json, &ready);
     }
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (mut interrupt, mut terminate) = keelway_node::ending::take_signals()?;
         report(&devnet, json, &ready)?;
         let all_stopped = async {
             while (0..count).any(|at| devnet.pid(at).is_some()) {

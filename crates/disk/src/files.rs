@@ -86,7 +86,10 @@ impl Folder {
 
 fn free_bytes(path: &Path) -> io::Result<u64> {
     let space = retry_on_intr(|| rustix::fs::statvfs(path))?;
-    Ok(space.f_bavail * space.f_frsize)
+    // Each further segment takes an inode, and the index needs a few. A file system with no fixed number reports none.
+    const SPARE_INODES: u64 = 32;
+    let segments = if space.f_files == 0 { u64::MAX } else { space.f_favail.saturating_sub(SPARE_INODES) };
+    Ok((space.f_bavail * space.f_frsize).min(segments.saturating_mul(SEGMENT_BYTES.into())))
 }
 
 impl Open {

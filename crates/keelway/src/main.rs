@@ -42,6 +42,7 @@ fn main() -> ExitCode {
 }
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<Exit> {
+    keelway_node::ending::heed_signals()?;
     match command {
         Command::Node(node) => match node {
             Node::Run(command) => keelway_node::run(command).map(|()| Exit::Done),

@@ -2,13 +2,12 @@
 
 use crate::print;
 use anyhow::Result;
+use keelway_node::ending;
 use rustix::process::{Pid, Signal, kill_process_group};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::low_level::emulate_default_handler;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use tokio::signal::unix::signal;
 use tokio_util::sync::CancellationToken;
 
 /// The last signal, or 0. The handler itself sets it, before any task can run.
@@ -26,7 +25,7 @@ pub fn defer() -> Result<CancellationToken> {
     for number in [SIGINT, SIGTERM] {
         signal_hook::flag::register_usize(number, DEFERRED.clone(), number as usize)?;
     }
-    let (mut interrupt, mut terminate) = (signal(SIGINT.into())?, signal(SIGTERM.into())?);
+    let (mut interrupt, mut terminate) = ending::take_signals()?;
     let stop = CancellationToken::new();
     let stopping = stop.clone();
     tokio::spawn(async move {
@@ -61,7 +60,6 @@ pub fn is_deferred() -> bool {
 /// Ends the process by the signal that was deferred, if any. A shell stops its script only if it sees that.
 pub fn deliver() {
     if is_deferred() {
-        emulate_default_handler(DEFERRED.load(Ordering::SeqCst) as i32)
-            .expect("both signals end a process by default");
+        ending::end_by(DEFERRED.load(Ordering::SeqCst) as i32);
     }
 }

@@ -23,7 +23,7 @@ pub fn abort_on_panic() {
         logs::say(format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("<unnamed>")));
         if !IS_CONTAINED.get() {
             logs::flush();
-            std::process::abort();
+            crate::ending::end_by(libc::SIGABRT);
         }
     }));
 }

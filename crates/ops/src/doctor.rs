@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 /// `statfs`'s numbers for tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 const MIN_FREE_BYTES: u64 = 2 << 30;
+const MIN_FREE_INODES: u64 = 128;
 /// Followers shun a leader whose clock is 5 s ahead.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(2);
 /// How many other nodes' clocks are compared, and how many are tried as a way in.
@@ -83,6 +84,11 @@ fn disk(config: &Config) -> Result<((), String)> {
     let data = config.data.display();
     let space =
         rustix::fs::statvfs(&config.data).with_context(|| format!("cannot open {data}: is it mounted?"))?;
+    ensure!(
+        space.f_files == 0 || space.f_favail >= MIN_FREE_INODES,
+        "{data} has only {} inodes free: delete other programs' files there, or drain the node",
+        space.f_favail
+    );
     room(&config.data, space.f_bavail * space.f_frsize)
 }
 

@@ -12,7 +12,7 @@ pub enum StoreError {
     )]
     Damaged(String),
     #[error(
-        "the disk is full. Enlarge it, or free some space outside the data folder, then start the node again"
+        "the disk is full, or has no inodes or quota left (see `df`, `df -i` and `quota`). Make room outside the data folder, then start the node again"
     )]
     Full,
     #[error(

@@ -57,3 +57,39 @@ fn peers_get_past_a_names_first_address() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/two-addresses.sh");
     Shell::offline().ok(&format!("unshare --map-root-user --net --mount bash '{script}'"));
 }
+
+#[test]
+fn a_disk_that_is_short_of_inodes_counts_as_full_and_the_doctor_says_why() {
+    let shell = Shell::offline();
+    let script = "ip link set lo up; mkdir data; mount -t tmpfs -o size=3g,nr_inodes=32,mode=700 tmpfs data
+        keelway key new acme
+        keelway node init --name a --site a --operator acme --notes notes --peers-advertise 127.0.0.1:7401
+        keelway network found card.toml --stewards acme
+        keelway node doctor --timeout 1s
+        keelway node run &
+        timeout 60 sh -c \"until curl -s 127.0.0.1:7402/metrics | grep ^keelway_disk_free_bytes; do sleep 0.1; done\"
+        kill $!";
+    let said = shell.ok(&format!("unshare --map-root-user --net --mount bash -c '{script}'"));
+    assert!(said.contains("inodes free") && said.ends_with("keelway_disk_free_bytes 0"), "{said}");
+}
+
+#[test]
+fn as_a_containers_first_process_every_command_ends_on_a_signal() {
+    let shell = Shell::with_network(3);
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    shell.ok(&format!(
+        "keelway ns create bids; keelway key new acme; mkfifo lines
+         keelway node init --name a --site a --operator acme --notes notes --peers-advertise 127.0.0.1:1 \
+             --network $(printf %064d 1) --join http://{}",
+        silent.local_addr().unwrap()
+    ));
+    for command in ["proxy", "write bids --lines <>lines", "read bids --follow", "node run"] {
+        let first = shell
+            .start(&format!("bash -c 'echo $$ >pid; exec unshare --map-root-user --pid --fork --kill-child keelway {command} >said'"));
+        shell.ok("timeout 60 bash -c 'until [ -s pid ]; do sleep 0.02; done'");
+        let child = format!("$(xargs </proc/{0}/task/{0}/children)", shell.ok("cat pid; rm pid"));
+        let catches_term = format!("grep -qsE \"^SigCgt:.*[4-7c-f]...$\" /proc/{child}/status");
+        shell.ok(&format!("timeout 60 bash -c 'until {catches_term}; do sleep 0.02; done'; kill {child}"));
+        assert_eq!(first.finish().1, Some(143), "{command}");
+    }
+}
