@@ -49,3 +49,12 @@ def test_a_creator_that_runs_through_a_recovery_copies_the_new_eras_bans(network
         network.cli("app", "revoke", "house", ALICE.public, "--ungranted")
         create("lot")
     assert is_revoked(network, "lot", ALICE.public)
+
+
+def test_no_write_is_called_expired_while_its_log_is_frozen(network: Network) -> None:
+    network.cli("ns", "create", "lot")
+    network.recover(network.back_up("lot"))
+    fate = command(network, "fate", "lot", "--id", f"auto-{1:016x}{1:016x}", "--signer", BOB.public)
+    assert subprocess.call(fate) == 5
+    network.cli("ns", "resume", "lot")
+    assert subprocess.call(fate) == 3

@@ -238,6 +238,13 @@ async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> 
         })
     };
     let gone = match scan().await {
+        // A frozen log may have lost the write, and a later recovery may bring it back.
+        Ok(Ok(never @ Fate::Never(_))) => {
+            let policy = client.policy(ns, access).await?;
+            let is_frozen =
+                keelway_log::Eras::of(&policy.entries).last() < policy.head.certificate.statement.era();
+            return Ok(if is_frozen { Fate::NotSoFar } else { never });
+        }
         Ok(Ok(fate)) => return Ok(fate),
         Ok(Err(trimmed)) => trimmed,
         Err(gone @ (ReadError::Trimmed { .. } | ReadError::Deleted { .. })) => gone.to_string(),
