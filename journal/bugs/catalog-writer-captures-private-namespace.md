@@ -9,4 +9,4 @@ A listing now counts for grants, bans and resumptions only if its signer owns or
 
 Demanding that the namespace name its app would have dropped existing lots from bans. Trusting the catalog's owner would let it capture the namespaces of whoever else runs a grant. Readers still take every listing, since they read only with their own rights.
 
-A listing that a clerk wrote by hand for another key's lot is now skipped with a note. The test is `a_catalogs_writer_draws_no_other_keys_namespace_into_the_app`.
+A listing that a clerk wrote by hand for another key's lot is now skipped with a note. A ban that does not hold there fails, since readers of the app would still get that key's bids. The test is `a_catalogs_writer_draws_no_other_keys_namespace_into_the_app`.

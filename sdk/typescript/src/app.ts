@@ -144,18 +144,28 @@ export class App {
       const ns = listedBy(entry);
       if (ns !== undefined) listings.push({ ns, signer: entry.signer, time: entry.time });
     }
+    const foreign = new Set<string>();
     const apply = (listing: Listing) =>
       this.complete(listing.ns, (lot) => {
         const membership = listing.signer === me ? "full" : lot.membership(this.catalog, listing);
         if (membership === "full") return rights.missing(lot, me, asked);
         if (membership === "bans_only" && !asked.roles)
           return rights.missing(lot, me, asked).filter(({ kind }) => kind === "revoke");
-        console.warn(`skipped ${listing.ns}, as none of its owners or admins listed it`);
+        foreign.add(listing.ns);
         return [];
       });
     for (const result of await Promise.allSettled(listings.map((listing) => inTurn(apply, listing))))
       if (result.status === "rejected" && (result.reason as ReadError).code !== "no_namespace")
         throw result.reason;
+    // Readers of the app still read these, so a ban has failed unless another listing brought it there.
+    for (const ns of foreign) {
+      const { revoked } = await this.history(ns);
+      const holds = (key: string) =>
+        revoked.of(key).some(({ trusted }) => !asked.grantsFall || trusted === 0);
+      if (!asked.roles && [...asked.keys].every(holds)) continue;
+      console.warn(`skipped a listing of ${ns}, which none of its owners or admins made`);
+      if (!asked.roles) saved({ outcome: "not_yet", reason: "not_entitled" });
+    }
     return trimmed;
   }
 

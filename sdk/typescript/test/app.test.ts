@@ -39,6 +39,7 @@ test("neither a role nor an invitation reaches what is no lot of the app", async
   for (const ns of [vault, "ab".repeat(32)])
     saved(await bus.write(app.catalog, JSON.stringify({ ns }), { key: seller }));
   await app.grant(seller!.public, { role: "inviter" });
+  await assert.rejects(app.revoke((await Key.generate()).public), { name: "WriteError" });
   assert.equal((await bus.head(vault)).lastSeq, 1);
   const invitation = await app.invite(guest!.public, { expires: bus.time() + 600_000 });
   assert.equal((await bus.write(sale, "{}", { key: guest, invitation })).outcome, "not_yet");

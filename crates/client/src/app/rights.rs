@@ -39,6 +39,12 @@ impl AppChange {
         self.keys.iter().flat_map(|key| self.roles.iter().flatten().map(move |role| (key, *role)))
     }
 
+    /// Whether this is a ban that a namespace has.
+    pub(super) fn holds_in(&self, lot: &History) -> bool {
+        let holds = |key| lot.revocations(key).any(|one| !self.grants_fall || one.trusted == 0);
+        self.is_revocation() && self.keys.iter().all(holds)
+    }
+
     /// The last entry that made this change in a namespace. A grant has none if all its keys are revoked there.
     pub(super) fn made_at(&self, lot: &History) -> Option<Seq> {
         let granted = self.granted().filter(|(key, _)| !lot.revoked.contains_key(key));

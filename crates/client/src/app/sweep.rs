@@ -36,6 +36,7 @@ pub enum Skip {
     Deleted,
     #[error("it does not exist, or a recovery lost it whole: `keelway ns create` makes it anew")]
     Absent,
+    /// Readers of the app still read it, so a ban that it lacks has failed.
     #[error("none of its owners or admins listed it")]
     Foreign,
     #[error("it has revoked the keys")]
@@ -101,18 +102,28 @@ impl App {
             .try_collect()
             .await
             .map_err(unread)?;
-        let results = futures::stream::iter(listings).map(|listing| async move {
-            match sweep.apply(&listing).await? {
-                Swept::Written(written) => drop(saved(listing.ns, *written)?),
-                Swept::Skipped(why @ Skip::Foreign) => tracing::warn!("skipped {}, as {why}", listing.ns),
-                Swept::Skipped(_) | Swept::Settled => {}
+        let apply = |listing: Listing| async move { (sweep.apply(&listing).await, listing) };
+        let mut results = futures::stream::iter(listings).map(apply).buffer_unordered(IN_FLIGHT);
+        let check = |swept: Result<Swept, AppError>, listing: &Listing| match swept? {
+            Swept::Written(written) => saved(listing.ns, *written).map(drop),
+            Swept::Skipped(Skip::Foreign) if change.is_revocation() => {
+                Err(AppError::Write(listing.ns, Written::bare(Outcome::NotYet(NotYet::NotEntitled)).into()))
             }
-            Ok(trimmed)
-        });
-        results
-            .buffer_unordered(IN_FLIGHT)
-            .fold(Ok(trimmed), |first, next| future::ready(first.and(next)))
-            .await
+            Swept::Skipped(_) | Swept::Settled => Ok(()),
+        };
+        let (mut first, mut foreign) = (Ok(()), Vec::new());
+        while let Some((swept, listing)) = results.next().await {
+            match swept {
+                Ok(Swept::Skipped(Skip::Foreign)) if change.is_revocation() => foreign.push(listing),
+                Ok(Swept::Skipped(why @ Skip::Foreign)) => tracing::warn!("skipped {}, as {why}", listing.ns),
+                swept => first = first.and(check(swept, &listing)),
+            }
+        }
+        // Another listing of the same namespace may have brought it the ban since.
+        for listing in foreign {
+            first = first.and(check(sweep.apply(&listing).await, &listing));
+        }
+        first.map(|()| trimmed)
     }
 
     /// Whether the key is one of the catalog's owners.
@@ -255,7 +266,11 @@ impl Sweep<'_> {
             return nothing(Swept::Skipped(Skip::Deleted));
         }
         if membership == Membership::None || (membership == Membership::BansOnly && !asked.is_revocation()) {
-            return nothing(Swept::Skipped(Skip::Foreign));
+            return nothing(if asked.holds_in(&lot) {
+                Swept::Settled
+            } else {
+                Swept::Skipped(Skip::Foreign)
+            });
         }
         let mut changes = if listing.is_some() {
             rights.missing(&lot, &me, asked)

@@ -6,10 +6,10 @@ use super::rights::{Granting, Revoking};
 use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out};
+use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{AppChange, AppError, Outcome, Read, Start, Swept};
+use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Skip, Start, Swept, Written};
 use keelway_format::{Grants, NotYet, NsId, PublicKey, Seq};
 
 /// One policy may be tens of megabytes.
@@ -136,17 +136,32 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     }
     if change.is_revocation() || !is_refused {
         let swept = &app.sweep(change).await.map_err(unread)?;
+        let apply = |listing: Listing| async move {
+            (Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name), listing)
+        };
         let results = sweep::in_order(
             listings(context, kept(catalog)).await?,
             sweep::IN_FLIGHT,
             |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
-            |listing| async move {
-                let listing = listing?;
-                anyhow::Ok(Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name))
-            },
+            |listing| async move { anyhow::Ok(apply(listing?).await) },
         );
-        let mut results = std::pin::pin!(results);
-        while let Some(said) = results.try_next().await? {
+        let (mut results, mut foreign) = (std::pin::pin!(results), Vec::new());
+        while let Some((said, listing)) = results.try_next().await? {
+            match said {
+                Said::Skipped(_, Skip::Foreign) if change.is_revocation() => foreign.push(listing),
+                said => tally.say(out, said)?,
+            }
+        }
+        // Another listing of the same namespace may have brought it the ban since.
+        for listing in foreign {
+            let (mut said, listing) = apply(listing).await;
+            if let Said::Skipped(name, why @ Skip::Foreign) = &said {
+                let unsent = Written::bare(Outcome::NotYet(NotYet::NotEntitled));
+                let mut report = Report::new(&unsent, None, None).about(listing.ns, name);
+                report.message =
+                    Some(format!("{why}: if {} is the app's, repeat its `ns create --app`", listing.ns));
+                said = Said::Result(report.into());
+            }
             tally.say(out, said)?;
         }
         out.flush()?;

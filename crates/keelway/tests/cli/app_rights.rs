@@ -38,6 +38,18 @@ fn a_catalogs_writer_draws_no_other_keys_namespace_into_the_app() {
 }
 
 #[test]
+fn a_ban_fails_while_it_does_not_hold_in_a_namespace_that_a_stranger_listed() {
+    let shell = house("clerk cheat");
+    let vase = shell.ok("keelway ns create vase --open");
+    shell.ok(&format!(r#"keelway grant house clerk; keelway write house '{{"ns":"{vase}"}}' --key clerk"#));
+    let ban = "keelway app revoke house cheat --ungranted";
+    assert!(shell.exits(5, ban).stderr.contains("none of its owners"));
+    assert!(writes(&shell, "vase", "cheat"));
+    shell.ok(&format!("keelway ns create vase --app house; {ban}; keelway app revoke house clerk"));
+    assert!(!writes(&shell, "vase", "cheat") && !writes(&shell, "vase", "clerk"));
+}
+
+#[test]
 fn a_catalogs_inviter_or_admin_bans_nobody_that_it_does_not_outrank() {
     let shell = house("clerk manager boss bob cheat desk");
     shell.ok("keelway app grant house boss --role admin; keelway app grant house bob cheat");
