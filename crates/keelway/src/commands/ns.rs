@@ -268,7 +268,7 @@ async fn set(
     let list = settings.list(&context.home, now)?;
     ensure!(!list.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
     let send =
-        async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, waits }.set(changes).await;
+        async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, waits }.send(changes).await;
     delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
 }
 

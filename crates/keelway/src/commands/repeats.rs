@@ -4,10 +4,14 @@
 //! earlier spelt most settings in other ways.
 
 use super::closing::{self, Waits};
+use super::revocable;
 use crate::{context::Context, print};
 use anyhow::Result;
 use keelway_client::{App, AppError, Changes, Outcome, ReadError, Written};
-use keelway_format::{Action, Change, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Setting};
+use keelway_format::{
+    Action, Author, Change, Entry, NotYet, NsId, PublicKey, Refusal, Role, SecretKey, Seq, Setting, Time,
+    WriteId,
+};
 use keelway_log::Policy;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -27,22 +31,49 @@ pub enum Created {
 }
 
 impl Asked<'_> {
-    /// Sends the one change of an `ns set`. If its ID belongs to an entry that the same flags made, that is the answer.
-    pub async fn set(&self, changes: Changes) -> Result<Written> {
+    /// Sends an `ns set` or a grant. If its ID belongs to entries that the same flags made, that is the answer.
+    pub async fn send(&self, changes: Changes) -> Result<Written> {
         let client = self.context.client()?;
         let written = client.change_all(self.ns, self.key, &changes).await;
-        let Outcome::Refused(Refusal::Conflict { at }) = written.outcome else { return Ok(written) };
-        let (entries, asked) = (self.policy().await?, changes.list()[0].settings());
-        let earlier = entries.iter().find(|entry| entry.seq == at).and_then(|entry| {
-            let change = change_of(entry)?;
-            // Only an old change of a whole retention or placement holds fields that were not asked for.
-            let sets_more = matches!(change, Change::Set(all) if all.len() > asked.len());
-            (!sets_more && asked.iter().all(|setting| self.is_in(entry, setting))).then_some(change)
-        });
-        let Some(earlier) = earlier else { return Ok(written) };
-        print::note(format_args!("An earlier run saved this as entry {at}: {earlier}"));
-        let again = Changes::new(vec![earlier.clone()]).named(changes.id().map(Into::into));
-        Ok(client.change_all(self.ns, self.key, &again).await)
+        let (Outcome::Refused(Refusal::Conflict { at }), Some(id)) = (written.outcome, changes.id()) else {
+            return Ok(written);
+        };
+        let entries = match self.policy().await {
+            Err(error) if revocable::is_hopeless(&error) => return Ok(written),
+            entries => entries?,
+        };
+        let named = |name: String| {
+            let key = WriteId::from_text(&name, Time(0)).key(Author::Key(self.key.public()));
+            entries.iter().find(|Entry { write, .. }| write.body.id.key(write.author()) == key)
+        };
+        let parts = (1..).map_while(|part| named(format!("{}/{part}", WriteId::from_text(id, Time(0)))));
+        let Some(last) = named(id.into()) else { return Ok(written) };
+        let parts = Vec::from_iter(parts.chain([last]));
+        let earlier = Option::from_iter(parts.iter().map(|entry| change_of(entry).cloned()));
+        let Some(earlier) = earlier.filter(|_| self.is_spelt_by(changes.list(), &parts)) else {
+            return Ok(written);
+        };
+        print::note(format_args!("An earlier run saved this, up to entry {at}."));
+        Ok(client.change_all(self.ns, self.key, &Changes::new(earlier).named(Some(id.into()))).await)
+    }
+
+    fn is_spelt_by(&self, asked: &[Change], parts: &[&Entry]) -> bool {
+        fn grants<'a>(all: impl Iterator<Item = &'a Change>) -> BTreeSet<(&'a PublicKey, &'a Role)> {
+            all.flat_map(|one| {
+                one.granted_keys().iter().flat_map(|key| one.roles().iter().map(move |role| (key, role)))
+            })
+            .collect()
+        }
+        let settings = asked[0].settings();
+        // Only an old change of a whole retention or placement holds fields that were not asked for.
+        let is_asked = |entry: &&Entry| match change_of(entry) {
+            Some(Change::Set(all)) => all.len() == settings.len(),
+            Some(change) if !change.roles().is_empty() => true,
+            _ => settings.iter().any(|setting| self.is_in(entry, setting)),
+        };
+        parts.iter().all(is_asked)
+            && settings.iter().all(|setting| parts.iter().any(|entry| self.is_in(entry, setting)))
+            && grants(asked.iter()) == grants(parts.iter().filter_map(|entry| change_of(entry)))
     }
 
     /// All of a creation that follows entry 1. Gives the first step that is not saved, with what it leaves undone, or

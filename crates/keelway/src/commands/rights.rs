@@ -1,6 +1,7 @@
 //! `keelway grant`, `revoke`, `invite` and `token`.
 
 use super::change::Delivery;
+use super::repeats::Asked;
 use super::revocable::{self, Ungranted};
 use crate::context::{Context, Signer};
 use crate::values::{self, RoleName, When};
@@ -43,7 +44,10 @@ impl Granting {
 impl Grant {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
-        self.delivery.send(context, out, ns, self.what.changes(&keys)).await
+        let send = async |key: &_, changes| {
+            Asked { context, ns, key, waits: Default::default() }.send(changes).await
+        };
+        self.delivery.send_by(context, out, ns, self.what.changes(&keys), send).await
     }
 }
 

@@ -4,7 +4,9 @@ use crate::relay::relayed;
 use crate::shell::{Shell, text};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Action, Body, Change, Decline, NotYet, Retention, SecretKey, Time, WriteId, encode};
+use keelway_format::{
+    Action, Body, Change, Decline, NotYet, Retention, Role, SecretKey, Time, WriteId, encode,
+};
 
 #[test]
 fn a_closing_time_given_as_a_wait_is_safe_to_repeat() {
@@ -133,11 +135,15 @@ fn each_command_takes_one_entry() {
 
 /// Sends one of a creation's settings as 0.4.0 does, and returns the outcome.
 fn create_as_0_4_0(shell: &Shell, ns: &str, change: Change) -> String {
+    send_named(shell, ns, &format!("create/{}", Action::change(change.clone()).kind()), change)
+}
+
+fn send_named(shell: &Shell, ns: &str, name: &str, change: Change) -> String {
     let seed = hex::decode(shell.ok("cat home/keys/dev.key")).unwrap();
     let owner = SecretKey::from_seed(seed.try_into().unwrap());
     let now = u64::try_from(jiff::Timestamp::now().as_millisecond()).unwrap();
     let (url, action) = (text(&shell.nodes()[0]["url"]), Action::change(change));
-    let id = WriteId::from_text(&format!("create/{}", action.kind()), Time(now + 86_400_000));
+    let id = WriteId::from_text(name, Time(now + 86_400_000));
     std::fs::write(shell.path("write"), encode(&Body::new(ns.parse().unwrap(), id, action).sign(&owner)))
         .unwrap();
     shell.ok(&format!(
@@ -156,6 +162,23 @@ fn a_creation_that_0_4_0_repeats_undoes_no_later_change() {
         assert_eq!(create_as_0_4_0(&shell, &ns, change), "not_yet");
     }
     assert_eq!(shell.json(0, "keelway ns policy lot")["last_seq"], 3);
+}
+
+#[test]
+fn a_command_that_0_4_0_saved_as_several_entries_is_saved_when_it_is_repeated() {
+    let shell = Shell::with_network(3);
+    let (ns, bob) = (shell.ok("keelway ns create lot"), SecretKey::from_seed([7; 32]).public());
+    let grants = [Role::Writer, Role::Reader].map(|role| Change::grant([role], vec![bob]));
+    for (id, [first, last]) in [("a", [AN_HOUR, Change::SetPublic(true)]), ("b", grants)] {
+        send_named(&shell, &ns, &format!("{}/1", WriteId::from_text(id, Time(0))), first);
+        send_named(&shell, &ns, id, last);
+    }
+    assert_eq!(shell.json(0, "keelway ns set lot --public --max-age 1h --id a")["seq"], 3);
+    assert_eq!(shell.json(0, &format!("keelway grant lot {bob} --role writer,reader --id b"))["seq"], 5);
+    shell.exits(3, "keelway ns set lot --public --max-age 2h --id a");
+    shell.exits(3, "keelway ns set lot --max-age 1h --id a");
+    shell.exits(3, &format!("keelway grant lot {bob} --role inviter,reader --id b"));
+    assert_eq!(shell.json(0, "keelway ns policy lot")["last_seq"], 5);
 }
 
 #[test]
