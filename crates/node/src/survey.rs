@@ -497,7 +497,8 @@ fn followed_generations(nodes: &[Node], leaders: &[&Seat]) -> BTreeMap<Prefix, u
 
 /// The nodes with this name or key. A retired node's name may be its replacement's too.
 pub fn find_all<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<Vec<&'a Node>> {
-    let is_it = |node: &&Node| node.name.eq_ignore_ascii_case(text) || text.parse() == Ok(node.key);
+    let key = text.parse::<PublicKey>().ok();
+    let is_it = |node: &&Node| key.map_or(node.name.eq_ignore_ascii_case(text), |key| key == node.key);
     let found = Vec::from_iter(nodes.into_iter().filter(is_it));
     ensure!(!found.is_empty(), "no node is named {text}: `keelway status --nodes` lists them");
     Ok(found)

@@ -1,27 +1,83 @@
 //! Reading the roster, and an operator's changes to it. Each change is safe to repeat.
 
 use crate::Card;
-use anyhow::{Context, Result, ensure};
-use keelway_client::{Access, Client, Draft, Outcome, ReadError};
-use keelway_format::{NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq};
+use anyhow::{Context, Result, bail, ensure};
+use keelway_client::{Access, Client, Draft, Outcome, Read, ReadError};
+use keelway_format::{Action, Author, NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
+use std::collections::BTreeMap;
 
 /// The roster as it is now. The client's trust learns the handovers in it.
 pub async fn read(client: &Client) -> Result<Roster> {
-    match client.roster().await {
-        Err(error @ ReadError::NotFound) => {
-            Err(error).context("the roster has no entry yet: the stewards run `keelway network open`")
-        }
-        roster => roster.context("cannot read the roster"),
-    }
+    client.roster().await.map_err(unread)
 }
 
-/// The node with this name or key.
-pub fn find<'a>(roster: &'a Roster, text: &str) -> Result<&'a Listing> {
-    let retired = || roster.nodes.values().find(|listing| listing.info.name.eq_ignore_ascii_case(text));
-    let by_key = text.parse().ok().and_then(|key| roster.nodes.get(&key));
-    let found = by_key.or(roster.named(text)).or_else(retired);
+fn unread(error: ReadError) -> anyhow::Error {
+    let why = match error {
+        ReadError::NotFound => "the roster has no entry yet: the stewards run `keelway network open`",
+        _ => "cannot read the roster",
+    };
+    anyhow::Error::new(error).context(why)
+}
+
+/// The node that `operator` means by a key or a name. Its own nodes go first, since it can change no others.
+///
+/// A retired node's name may be its replacement's too, and then stands for neither: the command may be a repeat.
+pub fn find<'a>(roster: &'a Roster, operator: PublicKey, text: &str) -> Result<&'a Listing> {
+    let key = text.parse::<PublicKey>().ok();
+    let is_it =
+        |one: &&Listing| key.map_or(one.info.name.eq_ignore_ascii_case(text), |key| key == one.info.key);
+    let (own, others): (Vec<_>, Vec<_>) =
+        roster.nodes.values().filter(is_it).partition(|one| one.info.operator == operator);
+    let choices = own.iter().map(|one| format!("{} ({})", one.info.key.printed(), one.standing));
+    ensure!(
+        own.len() < 2,
+        "more than one node is named {text}: give the key, {}",
+        Vec::from_iter(choices).join(" or ")
+    );
+    let found = own.into_iter().chain(others).next();
     found.with_context(|| format!("no node is named {text}: `keelway status --nodes` lists them"))
+}
+
+/// The operator, present or former, that a key or a name stands for. `local` is the local key of that name.
+///
+/// Operators name themselves, and can take a name that another has left. So a name counts only if it has never stood for
+/// another, and a key's text is never a name.
+pub async fn find_operator(client: &Client, text: &str, local: Option<PublicKey>) -> Result<PublicKey> {
+    let key = text.parse::<PublicKey>().ok();
+    let mut meant = BTreeMap::new();
+    let mut consider = |roster: &Roster, operator: &PublicKey| {
+        if let Some(name) = roster.operators.get(operator)
+            && (key.or(local) == Some(*operator)
+                || (key.is_none() && name == text)
+                || meant.contains_key(operator))
+        {
+            meant.insert(*operator, name.clone());
+        }
+    };
+    let mut reader = client.read(Read::new(client.network())).await.map_err(unread)?;
+    let mut roster = Roster::founded(client.trust().directory().expect("it has verified a head").genesis());
+    roster.operators.keys().for_each(|founder| consider(&roster, founder));
+    while let Some(batch) = reader.next_batch().await {
+        for entry in batch.map_err(unread)?.entries {
+            roster.fold(&entry);
+            match (&entry.write.body.action, entry.write.author()) {
+                (Action::Change(change), _) => {
+                    change.granted_keys().iter().for_each(|key| consider(&roster, key))
+                }
+                (_, Author::Key(signer)) => consider(&roster, &signer),
+                _ => {}
+            }
+        }
+    }
+    if meant.len() > 1 {
+        let choices = Vec::from_iter(meant.iter().map(|(key, name)| {
+            let state = if roster.operators.contains_key(key) { "listed as" } else { "formerly" };
+            format!("{} ({state} {name})", key.printed())
+        }));
+        bail!("{text} may mean more than one operator: give the key, {}", choices.join(" or "));
+    }
+    meant.into_keys().next().with_context(|| format!("{text} is not in `keelway operator list`"))
 }
 
 /// Lists a node of `operator`'s, or brings its name, site and addresses up to date. It writes nothing that is so already.

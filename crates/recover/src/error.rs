@@ -45,6 +45,8 @@ pub enum Error {
     Decrees(#[from] ProofError),
     #[error("no node is named {0}: give its name in the roster, or its key")]
     NoSuchNode(String),
+    #[error("more than one node is named {}: give the key, {}", .0, .1.join(" or "))]
+    Namesakes(String, Vec<String>),
     #[error("no committee has the prefix {0}: `keelway status` lists those that are stalled")]
     NoSuchCommittee(Prefix),
     #[error("committee {0} has a leader, so no decree may replace it")]

@@ -11,6 +11,7 @@ mod host;
 mod leaving;
 mod load;
 mod logs;
+mod names;
 mod recoveries;
 mod repair;
 mod restores;

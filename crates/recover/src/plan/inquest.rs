@@ -84,11 +84,20 @@ impl Inquest {
         self.tried.iter().any(|(_, tried)| tried.trim_end_matches('/') == url.trim_end_matches('/'))
     }
 
-    /// The node with this key, or this name in any letter case. A retired node's name may have been taken since.
+    /// The node with this key, or the only one with this name in any letter case. A retired node's name may have been taken since.
     pub fn find(&self, text: &str) -> Result<PublicKey, Error> {
-        let named = self.nodes.values().filter(|node| node.name.eq_ignore_ascii_case(text));
-        let by_name = named.min_by_key(|node| self.retired.contains(&node.key)).map(|node| node.key);
-        text.parse().ok().or(by_name).ok_or_else(|| Error::NoSuchNode(text.into()))
+        if let Ok(key) = text.parse() {
+            return Ok(key);
+        }
+        let describe = |node: &&NodeInfo| {
+            let state = if self.retired.contains(&node.key) { "retired, " } else { "" };
+            format!("{} ({state}at {})", node.key.printed(), node.url)
+        };
+        match &Vec::from_iter(self.nodes.values().filter(|node| node.name.eq_ignore_ascii_case(text)))[..] {
+            [] => Err(Error::NoSuchNode(text.into())),
+            [node] => Ok(node.key),
+            several => Err(Error::Namesakes(text.into(), several.iter().map(describe).collect())),
+        }
     }
 
     pub fn name(&self, keys: impl IntoIterator<Item = PublicKey>) -> Named {

@@ -12,7 +12,7 @@ pub use node::Command as NodeCommand;
 
 use super::change::Delivery;
 use crate::{context::Context, exit::Exit, print::Out};
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use keelway_ops::{Http, roster};
 use std::time::Duration;
 
@@ -71,15 +71,8 @@ impl Operator {
                 (delivery, keelway_roster::admission(context.home.public_key(&operator)?))
             }
             Self::Remove(Target { operator, delivery }) => {
-                let keelway_roster::Roster { operators, admissions, .. } =
-                    roster::read(context.client()?).await?;
-                let is_known = |key: &_| operators.contains_key(key) || admissions.fallen.contains_key(key);
-                // A key goes before a name, since operators name themselves.
-                let by_key = context.home.public_key(&operator).ok().filter(is_known);
-                let by_name = operators.iter().find(|(_, name)| **name == operator).map(|(key, _)| *key);
-                let key = by_key
-                    .or(by_name)
-                    .with_context(|| format!("{operator} is not in `keelway operator list`"))?;
+                let local = context.home.public_key(&operator).ok();
+                let key = roster::find_operator(context.client()?, &operator, local).await?;
                 (delivery, keelway_roster::dismissal(key))
             }
             Self::List => {

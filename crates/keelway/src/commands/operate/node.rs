@@ -229,7 +229,7 @@ impl Target {
     async fn set(self, standing: Standing, context: &Context, out: &mut Out) -> Result<Exit> {
         let (client, signer) = (context.client()?, context.signer()?);
         let roster = roster::read(client).await?;
-        let node = &roster::find(&roster, &self.name)?.info;
+        let node = &roster::find(&roster, signer.key.public(), &self.name)?.info;
         let others =
             roster.nodes.values().filter(|one| one.standing.may_sit() && one.info.key != node.key).count();
         let members = usize::from(context.directory()?.genesis().settings.members);

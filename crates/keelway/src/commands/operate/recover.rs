@@ -273,7 +273,7 @@ fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
-        Error::NoSuchNode(_) | Error::NoSuchCommittee(_) => Exit::Usage,
+        Error::NoSuchNode(_) | Error::Namesakes(..) | Error::NoSuchCommittee(_) => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
         Error::NeedsBackups(_)
