@@ -54,6 +54,7 @@ impl Stall {
             ));
         }
         if advice.is_empty() && !self.waits_for.is_empty() {
+            advice.push("start them, or run `keelway node doctor` on those that run".into());
             advice.push("if their data is lost, the stewards must recover the committee: see `keelway recover --help`".into());
         }
         advice

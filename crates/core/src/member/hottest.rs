@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const SLOTS: usize = 32;
-const REPORTED: usize = 8;
+/// How many of the last second are named as the hottest. The seconds themselves list every slot.
+const HOTTEST: usize = 8;
 /// Enough for a console that asks each node of a large network every ten seconds.
 const REPORTED_SECONDS: u64 = 12;
 /// Committees whose times differ need windows of their own.
@@ -25,8 +26,11 @@ const SETTLE_MS: u64 = 200;
 /// Waits are counted in buckets a quarter of a doubling wide, from 64 µs to about 4 s.
 const BUCKETS: usize = 64;
 const FIRST_BUCKET_LOG2_US: u32 = 6;
-/// How much of a private namespace's ID is shown: too little to ask about it.
-const PRIVATE_DIGITS: usize = 8;
+
+impl Hot {
+    /// How much of a private namespace's ID is shown: too little to ask about it.
+    pub const PRIVATE_DIGITS: usize = 8;
+}
 
 #[derive(Default)]
 pub(crate) struct Hottest {
@@ -81,8 +85,10 @@ impl Hottest {
         let seconds = Vec::from_iter(
             (started.div_ceil(1000).max(end.saturating_sub(REPORTED_SECONDS))..end).map(second),
         );
-        let (writes_per_s, hottest) =
-            seconds.last().map(|last| (last.writes, last.hottest.clone())).unwrap_or_default();
+        let (writes_per_s, hottest) = seconds
+            .last()
+            .map(|last| (last.writes, last.hottest.iter().take(HOTTEST).cloned().collect()))
+            .unwrap_or_default();
         Traffic { writes_per_s, hottest, seconds }
     }
 }
@@ -91,7 +97,7 @@ impl Window {
     fn describe(&self) -> Vec<Hot> {
         let describe = |(ns, writes_per_s, p99_us): (NsId, u32, u32)| {
             let name = self.names.get(&ns).cloned();
-            let id = if name.is_some() { ns.to_string() } else { format!("{ns:.PRIVATE_DIGITS$}") };
+            let id = if name.is_some() { ns.to_string() } else { format!("{ns:.0$}", Hot::PRIVATE_DIGITS) };
             Hot { id, name, writes_per_s, p99_us }
         };
         self.top().into_iter().map(describe).collect()
@@ -141,7 +147,6 @@ impl Window {
         };
         let mut top: Vec<_> = self.slots.iter().map(sum_up).collect();
         top.sort_unstable_by_key(|(ns, writes, _)| (Reverse(*writes), *ns));
-        top.truncate(REPORTED);
         top
     }
 }
@@ -176,6 +181,16 @@ mod tests {
         let top = window.top();
         assert_eq!((top[0].0, window.slots.len(), window.writes), (ns(0), SLOTS, 210_000));
         assert!((9_900..=10_000).contains(&top[0].1) && top[1..].iter().all(|quiet| quiet.1 == 1));
+    }
+
+    #[test]
+    fn a_second_accounts_for_every_write_while_the_slots_suffice() {
+        let mut window = Window::default();
+        (0..SLOTS as u32).for_each(|busy| window.add(ns(busy), 5, 0));
+        assert_eq!(
+            window.describe().iter().map(|hot| u64::from(hot.writes_per_s)).sum::<u64>(),
+            window.writes
+        );
     }
 
     #[test]

@@ -10,10 +10,14 @@
  * @typedef {{network: string, node: string, time: number, writes_per_s: number, nodes: NodeRow[],
  *   health: Partial<Record<Health, number>>, committees: Committee[], hottest: Hot[], series: Series[],
  *   warnings: string[]}} Overview
- * @typedef {{name: string, last_seq: number, first_seq: number, owners: string[], threshold: number,
+ * @typedef {{amount: number, per_ms: number}} Rate
+ * @typedef {{max_payload: number | null, writes_per_key: Rate | null, bytes_per_key: Rate | null}} Limits
+ * @typedef {Limits & {name: string, last_seq: number, first_seq: number, owners: string[], threshold: number,
  *   recovery: string | null, public: boolean, open: boolean, closed: boolean | null, closes_at: string | null,
  *   deleted_at: number | null, max_age_ms: number | null, max_bytes: number | null, own_committee: boolean,
+ *   extend_ms: number | null, close_by: string | null, guest_limits: Limits | null,
  *   key_count: number, keys: {key: string, roles: string[], revoked_at: number | null}[]}} Policy
+ * @typedef {{last_seq: number, members: string[], leader: string | null}} Place
  * @typedef {{seq: number, time: number, kind: string, signer: string | null, data?: string, data_b64?: string}} Entry
  */
 

@@ -1,5 +1,6 @@
 // The hottest namespaces: the latest second as a table, and the seconds that the node knows as plots.
 
+import { isStalled, owner } from "./committees.js";
 import { count, html, note, show, table } from "./dom.js";
 import { plot } from "./plot.js";
 
@@ -11,8 +12,9 @@ const colours = [];
 let order = [];
 
 /** @param {Overview} overview */
-export function showHottest({ time, hottest, series }) {
-  if (!series.length && !hottest.length)
+export function showHottest({ time, hottest, series, committees }) {
+  const isInUse = document.querySelector("#hottest table:is(:focus-within, :hover)") !== null;
+  if (!series.length && !hottest.length && !isInUse)
     return show("hottest", note("Nothing is being written. Namespaces appear here within seconds of a write."));
   for (const { id } of series.filter(({ id }) => !colours.includes(id))) {
     const free = colours.findIndex((holder) => !series.some(({ id }) => id === holder));
@@ -34,11 +36,11 @@ export function showHottest({ time, hottest, series }) {
     lines(([, , p99_us]) => (p99_us === null ? undefined : p99_us / 1000)),
     time,
   );
+  const idle = (/** @type {string} */ id) => (isStalled(owner(id, committees)) ? "stalled" : "–");
   const rows = new Map([
     ...hottest.map((hot) => row(hot, hot.leader, count(hot.writes_per_s), `${(hot.p99_us / 1000).toFixed(1)} ms`)),
-    ...series.filter(({ id }) => !hottest.some((hot) => hot.id === id)).map((one) => row(one, "–", "–", "–")),
+    ...series.filter(({ id }) => !hottest.some((hot) => hot.id === id)).map((one) => row(one, idle(one.id), "–", "–")),
   ]);
-  const isInUse = document.querySelector("#hottest table:is(:focus-within, :hover)") !== null;
   order = [...new Set([...(isInUse ? order : []), ...rows.keys()])];
   const listed = order.map((id) => rows.get(id) ?? row({ id, name: names.get(id) ?? null }, "–", "–", "–")[1]);
   for (const id of names.keys()) if (!order.includes(id)) names.delete(id);

@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { byId, field, html, show } from "./dom.js";
 import { showHottest } from "./hottest.js";
-import { find, remember } from "./known.js";
+import { find, forget, remember } from "./known.js";
 import { NamespaceView } from "./namespace.js";
 import { showNetwork } from "./network.js";
 
@@ -36,7 +36,7 @@ function draw() {
   if (!overview) return;
   show("where", `Network ${overview.network.slice(0, 8)}, as ${overview.node} sees it`);
   show("warnings", ...overview.warnings.map((text) => html("p", { class: "alert" }, `${text}.`)));
-  if (namespace) return;
+  if (namespace) return namespace.showStall(overview);
   showNetwork(overview);
   showHottest(overview);
 }
@@ -76,7 +76,10 @@ repeat(async () => {
   setLost(!latest);
   if (!latest || latest.time === overview?.time) return;
   overview = latest;
-  for (const { id, name } of [...latest.series, ...latest.hottest]) if (name !== null) remember(id, name);
+  for (const { id, name } of [...latest.series, ...latest.hottest]) {
+    if (name === null) forget(id);
+    else remember(id, name);
+  }
   draw();
 });
 const refreshNamespace = repeat(async () => namespace?.refresh(overview?.nodes ?? []));

@@ -1,18 +1,21 @@
 // One namespace's policy and entries, read through the HTTP API with whatever rights the token gives.
 
 import { Problem, get } from "./api.js";
-import { byId, count, counted, html, note, short, show, table } from "./dom.js";
-import { remember } from "./known.js";
+import { isStalled, label, members, owner } from "./committees.js";
+import { byId, count, counted, html, note, show, table } from "./dom.js";
+import { keyLabel } from "./key.js";
+import { forget, remember, seen } from "./known.js";
+import { keys, settings } from "./policy.js";
 
-/** @import {Entry, NodeRow, Policy} from "./api.js" */
+/** @import {Entry, NodeRow, Overview, Place, Policy} from "./api.js" */
 /** @import {Child} from "./dom.js" */
-
-/** @typedef {{last_seq: number, members: string[], leader: string | null}} Place */
 
 const PAGE_ENTRIES = 25;
 const PAYLOAD_CHARACTERS = 1000;
 /** The node replays every policy entry to answer, so the page asks only when the policy changes, and for a retention's floor. */
 const POLICY_EVERY_MS = 30_000;
+/** What was read longer ago than this is marked as old. */
+const CURRENT_MS = 3000;
 
 export class NamespaceView {
   token = "";
@@ -22,6 +25,8 @@ export class NamespaceView {
   #known = null;
   #refused = false;
   #left = false;
+  /** When it was last read, or else opened, by `performance.now()`. */
+  #answeredAt = performance.now();
 
   /** @param {string} id */
   constructor(id) {
@@ -33,12 +38,24 @@ export class NamespaceView {
   /** Answers that are still on their way will not be shown. */
   leave() {
     this.#left = true;
+    warn();
     this.#clear();
   }
 
   /** @param {string} token */
   unlock(token) {
     [this.token, this.#refused] = [token, false];
+    this.#answeredAt = performance.now();
+  }
+
+  /** It rests on the overview, since a stalled committee answers nothing. @param {Overview} overview */
+  showStall({ committees }) {
+    if (this.#refused || performance.now() - this.#answeredAt < CURRENT_MS) return warn();
+    const committee = owner(this.id, committees);
+    const old = byId("policy").hasChildNodes() && html("p", {}, "What follows was read earlier.");
+    if (!committee || !isStalled(committee)) return warn(html("h2", {}, "Its committee has not answered yet"), old);
+    const cause = html("p", {}, "Its committee ", label(committee.prefix), " takes no writes and serves no reads.");
+    warn(html("h2", { class: "bad" }, "This namespace is stalled"), cause, members(committee), old);
   }
 
   /** @param {NodeRow[]} nodes */
@@ -58,37 +75,63 @@ export class NamespaceView {
     const path = `v1/ns/${this.id}`;
     /** @type {[Place, {policy_hash: string, committee: string}]} */
     const [place, head] = await Promise.all([get(path), get(`${path}/head`, token)]);
-    if (this.#known?.hash !== head.policy_hash || Date.now() > this.#known.until) {
+    // Under a soft close, any write may move the closing time.
+    const mayBeExtended = this.#known?.policy.extend_ms && this.#known.policy.last_seq < place.last_seq;
+    if (this.#known?.hash !== head.policy_hash || mayBeExtended || Date.now() > this.#known.until) {
       /** @type {Policy} */
       const policy = await get(`${path}/policy`, token);
       const closesAt = policy.closes_at && !policy.closed ? Date.parse(policy.closes_at) : Infinity;
       this.#known = { policy, hash: head.policy_hash, until: Math.min(closesAt, Date.now() + POLICY_EVERY_MS) };
     }
     const { policy } = this.#known;
-    const to = Math.max(policy.first_seq, Math.min(this.until ?? Infinity, place.last_seq));
-    /** @type {Entry[]} */
-    const entries = [];
-    // An answer ends early if its payloads are large.
-    for (let from = Math.max(policy.first_seq, to - PAGE_ENTRIES + 1); policy.deleted_at === null && from <= to;) {
-      /** @type {{entries: Entry[], next: number}} */
-      const page = await get(`${path}/entries?from=${from}&to=${to}`, token);
-      if (!page.entries.length) break;
-      entries.push(...page.entries);
-      from = page.next;
-    }
+    const to = Math.min(Math.max(policy.first_seq, this.until ?? Infinity), place.last_seq);
+    const entries = policy.deleted_at === null ? await this.#read(policy, to, token) : [];
     if (this.#left) return;
+    this.#answered();
     if (byId("unlock").contains(document.activeElement)) byId("namespace").focus({ preventScroll: true });
     byId("unlock").hidden = true;
     if (policy.public) remember(this.id, policy.name);
+    else forget(this.id);
     this.#title(policy.name);
     show("policy", html("div", { class: "pair" }, settings(policy, place, head.committee, nodes), keys(policy)));
     show("entries", this.#entries(entries, policy.first_seq, to, place.last_seq));
   }
 
+  /**
+   * The page that ends at `to`. It raises `policy.first_seq` if a retention has raised the floor.
+   * @type {(policy: Policy, to: number, token: string) => Promise<Entry[]>}
+   */
+  async #read(policy, to, token) {
+    /** @type {Entry[]} */
+    const entries = [];
+    // An answer ends early if its payloads are large.
+    for (let from = Math.max(policy.first_seq, to - PAGE_ENTRIES + 1); from <= to;) {
+      try {
+        /** @type {{entries: Entry[], next: number}} */
+        const page = await get(`v1/ns/${this.id}/entries?from=${from}&to=${to}`, token);
+        if (!page.entries.length) break;
+        entries.push(...page.entries);
+        from = page.next;
+      } catch (error) {
+        if (!(error instanceof Problem && error.floor && error.floor > from)) throw error;
+        from = policy.first_seq = error.floor;
+      }
+    }
+    return entries;
+  }
+
+  #answered() {
+    this.#answeredAt = performance.now();
+    warn();
+  }
+
   /** @param {Problem} problem */
   #explain({ code, message }) {
     this.#known = null;
-    if (code === "trimmed" || code === "deleted") return;
+    // These pass, and `showStall` says meanwhile that the page is old.
+    if (["trimmed", "deleted", "timeout", "unavailable", "busy"].includes(code)) return;
+    this.#answered();
+    if (code === "not_reader") forget(this.id);
     /** @type {Record<string, string>} */
     const refusals = {
       not_reader: this.token ? "That token does not let you read this namespace." : "This namespace is private.",
@@ -105,15 +148,13 @@ export class NamespaceView {
         html(
           "p",
           { class: "alert" },
-          code === "no_namespace"
-            ? "This network has no namespace with that ID."
-            : `Its committee does not answer: ${message}`,
+          code === "no_namespace" ? "This network has no namespace with that ID." : `It cannot be read: ${message}`,
         ),
       );
   }
 
   #clear() {
-    this.#title("Namespace");
+    this.#title(seen.get(this.id) ?? "Namespace");
     show("policy");
     show("entries");
   }
@@ -149,7 +190,7 @@ export class NamespaceView {
         count(entry.seq),
         new Date(entry.time).toISOString().replace("T", " ").slice(0, -1),
         entry.kind.replace("_", " "),
-        entry.signer && short(entry.signer),
+        entry.signer && keyLabel(entry.signer, 11),
         payload(entry),
       ]);
     const list = table(
@@ -173,6 +214,12 @@ export class NamespaceView {
   }
 }
 
+/** Says why the page is not current, and dims it. With no `notice` it is current. @param {Child[]} notice */
+function warn(...notice) {
+  show("stall", notice.length > 0 && html("section", { class: "stall" }, ...notice));
+  for (const part of ["policy", "entries"]) byId(part).classList.toggle("stale", notice.length > 0);
+}
+
 /** @param {Entry} entry */
 function payload({ kind, data, data_b64 }) {
   const text = data ?? data_b64 ?? "";
@@ -185,68 +232,5 @@ function payload({ kind, data, data_b64 }) {
     data_b64 !== undefined && remark("Base64: "),
     body,
     cut > 0 && remark(` … ${counted(cut, "more character")}`),
-  );
-}
-
-/** @type {(policy: Policy, place: Place, committee: string, nodes: NodeRow[]) => Element} */
-function settings(policy, { members, leader }, committee, nodes) {
-  const closing = policy.closes_at ? `, until ${policy.closes_at}` : "";
-  const kept = [
-    policy.max_age_ms !== null && `for ${counted(policy.max_age_ms / 1000, "second")}`,
-    policy.max_bytes !== null && `up to ${counted(policy.max_bytes, "byte")}`,
-    policy.first_seq > 1 && `from entry ${count(policy.first_seq)}`,
-  ];
-  const chips = members.map((name) =>
-    nodes.some((node) => node.name === name && node.up === false)
-      ? html("span", { class: "chip warn" }, `${name} does not answer`)
-      : html("span", { class: name === leader ? "chip leader" : "chip" }, name, name === leader && " leads"),
-  );
-  /** @type {[string, Child][]} */
-  const rows = [
-    ["Readers", policy.public ? "Anybody" : "Granted keys only"],
-    [
-      "Writers",
-      policy.deleted_at !== null
-        ? `None: deleted at ${count(policy.deleted_at)}`
-        : policy.closed
-          ? "None: closed"
-          : (policy.open ? "Any key that is not revoked" : "Granted keys only") + closing,
-    ],
-    ["Owners", policy.owners.length > 1 ? `Any ${policy.threshold} of ${policy.owners.length} keys` : "One key"],
-    ["Recovery", policy.recovery ? short(policy.recovery) : "None"],
-    ["Data is kept", kept.filter(Boolean).join(", ") || "For ever"],
-    [
-      policy.own_committee ? "Own committee" : "Committee",
-      html(
-        "div",
-        { class: "chips" },
-        html("code", { title: committee }, committee.replace(/^(.{8}).+\//, "$1…/")),
-        ...chips,
-      ),
-    ],
-  ];
-  const list = html("dl", {}, ...rows.flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]));
-  return html(
-    "section",
-    {},
-    html("h2", {}, "Policy", html("span", { class: "quiet" }, `at entry ${count(policy.last_seq)}`)),
-    list,
-  );
-}
-
-/** @param {Policy} policy */
-function keys({ keys, key_count }) {
-  const rows = keys.map(({ key, roles, revoked_at }) => [
-    html("code", { title: key }, key.slice(0, 32), "…"),
-    revoked_at === null
-      ? roles.join(", ") || "no rights"
-      : html("span", { class: "bad" }, `revoked at ${count(revoked_at)}`),
-  ]);
-  const shown = keys.length < key_count ? `${count(keys.length)} of ${count(key_count)}` : count(key_count);
-  return html(
-    "section",
-    {},
-    html("h2", {}, "Keys", html("span", { class: "quiet" }, shown)),
-    html("div", { class: "scroll keys" }, table([["Key"], ["Roles"]], rows)),
   );
 }

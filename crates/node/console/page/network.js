@@ -1,8 +1,9 @@
 // The whole network: its figures, nodes and committees.
 
+import { label, members, natural, stalls, total } from "./committees.js";
 import { count, counted, field, html, note, show, table } from "./dom.js";
 
-/** @import {Committee, Health, NodeRow, Overview} from "./api.js" */
+/** @import {Health, NodeRow, Overview} from "./api.js" */
 
 /** With more nodes than this, each is a dot that gives its name on hover. */
 const NAMED_NODES = 100;
@@ -19,17 +20,14 @@ const HEALTH = {
   wrong_clock: ["Wrong clock", "warn"],
   healthy: ["Healthy", "good"],
 };
-const natural = new Intl.Collator("en", { numeric: true }).compare;
 
 /** @param {Overview} overview */
 export function showNetwork(overview) {
   showFigures(overview);
+  show("stalls", stalls(overview));
   showNodes(overview.nodes);
   showCommittees(overview);
 }
-
-/** @param {Overview["health"]} health */
-const total = (health) => Object.values(health).reduce((sum, part) => sum + part, 0);
 
 /** @param {Overview} overview */
 function showFigures({ nodes, health, writes_per_s }) {
@@ -127,34 +125,12 @@ function showCommittees({ committees, health, nodes }) {
   );
   const rows = matches.slice(0, COMMITTEE_ROWS).map((committee) => {
     const [text, style] = HEALTH[committee.health];
-    const prefix = html("code", { title: committee.prefix }, committee.prefix.replace(/^(.{8}).+\//, "$1…/"));
-    return [prefix, html("span", { class: style }, text), members(committee)];
+    return [label(committee.prefix), html("span", { class: style }, text), members(committee)];
   });
   show(
     "committees",
     table([["Prefix"], ["Health", "tight"], ["Members, leader in bold"]], rows),
     rows.length < total(health) &&
       note(`Showing ${count(rows.length)} of ${count(total(health))}, those in trouble first.`),
-  );
-}
-
-/** @param {Committee} committee */
-function members({ members, leader, absent, gated, advice, moving }) {
-  const chips = members.toSorted(natural).map((name) => {
-    const [style, title] = absent.includes(name)
-      ? ["bad", "absent"]
-      : gated.includes(name)
-        ? ["warn", "restarted, and not counted yet"]
-        : name === leader
-          ? ["leader", "leader"]
-          : ["", "follower"];
-    return html("span", { class: `chip ${style}`, title }, name);
-  });
-  const remarks = [...advice, ...(moving ? ["Its members are changing"] : [])];
-  return html(
-    "div",
-    {},
-    html("div", { class: "chips" }, ...chips),
-    ...remarks.map((remark) => html("div", { class: "quiet" }, `${remark}.`)),
   );
 }

@@ -29,17 +29,30 @@ export function plot(caption, lines, now) {
     ["50%", "middle", `${span / 2000} s ago`],
     ["100%", "end", "now"],
   ].map(([x = "", anchor = "", text]) => svg("text", { x, y: "100%", dy: 16, "text-anchor": anchor }, text));
+  const across = (/** @type {number} */ time) => (100 - (100 * (now - time)) / span).toFixed(2);
+  const down = (/** @type {number} */ value) => (100 - (100 * value) / top).toFixed(2);
   const paths = lines.map(({ style, points }) => {
     const steps = points.map(({ time, value }, at) => {
       if (value === undefined) return "";
-      const place = `${(100 - (100 * (now - time)) / span).toFixed(2)} ${(100 - (100 * value) / top).toFixed(2)}`;
+      const place = `${across(time)} ${down(value)}`;
       const last = points[at - 1];
       return last?.value !== undefined && time - last.time <= GAP_MS ? `L${place}` : `M${place}h0`;
     });
     const values = points.flatMap(({ time, value }) => (value === undefined ? [] : `${time}:${value}`));
     return svg("path", { class: style, d: steps.join(""), "data-values": values.join(" ") });
   });
+  // A sample with no neighbour makes no line.
+  const dots = lines.flatMap(({ style, points }) => {
+    const known = points.filter(({ value }) => value !== undefined);
+    const isNear = (/** @type {number} */ time, /** @type {number} */ at) =>
+      Math.abs((known[at]?.time ?? Infinity) - time) <= GAP_MS;
+    return known
+      .filter(({ time }, at) => !isNear(time, at - 1) && !isNear(time, at + 1))
+      .map(({ time, value = 0 }) =>
+        svg("circle", { class: style, cx: `${across(time)}%`, cy: `${down(value)}%`, r: 4 }),
+      );
+  });
   const area = svg("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, ...paths);
-  const drawing = svg("svg", { class: "plot", role: "img", "aria-label": caption }, ...grid, ...times, area);
+  const drawing = svg("svg", { class: "plot", role: "img", "aria-label": caption }, ...grid, ...times, area, ...dots);
   return html("figure", {}, html("figcaption", { class: "quiet" }, caption), html("div", { class: "axes" }, drawing));
 }

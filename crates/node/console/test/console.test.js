@@ -120,7 +120,7 @@ test("a revocation in a busy namespace is shown while the flood goes on", async 
   keelway(["key", "new", "bob"]);
   keelway(["grant", lot, "bob"]);
   await page.getByRole("link", { name: "First" }).click();
-  const row = page.locator("#policy tr", { hasText: json("key", "show", "bob").key.slice(0, 32) });
+  const row = page.locator("#policy tr", { hasText: keelway(["key", "show", "bob"]).out.slice(0, 32) });
   await row.getByText("writer").waitFor();
   // With the page's clock stopped, no cached policy grows old.
   await page.clock.setFixedTime(Date.now());

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const SPAN_S: u64 = 120;
 /// The most reports that are kept of one second.
-const ROWS: usize = 32;
+const ROWS: usize = 256;
 const PLOTTED: usize = 5;
 
 #[derive(Default)]
@@ -46,8 +46,21 @@ impl History {
         }
     }
 
+    /// Gives all the rows of a namespace that was made private or public the form of its latest.
+    fn rename(&mut self) {
+        let mut latest = BTreeMap::new();
+        for (_, hot) in self.0.values_mut().rev().flat_map(|second| &mut second.rows) {
+            let start = String::from_iter(hot.id.chars().take(Hot::PRIVATE_DIGITS));
+            let (id, name) = latest.entry(start).or_insert_with(|| (hot.id.clone(), hot.name.clone()));
+            if name.is_some() != hot.name.is_some() {
+                (hot.id, hot.name) = (id.clone(), name.clone());
+            }
+        }
+    }
+
     /// The namespaces with the most entries in all. `leaders` are the nodes that answer, and lead any committee.
-    pub fn hottest(&self, leaders: &BTreeSet<PublicKey>) -> Vec<Series<'_>> {
+    pub fn hottest(&mut self, leaders: &BTreeSet<PublicKey>) -> Vec<Series<'_>> {
+        self.rename();
         let mut totals = BTreeMap::<&str, (u64, Option<&str>, PublicKey)>::new();
         for (leader, hot) in self.0.values().flat_map(|second| &second.rows) {
             let (writes, name, _) = totals.entry(&hot.id).or_insert((0, None, *leader));
@@ -110,7 +123,7 @@ mod tests {
         );
     }
 
-    fn plot(history: &History, leaders: &[PublicKey]) -> Vec<(u64, u64)> {
+    fn plot(history: &mut History, leaders: &[PublicKey]) -> Vec<(u64, u64)> {
         let series = history.hottest(&leaders.iter().copied().collect());
         series[0].points.iter().map(|(at, writes, _)| (*at, *writes)).collect()
     }
@@ -121,9 +134,9 @@ mod tests {
         hear(&mut history, OLD, 1, &[5, 0, 3]);
         hear(&mut history, OLD, 2, &[0, 7]);
         hear(&mut history, NEW, 1, &[0, 0, 0, 0, 2, 9, 0]);
-        assert_eq!(plot(&history, &[NEW]), [(1, 5), (2, 0), (3, 7), (6, 9), (7, 0)]);
+        assert_eq!(plot(&mut history, &[NEW]), [(1, 5), (2, 0), (3, 7), (6, 9), (7, 0)]);
         hear(&mut history, OLD, 4, &[1, 4]);
-        assert_eq!(plot(&history, &[NEW])[3..5], [(4, 1), (5, 6)]);
+        assert_eq!(plot(&mut history, &[NEW])[3..5], [(4, 1), (5, 6)]);
     }
 
     #[test]
@@ -131,6 +144,6 @@ mod tests {
         let mut history = History::default();
         hear(&mut history, OLD, 1, &[5, 0, 0]);
         hear(&mut history, NEW, 1, &[0, 0]);
-        assert_eq!(plot(&history, &[OLD, NEW]), [(1, 5), (2, 0)]);
+        assert_eq!(plot(&mut history, &[OLD, NEW]), [(1, 5), (2, 0)]);
     }
 }

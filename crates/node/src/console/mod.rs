@@ -4,6 +4,7 @@
 //! namespaces through the HTTP API with the token that its user pastes.
 
 mod history;
+mod laggards;
 mod overview;
 mod unseen;
 mod watcher;
@@ -27,18 +28,21 @@ macro_rules! page {
     };
 }
 
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 14] = [
     page!("index.html", "text/html; charset=utf-8"),
     page!("style.css", "text/css; charset=utf-8"),
     page!("icon.svg", "image/svg+xml"),
     page!("api.js", SCRIPT),
+    page!("committees.js", SCRIPT),
     page!("dom.js", SCRIPT),
     page!("hottest.js", SCRIPT),
+    page!("key.js", SCRIPT),
     page!("known.js", SCRIPT),
     page!("main.js", SCRIPT),
     page!("namespace.js", SCRIPT),
     page!("network.js", SCRIPT),
     page!("plot.js", SCRIPT),
+    page!("policy.js", SCRIPT),
 ];
 
 /// Every link is relative, so the console works under any path that a proxy gives the node.

@@ -1,5 +1,6 @@
 //! What the nodes have said, as the one document that the page draws. Nothing in it is certified.
 
+use super::laggards::Laggards;
 use super::unseen::Parents;
 use super::watcher::Answers;
 use crate::children;
@@ -47,6 +48,7 @@ pub fn render(
     mut answers: Answers,
     series: Value,
     unseen: &[Charted],
+    laggards: &mut Laggards,
 ) -> (Bytes, Parents) {
     let glance = api.glance();
     let name = |key| api.driver.peers.node(key).map_or_else(|| format!("{key:.8}"), |node| node.name.clone());
@@ -98,6 +100,7 @@ pub fn render(
         let mut survey = Survey::of(nodes, &directory, None);
         parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
         unseen.iter().for_each(|child| survey.add(child.clone()));
+        laggards.mark(&mut survey);
         overview["warnings"] = json!(survey.warnings());
         (overview["health"], overview["committees"]) = committees(&survey);
     }

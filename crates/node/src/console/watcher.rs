@@ -3,12 +3,13 @@
 //! All who look share one overview, so the calls that this node makes depend on the network's size and not
 //! on theirs. With nobody looking it makes none, and keeps only the plots' seconds. No round waits for a slow node.
 
-use super::{history::History, overview, unseen::Unseen};
+use super::{history::History, laggards::Laggards, overview, unseen::Unseen};
 use crate::http::Api;
 use crate::seats::{LISTED_SEATS, Seats};
 use crate::{Http, contain};
 use bytes::Bytes;
 use keelway_format::{NodeInfo, PublicKey};
+use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub const SEATS: usize = 32_768;
 /// The most that an answer may take for each seat, and beyond its seats.
 pub const SEAT_BYTES: usize = 2 << 10;
-const OTHER_BYTES: usize = 256 << 10;
+const OTHER_BYTES: usize = 1 << 20;
 
 /// Each node's latest answer, or `None` if it gave none. One that has not been asked yet is left out.
 pub type Answers = BTreeMap<PublicKey, Option<Seats>>;
@@ -74,7 +75,7 @@ async fn watch(
     let turns = Arc::new(Semaphore::new(CALLS_AT_ONCE));
     let (mut answers, mut calls, mut calling) = (Answers::new(), JoinSet::new(), BTreeSet::new());
     let (mut rounds, mut last_wanted, mut hot) = (time::interval(ROUND), 0, BTreeSet::new());
-    let mut unseen = Unseen::default();
+    let (mut unseen, laggards) = (Unseen::default(), Arc::new(Mutex::new(Laggards::default())));
     rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
     for round in 0.. {
         rounds.tick().await;
@@ -112,8 +113,10 @@ async fn watch(
         let leaders = answers.values().flatten().filter(|one| one.leads > 0).map(|one| one.node).collect();
         let series = serde_json::json!(history.hottest(&leaders));
         let (node, said, children) = (api.clone(), answers.clone(), unseen.latest());
+        let laggards = laggards.clone();
         let (overview, parents) =
-            blocking(move || overview::render(&node, &book, said, series, &children)).await;
+            blocking(move || overview::render(&node, &book, said, series, &children, &mut laggards.lock()))
+                .await;
         publish.send_replace(Some(overview));
         unseen.seek(api, &http, parents, &answers);
     }
