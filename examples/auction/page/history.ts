@@ -10,6 +10,8 @@ export interface Mine extends Bid {
   /** Its number if it was saved, or else why not. With neither, it is on its way. */
   seq?: number;
   trouble?: string;
+  /** The tab that is sending it, while it is on its way. */
+  tab?: string;
 }
 
 export class History {

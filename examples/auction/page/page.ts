@@ -14,14 +14,15 @@ import {
   type Price,
 } from "../src/rules.js";
 import { History, type Mine } from "./history.js";
+import { openTab, whenClosed } from "./tabs.js";
 import {
   element,
   showClock,
   showConnection,
+  showHealth,
   showLatest,
   showMine,
   showName,
-  showStall,
   showPrice,
   showTrouble,
 } from "./view.js";
@@ -31,29 +32,38 @@ const CLOCK_EVERY_MS = 250;
 const [name, amount] = [element<HTMLInputElement>("#name"), element<HTMLInputElement>("#amount")];
 const button = element<HTMLButtonElement>("button");
 
-function describe(written: Written): Omit<Mine, keyof Bid> {
-  if (written.outcome === "saved") return { seq: written.seq };
-  if (written.outcome !== "refused") return { trouble: "Not confirmed. It may still count" };
+const NOT_SENT = "Not sent: the auction house is out of reach or busy. Try again";
+const REFUSALS: Record<string, string> = {
+  expired: "Not placed: it was not accepted in time. Try again",
+  invitation_expired: "Not placed: it was not accepted in time. Try again",
+  closed: "Too late: the lot had closed",
+  revoked: "Not placed: the house has barred you",
+};
+
+function describe(settled: Written): Omit<Mine, keyof Bid> {
+  if (settled.outcome === "saved") return { seq: settled.seq };
+  if (settled.outcome !== "refused") return { trouble: NOT_SENT };
   // The same amount was already saved, under another spelling of the bidder's name.
-  if (written.reason === "conflict") return { seq: written.at };
-  if (written.reason === "expired") return { trouble: "Not placed: it did not arrive in time" };
-  if (written.reason === "closed") return { trouble: "Too late: the lot had closed" };
-  return { trouble: `Not placed: ${written.reason.replaceAll("_", " ")}` };
+  if (settled.reason === "conflict") return { seq: settled.at };
+  return { trouble: REFUSALS[settled.reason] ?? "Not placed: the house refused it" };
 }
 
 async function main(): Promise<void> {
-  const [venue, key] = await Promise.all([fetchVenue(""), browserKey()]);
+  const [venue, key, tab] = await Promise.all([fetchVenue(""), browserKey(), openTab()]);
   const client = await connect({ ...venue, key, store: browserStore(), onStatus: showConnection });
-  const history = new History(venue.bids, draw);
-  const hasBid = () => history.bids.some(({ seq }) => seq);
-  const bidder = new Bidder("", venue, client, key.public, hasBid());
+  const history = new History(venue.bids, () => {
+    draw();
+    watchTabs();
+  });
+  const highest = () => history.bids.find(({ seq }) => seq)?.amount;
+  const bidder = new Bidder("", venue, client, key.public, highest() !== undefined);
   let price: Price | undefined;
   /** The amount that this tab sent last. */
   let latest: number | undefined;
 
   function draw(): void {
     if (!price) return;
-    showPrice(price, key.public, hasBid());
+    showPrice(price, key.public, highest());
     showName(history.name);
     showMine(history.bids, price);
     const last = latest === undefined ? undefined : history.bid(latest);
@@ -67,13 +77,23 @@ async function main(): Promise<void> {
   /** Shows a bid until its fate is known. It is recorded before anything is sent, so a reload cannot lose it. */
   async function track(bid: Bid, send = () => bidder.bid(bid)): Promise<void> {
     latest = bid.amount;
-    history.record(bid);
+    history.record({ ...bid, tab });
     try {
-      let written = await send();
-      while (written.outcome === "unknown" && written.write) written = await client.submit(written.write);
-      history.record({ ...bid, ...describe(written) });
+      history.record({ ...bid, ...describe(await bidder.settle(await send())) });
     } catch (error) {
-      history.record({ ...bid, trouble: `Not sent: ${(error as Error).message}` });
+      console.warn(error);
+      history.record({ ...bid, trouble: NOT_SENT });
+    }
+  }
+
+  /** Takes over the bids of a tab that closes while they are on their way. Each still counts once. */
+  function watchTabs(): void {
+    for (const { tab: other } of history.bids) {
+      if (other === undefined || other === tab) continue;
+      whenClosed(other, () => {
+        for (const { name, amount } of history.bids.filter((bid) => bid.tab === other))
+          void track({ name, amount });
+      });
     }
   }
 
@@ -90,18 +110,12 @@ async function main(): Promise<void> {
     void track({ name: history.name ?? name.value.trim(), amount: amount.valueAsNumber });
   };
 
-  const unsettled = new Map(
-    history.bids.filter((bid) => !bid.seq && !bid.trouble).map((bid) => [bid.amount, bid]),
-  );
   for (const { ns, data, written } of client.recovered) {
     const bid = ns === venue.bids ? parseBid(new TextDecoder().decode(data)) : undefined;
-    if (!bid) continue;
-    unsettled.delete(bid.amount);
-    void track(bid, () => written);
+    if (bid) void track(bid, () => written);
   }
-  // These had not reached the outbox, or another tab is sending them. Either way a bid counts once.
-  for (const bid of unsettled.values()) void track(bid);
-  void bidder.watchNodes(showStall);
+  watchTabs();
+  void bidder.watch(showHealth);
   setInterval(() => price && showClock(price, client.time()), CLOCK_EVERY_MS);
   for await (price of bidder.prices()) draw();
 }

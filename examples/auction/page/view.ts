@@ -1,6 +1,7 @@
 /** Draws the page. What people wrote is only ever set as text. */
 
 import type { Status } from "keelway";
+import { BID_LIFETIME_MS, type Health } from "../src/bidder.js";
 import { dollars, type Price } from "../src/rules.js";
 import type { Mine } from "./history.js";
 
@@ -20,17 +21,36 @@ function row(text: string, amount: number, tone: string): HTMLElement {
   return item!;
 }
 
-let [status, isStalled]: [Status | undefined, boolean] = [undefined, false];
+const TROUBLES = {
+  stalled: `Stalled: too few of the lot's nodes answer. A bid lapses after ${BID_LIFETIME_MS / 1000} seconds, and the clock runs on`,
+  behind: "Delayed: bids are saved, but the price does not show the latest",
+};
+
+let status: Status | undefined;
+let health: Health | undefined;
+let hasEnded = false;
+/** Who leads, and what to say in its place while that may be out of date. */
+let standing = { text: "", tone: "", past: "" };
 
 export function showConnection(latest = status): void {
   status = latest;
-  if (!status?.connected) show("#connection", status ? "Reconnecting…" : "Connecting…", "");
-  else if (isStalled) show("#connection", "Paused: too few of the lot's nodes answer. Bids wait", "bad");
+  if (hasEnded) show("#connection", "This page has lost the auction. Reload to try again.", "bad");
+  else if (status && !status.connected) show("#connection", "Reconnecting…", "");
+  else if (!status || !health) show("#connection", "Connecting…", "");
+  else if (health !== "live") show("#connection", TROUBLES[health], "bad");
   else show("#connection", `Connected to ${new URL(status.url).host}`, "good");
+  const isOld = standing.past && (hasEnded || !status?.connected || (health && health !== "live"));
+  if (isOld) show("#standing", `${standing.past} That may have changed.`, "");
+  else show("#standing", standing.text, standing.tone);
 }
 
-export function showStall(is: boolean): void {
-  isStalled = is;
+export function showHealth(latest: Health): void {
+  health = latest;
+  showConnection();
+}
+
+function showStanding(text: string, tone: string, past = ""): void {
+  standing = { text, tone, past };
   showConnection();
 }
 
@@ -44,7 +64,9 @@ export function showName(name: string | undefined): void {
 }
 
 export function showTrouble(error: unknown): void {
-  show("#connection", `Offline: ${(error as Error).message}. Reload to try again.`, "");
+  console.warn(error);
+  hasEnded = true;
+  showConnection();
 }
 
 export function showClock({ closed, lot }: Price, now: number): void {
@@ -57,8 +79,10 @@ export function showClock({ closed, lot }: Price, now: number): void {
   );
 }
 
-export function showPrice({ lot, leads, bids, closed }: Price, me: string, hasBid: boolean): void {
+/** `highest` is this browser's highest saved bid. */
+export function showPrice({ lot, leads, bids, closed }: Price, me: string, highest?: number): void {
   const [lead] = leads;
+  element("#waiting").hidden = true;
   element("main").hidden = false;
   element("form").hidden = closed;
   show("#title", lot.title);
@@ -69,10 +93,13 @@ export function showPrice({ lot, leads, bids, closed }: Price, me: string, hasBi
   show("#count", `${bids.toLocaleString("en-US")} ${bids === 1 ? "bid" : "bids"} in all`);
   // The isolates keep a right-to-left name from reordering the words around it.
   const name = `\u2068${lead?.name}\u2069`;
-  if (!lead) show("#standing", closed ? "Not sold." : "Be the first to bid.", "");
-  else if (lead.key === me) show("#standing", closed ? `You won, as ${name}.` : "You lead.", "good");
-  else if (closed) show("#standing", `${name} won.`, "");
-  else show("#standing", hasBid ? `You are outbid by ${name}.` : `${name} leads.`, hasBid ? "bad" : "");
+  if (closed && lead?.key === me) showStanding(`You won, as ${name}.`, "good");
+  else if (closed) showStanding(lead ? `${name} won.` : "Not sold.", "");
+  else if (!lead) showStanding("Be the first to bid.", "", "Nobody led.");
+  else if (lead.key === me) showStanding("You lead.", "good", "You led.");
+  else if (highest !== undefined && highest < lead.amount)
+    showStanding(`You are outbid by ${name}.`, "bad", `${name} led.`);
+  else showStanding(`${name} leads.`, "", `${name} led.`);
   const rows = leads.map(({ key, name, amount }) =>
     row(key === me ? `${name} (you)` : name, amount, key === me ? "good" : ""),
   );

@@ -3,9 +3,17 @@
 import { type Client, ReadError, type Written } from "keelway";
 import type { Bid, Price, Venue } from "./rules.js";
 
+/** How long a bid may take to arrive. Nobody wants one to land long after it was made. */
+export const BID_LIFETIME_MS = 30_000;
+const RESEND_MS = 500;
 const SIGN_UP_MS = 10_000;
 /** How often a page asks whether the lot's nodes can answer, and how long they have. */
 const PROBE_MS = 3_000;
+
+/** Whether the price takes in the bids. It is `behind` if the lot's nodes answer, but the auctioneer has not kept up. */
+export type Health = "live" | "behind" | "stalled";
+
+const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout(resolve, ms));
 
 const isStall = (error: unknown): boolean =>
   error instanceof ReadError && ["timeout", "busy", "unavailable"].includes(error.code);
@@ -15,6 +23,9 @@ export async function fetchVenue(site: string): Promise<Venue> {
 }
 
 export class Bidder {
+  /** The last entry of the bids that the latest price takes in. */
+  private through = 0;
+
   /**
    * `key` is the public half of the client's key. `isAdmitted` says whether one of its bids has been
    * saved, which makes it a writer. Until then each bid needs an invitation.
@@ -34,6 +45,7 @@ export class Bidder {
       const entry = entries.findLast(({ kind }) => kind === "data");
       if (!entry) continue;
       const price = JSON.parse(entry.text) as Price;
+      this.through = price.closed ? Infinity : price.through;
       yield price;
       if (price.closed) return;
     }
@@ -50,22 +62,35 @@ export class Bidder {
     }
   }
 
-  /** Keeps saying whether the lot is stalled, which a quiet one would otherwise look like. */
-  async watchNodes(tell: (isStalled: boolean) => void): Promise<never> {
-    for (;;) {
-      const probes = [this.venue.bids, this.venue.prices].map((ns) =>
-        this.client.locate(ns, { timeoutMs: PROBE_MS }),
-      );
-      tell(await Promise.all(probes).then(() => false, isStall));
-      await new Promise((resolve) => setTimeout(resolve, PROBE_MS));
+  /** Keeps saying how the lot is, since one in trouble would otherwise look like a quiet one. */
+  async watch(tell: (health: Health) => void): Promise<never> {
+    for (let due = 0; ; await sleep(PROBE_MS)) {
+      const probe = (ns: string) => this.client.locate(ns, { timeoutMs: PROBE_MS });
+      const [bids] = await Promise.all([probe(this.venue.bids), probe(this.venue.prices)]).catch(() => []);
+      tell(!bids ? "stalled" : this.through < due ? "behind" : "live");
+      due = bids?.lastSeq ?? due;
     }
+  }
+
+  /** Sends a bid again until it is saved or refused, which it is at the latest once its lifetime is over. */
+  async settle(written: Written): Promise<Written> {
+    while ((written.outcome === "unknown" || written.outcome === "not_yet") && written.write) {
+      await sleep(RESEND_MS);
+      written = await this.client.submit(written.write);
+    }
+    this.isAdmitted ||= written.outcome === "saved";
+    return written;
   }
 
   /** A bid is named by its amount, so it counts once however many clicks, tabs or retries send it. */
   async bid(bid: Bid): Promise<Written> {
     const invitation = this.isAdmitted ? undefined : await this.signUp();
     const id = `bid ${bid.amount}`;
-    const written = await this.client.write(this.venue.bids, JSON.stringify(bid), { id, invitation });
+    const written = await this.client.write(this.venue.bids, JSON.stringify(bid), {
+      id,
+      invitation,
+      lifetimeMs: BID_LIFETIME_MS,
+    });
     this.isAdmitted ||= written.outcome === "saved";
     return written;
   }

@@ -2,14 +2,17 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, test, type TestContext } from "node:test";
-import { connect, saved } from "keelway";
+import { after, type TestContext } from "node:test";
+import { connect, Key, saved } from "keelway";
 import { chromium, type Page } from "playwright-core";
 import which from "which";
+import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { fetchVenue } from "../src/bidder.js";
 import { startDevnet } from "../src/devnet.js";
 import { openHouse } from "../src/house.js";
 import { dollars, parseBid } from "../src/rules.js";
+import { serve } from "../src/server.js";
+import { test } from "./limited.js";
 
 const MARKUP = "<img src=x onerror=alert(1)><b>Bidder";
 
@@ -198,6 +201,7 @@ test("a higher bid that misses the step is told so, and is not called beaten", a
   await page.getByLabel("Your bid").fill("809");
   await page.locator("form").dispatchEvent("submit");
   await page.locator("#latest", { hasText: "but less than $10 above $800" }).waitFor();
+  assert.match(await page.locator("#standing").innerText(), /Bidder B. le/);
 });
 
 test("a first bid survives a reload during its sign-up, and another tab sees it on its way", async (t) => {
@@ -225,6 +229,47 @@ test("a sign-up that hangs ends, the wheel leaves the amount alone, and a name h
   await page.locator("#latest", { hasText: "$450: Not sent" }).waitFor();
 });
 
+test("another tab finishes the bid of one that was closed", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  const other = await visit(t, house.url, "Bidder B", page);
+  await page.route("**/signup", () => {});
+  await bid(page, 450);
+  await other.locator("#mine li", { hasText: "Sending…" }).waitFor();
+  await page.close();
+  assert.deepEqual([[await numberOf(other, 450), 450]], await loggedBids(house.room.bids));
+  await other.locator("#leads", { hasText: "Bidder A (you)" }).waitFor();
+});
+
+test("a bid that is over the rate is sent again until its fate is known", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  saved(await auditor.set(house.room.bids, { writesPerKey: { amount: 1, perMs: 3000 } }));
+  const shown = [];
+  for (const amount of [450, 500, 550]) {
+    await bid(page, amount);
+    shown.push([await numberOf(page, amount), amount]);
+  }
+  assert.deepEqual(shown, await loggedBids(house.room.bids));
+});
+
+test("while the auctioneer is down, the page does not vouch for the price", async (t) => {
+  const lot = { title: "Lot", description: "", opening: 400, step: 10, closesAt: auditor.time() + 600_000 };
+  const inviter = await Key.generate();
+  const room = await openLot(auditor, "unattended", lot, inviter.public);
+  const venue = { urls: [options.urls].flat(), network: options.network, ...room };
+  const server = await serve(venue, inviter, () => auditor.time(), 0);
+  t.after(server.close);
+  const page = await visit(t, server.url, "Bidder A");
+  await bid(page, 450);
+  await page.getByText("Delayed").waitFor();
+  await page.getByText("That may have changed").waitFor();
+  const result = conduct(auditor, room);
+  await page.getByText("You lead.").waitFor();
+  await hammer(auditor, room);
+  await result;
+});
+
 test("with no majority the page says so, and one that is reloaded then comes back", async (t) => {
   const house = await open(t);
   const page = await visit(t, house.url, "Bidder A");
@@ -236,10 +281,18 @@ test("with no majority the page says so, and one that is reloaded then comes bac
   await page.route("**/venue", (route) => route.fulfill({ json: { ...venue, urls } }));
   signal("SIGSTOP");
   try {
-    await page.getByText("Paused").waitFor();
+    await page.getByText("A bid lapses after 30 seconds, and the clock runs on").waitFor();
+    await page.getByText("That may have changed").waitFor();
+    await picture(page, "stalled");
+    await page.addInitScript(`new MutationObserver(() => {
+      window.wasGreen ||= document.querySelector("#connection.good") !== null;
+    }).observe(document, { subtree: true, childList: true })`);
     await page.clock.install();
     await page.reload();
-    await page.getByText("Paused").waitFor();
+    await page.getByText("Stalled").waitFor();
+    await page.getByText("The lot appears here").waitFor();
+    assert.equal(await page.evaluate("window.wasGreen"), false);
+    await picture(page, "reloaded");
     // Past the time-out of the first read.
     await page.clock.runFor(40_000);
   } finally {
@@ -257,6 +310,7 @@ test("on a phone, a bid that fails says so without scrolling", async (t) => {
   await bid(page, 450);
   const { y, height } = (await page.getByText("Not sent").first().boundingBox())!;
   await picture(page, "failed");
+  assert.doesNotMatch(await page.locator("#latest").innerText(), /429/);
   assert.ok(y >= 0 && y + height <= 600, `the failure is shown at ${y}`);
 });
 

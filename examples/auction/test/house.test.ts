@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
-import { test } from "node:test";
 import { type Client, connect, invite, Key, saved } from "keelway";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { simulateCrowd } from "../src/crowd.js";
 import { startDevnet } from "../src/devnet.js";
 import { openHouse } from "../src/house.js";
 import { isPlain } from "../src/rules.js";
+import { test } from "./limited.js";
 
 const { options } = await startDevnet(3);
 

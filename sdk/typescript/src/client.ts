@@ -376,18 +376,18 @@ export class Client {
     return new App(this, this.id(catalog), { key: this.signer(options), timeoutMs: options.timeoutMs });
   }
 
-  /** Who orders a namespace, on the node's word. */
+  /** Who orders a namespace and how far it goes, on the node's word. */
   async locate(
     ns: string,
     options: { timeoutMs?: number } = {},
-  ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[] }> {
-    const { leader, members } = await this.session.queries.ask(
+  ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[]; lastSeq: number }> {
+    const { leader, members, size } = await this.session.queries.ask(
       this.id(ns),
       { kind: "locate" },
       {},
       this.timeout(options),
     );
-    return { leader: members.find(({ key }) => key === leader), members };
+    return { leader: members.find(({ key }) => key === leader), members, lastSeq: size };
   }
 
   /** Open writes become `unknown` and stay in the outbox, so flush writers first. Open reads and later calls throw. */
