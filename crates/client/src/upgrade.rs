@@ -51,6 +51,7 @@ pub(crate) async fn upgrade<S: AsyncRead + AsyncWrite + Unpin>(
         Some(426) => {
             Err("it takes no clear text, or a proxy has dropped the request to upgrade: use https://".into())
         }
+        Some(429) => Err("it takes no more connections, or none from this address".into()),
         Some(code) => Err(format!("it answers with HTTP status {code}, not with a WebSocket").into()),
     }
 }

@@ -10,6 +10,7 @@ use std::path::Path;
 pub fn check(config: &Config, old: Option<&Config>) -> Result<()> {
     logs::levels(&config.log)?;
     config.tuning()?;
+    crate::http::Origins::new(&config.clients.origins)?;
     config.join.iter().try_for_each(|url| NodeUrl::parse(url).map(drop)).context("correct `join`")?;
     if let Some(address) = &config.peers.advertise {
         ensure!(
@@ -44,7 +45,7 @@ fn can_be_dialled(address: &str) -> bool {
 
 fn collide(one: SocketAddr, other: SocketAddr) -> bool {
     let covers =
-        |wide: IpAddr, ip: IpAddr| wide == ip || (wide.is_unspecified() && wide.is_ipv4() == ip.is_ipv4());
+        |wide: IpAddr, ip: IpAddr| wide == ip || (wide.is_unspecified() && (wide.is_ipv6() || ip.is_ipv4()));
     one.port() == other.port()
         && one.port() > 0
         && (covers(one.ip(), other.ip()) || covers(other.ip(), one.ip()))

@@ -2,12 +2,14 @@
 
 use anyhow::{Context, Result};
 use socket2::{SockRef, TcpKeepalive};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::{io, time::Duration};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, ToSocketAddrs, lookup_host};
 
 /// Room for a herd that reconnects at once.
 const BACKLOG: u32 = 4096;
+/// How long a start waits for the addresses of the node's own name.
+const LOOKUP: Duration = Duration::from_secs(2);
 /// How long to wait for files to be freed when there are none left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A silent connection ends once this many keepalive probes in a row are lost.
@@ -52,11 +54,21 @@ impl Patience {
     }
 }
 
+/// Where to listen for those who dial `advertised`. If that has only IPv6 addresses, `0.0.0.0` stands for `[::]`.
+pub async fn covering(listen: SocketAddr, advertised: Option<impl ToSocketAddrs>) -> SocketAddr {
+    let Some(host) = advertised.filter(|_| listen.ip() == Ipv4Addr::UNSPECIFIED) else { return listen };
+    let Ok(Ok(mut found)) = tokio::time::timeout(LOOKUP, lookup_host(host)).await else { return listen };
+    if found.all(|one| one.is_ipv6()) { (Ipv6Addr::UNSPECIFIED, listen.port()).into() } else { listen }
+}
+
 /// `setting` names the address in the configuration file.
 pub fn bind(address: SocketAddr, setting: &str) -> Result<TcpListener> {
     let listen = || {
         let socket = keelway_client::tcp::socket_for(address)?;
         socket.set_reuseaddr(true)?;
+        if address.is_ipv6() {
+            SockRef::from(&socket).set_only_v6(false)?;
+        }
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };

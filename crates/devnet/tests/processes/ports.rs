@@ -11,7 +11,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use tungstenite::{Message, WebSocket};
 
-fn dial(net: &Net, at: usize) -> TcpStream {
+pub fn dial(net: &Net, at: usize) -> TcpStream {
     let stream = TcpStream::connect(net.url(at, "").trim_start_matches("http://")).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
@@ -82,6 +82,23 @@ fn a_connection_over_the_limit_is_told_so_until_another_closes() {
     assert!(answer.starts_with("HTTP/1.1 429") && answer.contains("too_many_connections"), "{answer}");
     drop(first);
     eventually("there is room", || socket(&net).is_some());
+}
+
+#[tokio::test]
+async fn a_full_node_answers_health_checks_and_tells_other_callers_why_not_over_tls_too() {
+    let net = tokio::task::spawn_blocking(|| Net::start(1)).await.unwrap();
+    net.reconfigure(0, |config| config.clients.max_connections = 1);
+    let mut held = None;
+    eventually("the only place is taken", || socket(&net).map(|socket| held = Some(socket)).is_some());
+    assert_eq!(agent().get(net.url(0, "/livez")).call().unwrap().status(), 200);
+    let key = net.get(0, "/v1/seats").1["node"].as_str().unwrap().to_owned();
+    let (http, url) =
+        (keelway_node::Http::new(PATIENCE), net.url(0, &format!("#{key}")).replace("http", "https"));
+    assert_eq!(http.get::<serde_json::Value>(&url, "/v1/seats").await.unwrap()["node"], key);
+    let refusal = http.get::<serde_json::Value>(&url, "/v1/network").await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("too_many_connections"), "{refusal:#}");
+    let refusal = keelway_client::network_of(&url).await.unwrap_err();
+    assert!(refusal.to_string().contains("no more connections"), "{refusal}");
 }
 
 #[test]

@@ -93,3 +93,11 @@ fn as_a_containers_first_process_every_command_ends_on_a_signal() {
         assert_eq!(first.finish().1, Some(143), "{command}");
     }
 }
+
+#[test]
+fn a_node_listens_at_an_advertised_host_that_has_only_ipv6() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/ipv6.sh");
+    for host in ["[fd00:9::1]", "six.test"] {
+        Shell::offline().ok(&format!("unshare --map-root-user --net --mount bash '{script}' '{host}'"));
+    }
+}

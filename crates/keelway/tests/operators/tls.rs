@@ -33,8 +33,9 @@ fn the_list_of_origins_covers_the_websocket_and_posts() {
         let ask = format!("curl -sD- -o /dev/null -m 2 -H 'Origin: https://{origin}.example' {request}");
         shell.run(&ask).stdout.split(' ').nth(1).unwrap().to_owned()
     };
-    let socket =
-        format!("-H 'Connection: upgrade' -H 'Upgrade: websocket' -H 'Sec-WebSocket-Key: a' {url}/v1/socket");
+    let socket = format!(
+        "-H 'Connection: upgrade' -H 'Upgrade: websocket' -H 'Sec-WebSocket-Key: a' -H 'Sec-WebSocket-Version: 13' {url}/v1/socket"
+    );
     assert_eq!([status("ours", &socket), status("theirs", &socket)], ["101", "403"]);
     assert_eq!(status("theirs", &format!("-d x {url}/v1/ns/{}/writes", "0".repeat(64))), "403");
     assert_eq!(status("theirs", &format!("{url}/console/main.js")), "200");

@@ -1,6 +1,6 @@
 //! `GET /v1/ns/{id}/entries`: a range, a long poll, or server-sent events.
 
-use super::extract::{Namespace, Params, Span, access};
+use super::extract::{Namespace, Params, Span, access, wants_events};
 use super::feed::{EventId, Feed, Form};
 use super::{Api, Problem};
 use crate::budget::Account;
@@ -26,7 +26,6 @@ const ANSWER_BYTES: usize = 4 << 20;
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
 const RETRY_OUTAGE: Duration = Duration::from_secs(3);
 const RETRY_REFUSAL: Duration = Duration::from_secs(60);
-const EVENTS: &str = "text/event-stream";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,11 +50,7 @@ pub async fn get(
 ) -> Result<Response, Problem> {
     let (from, access) = (start(ns, &reading, &headers)?, access(reading.token.as_deref(), &headers)?);
     let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
-    if headers
-        .get(header::ACCEPT)
-        .and_then(|accept| accept.to_str().ok())
-        .is_some_and(|accept| accept.contains(EVENTS))
-    {
+    if wants_events(&headers) {
         // A browser gives up for good on any other status, and shows the page no body.
         let (to, is_seen) = (read.to, last_event_id(&headers).is_some());
         let feed = open(&api, account, read.follow(), Form::Events, u64::MAX, is_seen).await;

@@ -2,9 +2,10 @@
 
 use super::Problem;
 use axum::extract::{FromRequestParts, Path, Query};
-use axum::http::{HeaderMap, header, request::Parts};
+use axum::http::{HeaderMap, HeaderName, header, request::Parts};
 use keelway_format::NsId;
 use keelway_protocol::Access;
+use mime::Mime;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use std::time::Duration;
@@ -53,6 +54,25 @@ impl<'de> Deserialize<'de> for Span {
         let span = span.ok().filter(|span| *span <= LONGEST_SPAN);
         span.map(Self).ok_or_else(|| D::Error::custom("write a time like 30s or 500ms, of at most 5m"))
     }
+}
+
+fn media_types(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = Mime> {
+    let lines = headers.get_all(name).into_iter().filter_map(|line| line.to_str().ok());
+    lines.flat_map(|line| line.split(',')).filter_map(|one| one.replace([' ', '\t'], "").parse().ok())
+}
+
+pub fn is_json(headers: &HeaderMap) -> bool {
+    media_types(headers, header::CONTENT_TYPE).any(|one| one.essence_str() == mime::APPLICATION_JSON)
+}
+
+/// Whether `Accept` names an event stream, and likes it no less than JSON. A wildcard never gets an endless answer.
+pub fn wants_events(headers: &HeaderMap) -> bool {
+    let weight = |wanted: Mime| {
+        let named = media_types(headers, header::ACCEPT).find(|one| one.essence_str() == wanted)?;
+        Some(named.get_param("q").and_then(|q| q.as_str().parse().ok()).unwrap_or(1.0_f32))
+    };
+    let json = weight(mime::APPLICATION_JSON).unwrap_or(0.0);
+    weight(mime::TEXT_EVENT_STREAM).is_some_and(|events| events > 0.0 && events >= json)
 }
 
 /// The token in the `Authorization` header. The scheme's name may be in any case.

@@ -1,7 +1,7 @@
 //! Accepts HTTP connections, within limits.
 
 use super::connection::{PATIENCE, converse};
-use super::{Certificate, Problem, certificate, health};
+use super::{Certificate, Problem, certificate, health, overflow};
 use crate::budget::Account;
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
@@ -12,16 +12,19 @@ use anyhow::Result;
 use axum::{Router, http::StatusCode};
 use keelway_format::SecretKey;
 use std::io::{self, IoSlice};
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 
 const ADMIN_CONNECTIONS: usize = 64;
-const FULL: &str = r#"{"code":"too_many_connections","message":"this node takes no more connections, or none from this address","hint":"share one connection, or use another node"}"#;
+/// How often the log says that callers are turned away.
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 /// The first byte of a TLS handshake, with which no HTTP request starts.
 const TLS_HANDSHAKE: u8 = 0x16;
@@ -72,29 +75,53 @@ impl Server {
     }
 
     pub async fn serve(self, listener: TcpListener) {
-        let server = Arc::new(self);
+        let overflow = Arc::new(Self {
+            driver: self.driver.clone(),
+            router: overflow::narrow(self.router.clone()),
+            admission: overflow::admission(self.driver.peers.sockets.clone()),
+            tls: self.tls.clone(),
+            insecure: self.insecure.clone(),
+        });
+        let (server, mut warn_at) = (Arc::new(self), Instant::now());
         loop {
             let (stream, from) = tcp::accept(&listener, Patience::CLIENT).await;
-            let insecure = server.insecure.as_ref().filter(|_| !from.ip().to_canonical().is_loopback());
-            let Some(pass) = server.admission.admit(from.ip()) else {
-                server.driver.metrics.refused_clients.inc();
-                if insecure.is_none() {
-                    turn_away(&stream);
-                }
+            let (threads, from) = (&server.driver.threads, from.ip());
+            if let Some(pass) = server.admission.admit(from) {
+                threads.spawn(contain(server.clone().open(stream, from, pass)));
                 continue;
-            };
-            let clear_text = insecure.unwrap_or(&server.router).clone();
-            let account = server.driver.sessions.budget.open_account();
-            let admitted = Admitted { stream, account, lookout: Lookout::new(SILENCE), _pass: pass };
-            server.driver.threads.spawn(contain(server.clone().open(admitted, clear_text)));
+            }
+            server.driver.metrics.refused_clients.inc();
+            if warn_at <= Instant::now() {
+                warn_at = Instant::now() + WARN_EVERY;
+                tracing::warn!(%from, "callers are over a limit on connections, in all or for one address");
+            }
+            match overflow.admission.admit(from) {
+                Some(pass) => {
+                    let visit = overflow.clone().visit(stream, from, pass);
+                    threads.spawn(contain(timeout(overflow::STAY, visit)));
+                }
+                None => overflow::turn_away(&stream),
+            }
+        }
+    }
+
+    /// Serves a caller that is over the limit. One that says nothing is told all the same.
+    async fn visit(self: Arc<Self>, stream: TcpStream, from: IpAddr, pass: Pass) {
+        match timeout(overflow::FIRST_BYTE, stream.peek(&mut [0])).await {
+            Ok(_) => _ = self.open(stream, from, pass).await,
+            Err(_) => overflow::turn_away(&stream),
         }
     }
 
     /// Returns `None` if the caller says nothing in time, or fails its handshake.
-    async fn open(self: Arc<Self>, admitted: Admitted, clear_text: Router) -> Option<()> {
-        let caller = admitted.account.clone();
+    async fn open(self: Arc<Self>, stream: TcpStream, from: IpAddr, pass: Pass) -> Option<()> {
         let (mut first, deadline) = ([0], Instant::now() + PATIENCE);
-        timeout_at(deadline, admitted.stream.peek(&mut first)).await.ok()?.ok()?;
+        timeout_at(deadline, stream.peek(&mut first)).await.ok()?.ok()?;
+        let insecure = self.insecure.as_ref().filter(|_| !from.to_canonical().is_loopback());
+        let clear_text = insecure.unwrap_or(&self.router).clone();
+        let caller = self.driver.sessions.budget.open_account();
+        let admitted =
+            Admitted { stream, account: caller.clone(), lookout: Lookout::new(SILENCE), _pass: pass };
         match self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]) {
             // Boxed, so that a connection in clear text does not carry the handshake's large state.
             Some(tls) => {
@@ -109,16 +136,6 @@ impl Server {
         }
         Some(())
     }
-}
-
-/// Answers without reading or waiting, so that connections over the limit hold one file between them.
-fn turn_away(stream: &TcpStream) {
-    let headers = "content-type: application/json\r\naccess-control-allow-origin: *\r\nconnection: close";
-    let answer = format!(
-        "HTTP/1.1 429 Too Many Requests\r\n{headers}\r\ncontent-length: {}\r\n\r\n{FULL}",
-        FULL.len()
-    );
-    _ = socket2::SockRef::from(stream).send(answer.as_bytes());
 }
 
 /// A connection that keeps its place in the count for as long as it is open, upgraded or not.

@@ -5,7 +5,7 @@ use crate::budget::{Account, LEAST_SHARE_BYTES};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
 use axum::extract::{Extension, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderName, Method, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use futures::{SinkExt, StreamExt, stream::FuturesUnordered};
 use hyper::upgrade::Upgraded;
@@ -19,17 +19,36 @@ use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder};
 /// How long a client gets to take the reason why it is being dropped.
 const FAREWELL: Duration = Duration::from_secs(1);
 
+const WEBSOCKET_VERSION: &str = "13";
+
+fn has_token(request: &Request, name: HeaderName, token: &str) -> bool {
+    let lines = request.headers().get_all(name).into_iter().filter_map(|line| line.to_str().ok());
+    lines.flat_map(|line| line.split(',')).any(|one| one.trim().eq_ignore_ascii_case(token))
+}
+
+/// By RFC 6455, section 4.2.1.
+fn asks_for_websocket(request: &Request) -> bool {
+    (request.method(), request.version()) == (&Method::GET, Version::HTTP_11)
+        && has_token(request, header::UPGRADE, "websocket")
+        && has_token(request, header::CONNECTION, "upgrade")
+}
+
 pub async fn upgrade(
     State(driver): State<Arc<Driver>>,
     Extension(account): Extension<Arc<Account>>,
     mut request: Request,
 ) -> Result<Response, Problem> {
     let headers = request.headers();
-    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| headers.contains_key(header::UPGRADE));
+    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| asks_for_websocket(&request));
     let key = key.ok_or_else(|| {
         let hint = "connect with a Keelway SDK, or use the HTTP API that /v1/openapi.json describes";
         Problem::new(StatusCode::UPGRADE_REQUIRED, "not_websocket", "this path takes only WebSocket", hint)
     })?;
+    if !has_token(&request, header::SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION) {
+        let (why, hint) = ("this node speaks another version of WebSocket", "send Sec-WebSocket-Version: 13");
+        let problem = Problem::new(StatusCode::UPGRADE_REQUIRED, "not_websocket", why, hint);
+        return Ok(([(header::SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION)], problem).into_response());
+    }
     let accept = keelway_client::accept_for(key);
     let upgraded = hyper::upgrade::on(&mut request);
     driver.threads.clone().spawn(crate::contain(async move {

@@ -4,7 +4,7 @@ use super::extract::{Namespace, Params, Span};
 use super::local::Local;
 use super::{Api, Problem};
 use axum::body::{Body, to_bytes};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, extract::State};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{Write, decode, limits};
@@ -99,8 +99,7 @@ async fn receive(headers: &HeaderMap, body: Body) -> Result<Write, Problem> {
             hint,
         )
     };
-    if headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/json"))
-    {
+    if super::extract::is_json(headers) {
         let Wrapped { write_b64 } = serde_json::from_slice(&bytes).map_err(|why| not_a_write(&why))?;
         bytes = STANDARD.decode(write_b64).map_err(|why| not_a_write(&why))?.into();
     }
