@@ -1,12 +1,12 @@
 # A worker's own backlog makes it miss its lease, or exit
 
 Scripts: `backlog-buries-workers-lease`
-State: open
+State: fixed
 
-A model that tested the clients found it. A worker renews its lease in the background however long a batch takes, and without `--follow` it ends only once the group has dealt with every share.
+A model that tested the clients found it. An app had 40 lots of 1 MB, and its one worker a link of 8 Mbit/s. Without `--follow` it exited 4 after its first batch, and with it entries came twice.
 
-An app had 40 lots of 1 MB, and its one worker a link of 8 Mbit/s. Nothing failed, and all settings were the defaults. Without `--follow`, `pipe` exited 4 after 101 of 4,040 entries, saying that the group's namespace took no write. With `--follow` it gave 101 to 505 entries twice. Both showed in 6 of 6 runs. The control, at 200 Mbit/s, passed 3 of 3. In earlier trials through a relay, the group's log held the renewal that the worker gave up on.
+The reader asked for a page of every lot at once, up to the budget of 64 MiB. The verdict on a renewal queued behind 40 s of pages.
 
-The app's reader asks for a page of every lot at once, up to the client's budget of 64 MiB (`crates/protocol/src/groups.rs:81`). The rule of one page at a time on a thin link holds for each namespace, and not for the connection (`crates/protocol/src/reader.rs:329`). The verdict on a renewal queues behind those pages. `Seat::post` sends no further renewal until it has that verdict and has read the entry back, and without `--follow` it takes a time-out for the end (`crates/client/src/group/seat.rs:328-345`).
+Reads with one consumer now share a window. It starts at two pages, doubles in each round trip, and shrinks when a heavy page takes over 2 s. A second connection for the group would have mended only the lease, and left every other write in that queue. The cost is a few round trips at a reader's start. A window that has grown on light pages can still let through one burst of heavy ones. TypeScript has a limit of its own, which holds only once it has measured the link, so its first 16 MiB still queue.
 
-A TypeScript worker threw `WriteError` before its first batch, in one run at 2 Mbit/s. From reading, Python and the proxy share the fault, and any write or head on a client that reads many namespaces waits in the same queue. `failover-fails-queued-pages` comes from that queue too.
+The test is `a_group_asks_for_no_more_pages_than_a_thin_link_soon_carries` in `crates/protocol/tests/client/links.rs`.

@@ -47,6 +47,11 @@ impl<T> Call<T> {
         self.doubt != Doubt::Unreachable
     }
 
+    /// For how long the present node has owed an answer.
+    pub fn waited(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.since.unwrap_or(now))
+    }
+
     pub fn give_up(&self) -> Duration {
         self.give_up
     }

@@ -2,16 +2,24 @@
 //!
 //! A read cannot know how large its next entries are, so each page that it asks for is reckoned as large as
 //! the group's recent ones. A group that has nothing to hand on or to wait for may always ask for one, so others cannot stop it.
+//!
+//! Verdicts queue behind pages, so a group also has a window: it asks for no more than the link carries in a short time.
 
 use crate::api::Id;
 use crate::reader::PAGE_WEIGHT;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// What a page is reckoned to weigh at least. It bounds how many are under way when the entries grow.
 const LEAST_PAGE_WEIGHT: usize = 256 << 10;
 /// How many of a group's reads look for their first entry at once. They cannot wait for the consumer,
 /// which starts only when all have found theirs.
 const SEEKING: usize = 64;
+/// The window starts at so many pages. It grows with each that comes within the time, and shrinks if one that is this
+/// heavy does not. A light page can be late only for a long round trip, or behind heavy ones.
+const FIRST_WINDOW: usize = 2;
+const QUEUE_TIME: Duration = Duration::from_secs(2);
+const HEAVY_WEIGHT: usize = 64 << 10;
 
 pub(crate) struct Group {
     members: usize,
@@ -20,6 +28,9 @@ pub(crate) struct Group {
     /// The part of that which waits behind gaps. No consumer can free it until more is asked for.
     pub early_bytes: usize,
     pub page_weight: usize,
+    /// How many pages its members wait for, and how many they may.
+    pub pages_asked: usize,
+    window: usize,
     seeking: BTreeSet<Id>,
     /// The members that wait to ask, in order: those that are seeking, and the others.
     waiting: [VecDeque<Id>; 2],
@@ -38,6 +49,8 @@ impl Groups {
                 used_bytes: 0,
                 early_bytes: 0,
                 page_weight: PAGE_WEIGHT,
+                pages_asked: 0,
+                window: FIRST_WINDOW,
                 seeking,
                 waiting,
                 is_waiting,
@@ -82,7 +95,7 @@ impl Group {
         if is_seeking {
             self.seeking.len() < SEEKING
         } else {
-            budget_has_room || self.used_bytes == self.early_bytes
+            self.pages_asked < self.window && (budget_has_room || self.used_bytes == self.early_bytes)
         }
     }
 
@@ -97,7 +110,12 @@ impl Group {
     }
 
     /// One heavy page counts at once, and is forgotten slowly.
-    pub fn measure(&mut self, page_weight: usize) {
+    pub fn measure(&mut self, page_weight: usize, waited: Duration) {
+        if waited > QUEUE_TIME && page_weight >= HEAVY_WEIGHT {
+            self.window = (self.window.min(self.pages_asked) * 3 / 4).max(1);
+        } else if self.window < 2 * self.pages_asked {
+            self.window += 1;
+        }
         self.page_weight = (self.page_weight / 16 * 15).max(page_weight).max(LEAST_PAGE_WEIGHT);
     }
 }

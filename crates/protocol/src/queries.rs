@@ -56,6 +56,8 @@ pub(crate) struct Open {
     pub policy: Option<Box<PolicyFetch>>,
     /// Whether it is open past its time-out, because the link is busy with pages.
     pub is_overdue: bool,
+    /// How long its page took to come.
+    pub waited: Duration,
     /// Whether it was last turned away for its committee's clocks, which no other page explains.
     pub waits_for_clocks: bool,
     /// What the client had seen of the namespace when it first sent the query on this connection. It is
@@ -77,6 +79,7 @@ impl Open {
             known: Height::default(),
             policy: None,
             is_overdue: false,
+            waited: Duration::ZERO,
             waits_for_clocks: false,
             floor: None,
             low_heads: Agreement::default(),

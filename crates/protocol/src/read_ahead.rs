@@ -17,6 +17,8 @@ pub(crate) struct Share {
     pub used_bytes: usize,
     /// How much of that is in pages behind a gap, if the read is in a group.
     pub early_bytes: usize,
+    /// The pages that count against that group's window.
+    pub pages_asked: usize,
 }
 
 impl Budget {

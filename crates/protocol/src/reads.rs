@@ -335,6 +335,9 @@ impl Reads {
         if !page.runs.is_empty() {
             self.fetched_at = Some(link.now.elapsed);
         }
+        if let Some(call) = self.queries.calls.get_mut(tag) {
+            call.what.waited = call.waited(link.now.elapsed);
+        }
         self.queries.answered(link, tag);
         self.arrive(link, Recipient::Query(tag), page)
     }
@@ -390,6 +393,15 @@ impl Reads {
         self.opening_bytes = 0;
         self.audited = self.audited.map(|(id, _)| (id, false));
         self.queries.rewind();
+        // The time that a page spent behind others is not held against the next node.
+        for tag in self.queries.calls.tags() {
+            if let Some(call) = self.queries.calls.get(tag)
+                && let (Asker::Reader(id), Some(fetched_at)) = (call.what.asker, self.fetched_at)
+                && let Some(timeout) = self.readers.get(&id).and_then(|reader| reader.read.timeout)
+            {
+                self.queries.calls.set_give_up(tag, call.give_up().max(fetched_at.saturating_add(timeout)));
+            }
+        }
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
@@ -565,12 +577,12 @@ impl Reads {
                 withheld = size > reader.height().size && !reader.lively;
             }
         } else {
-            self.queries.calls.remove(tag);
+            let waited = self.queries.calls.remove(tag).map_or(Duration::ZERO, |call| call.what.waited);
             reader.asked.remove(&tag);
             reader.measure(&opened);
             if let Some(group) = self.groups.get_mut(reader.read.group).filter(|_| !opened.entries.is_empty())
             {
-                group.measure(weight(&opened.page));
+                group.measure(weight(&opened.page), waited);
             }
         }
         reader.is_stalled = false;
@@ -667,6 +679,9 @@ fn charge(budget: &mut Budget, group: Option<&mut Group>, id: Id, reader: &mut R
         let early_bytes = reader.early_bytes().min(reader.share.used_bytes);
         group.early_bytes = group.early_bytes + early_bytes - reader.share.early_bytes;
         reader.share.early_bytes = early_bytes;
+        let pages_asked = if reader.is_stalled { 0 } else { reader.asked.len() };
+        group.pages_asked = group.pages_asked + pages_asked - reader.share.pages_asked;
+        reader.share.pages_asked = pages_asked;
         group.set_seeking(id, reader.is_seeking() && !reader.asked.is_empty() && !reader.is_stalled);
     }
 }

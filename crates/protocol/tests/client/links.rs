@@ -47,6 +47,37 @@ fn a_page_does_not_time_out_behind_the_clients_other_pages() {
 }
 
 #[test]
+fn nor_when_the_connection_is_then_lost() {
+    let mut world = World::new(&["one", "other"]);
+    world.crossing = Duration::from_millis(500);
+    world.others_write(6);
+    let ids: Vec<Id> = (0..100).map(|_| world.command(Command::Read(world.all()))).collect();
+    world.run_for(secs(30));
+    world.cut_connection();
+    world.run_for(secs(200));
+    assert!(ids.iter().all(|id| world.entries(*id) == world.log()));
+}
+
+#[test]
+fn a_group_asks_for_no_more_pages_than_a_thin_link_soon_carries() {
+    let mut world = World::new(&["one", "other"]);
+    (world.crossing, world.trickles) = (secs(1), true);
+    world.others_do(Action::data(vec![0; 200_000]));
+    let read = Read { group: Some(1), ..world.all() };
+    let ids: Vec<Id> = (0..15).map(|_| world.command(Command::Read(read.clone()))).collect();
+    for _ in 0..100 {
+        world.run_for(secs(1));
+        let is_for_page = |request: &&Request| {
+            matches!(request, Request::Query { query: Query::Read { limit: 1.., .. }, .. })
+        };
+        let ended = ids.iter().filter(|id| world.ended(**id).is_some()).count();
+        let asked = world.requests.iter().filter(is_for_page).count();
+        assert!(asked <= ended + 6, "{asked} pages were asked for, and {ended} have come");
+    }
+    assert!(ids.iter().all(|id| world.entries(*id) == world.log()));
+}
+
+#[test]
 fn a_charter_that_waits_behind_the_clients_own_pages_costs_no_connection() {
     let mut world = World::new(&["one", "other"]);
     world.crossing = Duration::from_millis(500);
