@@ -1,6 +1,7 @@
 """Each entry after a consumer's start is given, or its loss is reported."""
 
 import json
+import time
 from collections.abc import Callable
 
 import pytest
@@ -190,7 +191,7 @@ def test_a_group_that_is_recovered_with_its_lot_waits_for_a_seek(network: Networ
 
 
 def test_places_that_0_5_0_stored_go_on(network: Network, connect: Connect) -> None:
-    [lot, unread], client = create_lots(network, 1, 2), connect()
+    [lot, aged, later], client = create_lots(network, 1, 2, 3), connect()
     house = client.create("house")
     client.call("open", lot)
     place, group = client.take(lot)["cursor"], client.create(f"group/app/{house}/g")
@@ -204,9 +205,50 @@ def test_places_that_0_5_0_stored_go_on(network: Network, connect: Connect) -> N
     for record in records:
         client.write(group, json.dumps(record).encode())
     network.cli("ns", "trim", group, "--below", "5")
-    owed = sorted([bid(client, lot), f"{unread}:{trim(network, unread)}"])
-    assert client.call("lag", house, group="g") == {"lag": 2}
-    assert job(client, house)() == (owed, [])
+    # The first was empty when 0.5.0 ran, and so has no place. The second was added since.
+    age_out(network, aged)
+    trim(network, later)
+    owed = [bid(client, lot)]
+    assert job(client, house)() == (owed, [later])
     client.call("read_app", house, start="next", resume=place)
     taken = batches(client)
-    assert (taken["entries"], taken["failed"]) == (owed, [])
+    assert (taken["entries"], taken["failed"]) == (owed, [later])
+
+
+def age_out(network: Network, ns: str) -> None:
+    network.cli("ns", "set", ns, "--max-age", "1s")
+    while network.cli("read", ns):
+        time.sleep(0.1)
+
+
+@EITHER
+def test_places_of_another_app_are_left_alone(network: Network, connect: Connect, in_group: bool) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house, shop, order = (client.create(name) for name in ("house", "shop", "order"))
+    places = [f"{house}:2:ahead", f"{lot}:0", f"{shop}:1:ahead", f"{order}:0"]
+    # A worker of 0.5.0 copied all that it was given.
+    client.write(
+        client.create(f"group/app/{house}/g"), json.dumps({"op": "seek", "places": places[3:]}).encode()
+    )
+    network.cli("ns", "trim", house, "--below", "2")
+    for _ in range(2):
+        if in_group:
+            client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=places)
+        else:
+            client.call("read_app", house, resume="\n".join(places))
+        assert batches(client)["entries"] == [f"{lot}:1"]
+
+
+def test_the_group_knows_the_lots_and_the_mark_that_a_table_lacks(network: Network, connect: Connect) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    house = client.create("house")
+    for _ in range(2):
+        client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=[f"{house}:1"])
+        taken = batches(client)
+        assert (taken["entries"], taken["failed"]) == ([f"{lot}:1"], [])
+        network.cli("ns", "trim", house, "--below", "3")
+    row = f"{house}:{trim(network, house) - 1}"
+    for _ in range(2):
+        client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=[row])
+        assert batches(client)["failed"] == []
+        network.cli("ns", "trim", house, "--below", str(network.cli("ns", "show", house)[0]["last_seq"] + 1))

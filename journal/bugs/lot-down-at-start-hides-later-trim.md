@@ -1,12 +1,10 @@
-# A lot that is down when a group begins can lose later bids without a word
+# A lot that is down when a group begins hides a later trim
 
 Scripts: `lot-down-at-start-hides-later-trim`
-State: open
+State: fixed
 
-A model that tested the fixes to consumers found it. The first read fixes its start in each namespace, and a trim that passes it is reported.
+A model that tested the fixes to groups found it. The lot came back, got ten bids and lost six to a trim, all while the worker was busy. It gave four and said nothing.
 
-A following worker began while one lot's committee was down, and was slow with a batch of another lot. The committee came back, 10 bids were saved, and 6 of them were trimmed. The worker gave the other 4, and neither it nor `--lag` reported a loss. It showed in 3 of 3 runs. The control, with no outage, gave all 10. Release 0.5.0 has it too.
+A lot whose size was unknown could pass any trim until its first batch. It now starts at entry 1. The cost is that a lot which was both down at the start and trimmed before it is reported as trimmed, and needs a seek.
 
-A lot that does not answer gets `Leeway::Older(ANY_SIZE)`, so its start may pass any trimmed entry, however new (`crates/client/src/app_reader/starts.rs`). That lasts until the lot's first batch, or until a worker is dropped. A worker with a batch in hand does not try the lot again, so a webhook that is down keeps the gap open.
-
-Readers with no group, and `starts` in `sdk/typescript/src/app-starts.ts`, have the same rule. From reading, a look that times out on a thin link is enough.
+The test is `a_lot_that_is_down_when_a_group_begins_hides_no_later_trim` in `crates/keelway/tests/cli/groups.rs`.

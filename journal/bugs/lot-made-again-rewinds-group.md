@@ -1,7 +1,7 @@
 # A group is not told of a lot that a recovery lost and the app made again
 
 Scripts: `lot-made-again-rewinds-group`
-State: open
+State: open after a failed attempt
 
 A model that tested the fixes to consumers found it. After a recovery that may have taken a group's commits, each recovered namespace fails until a seek.
 
@@ -10,3 +10,5 @@ A group dealt with 10 bids of a lot that was created after the backup. The recov
 `check_not_rewound` exempts a namespace whose first entry is later than the group's `Resume` (`crates/client/src/app_reader/starts.rs`). One that is made again looks the same. A sink that tells repeats by `ns` and `seq`, as the manual of 0.5.0 says, drops the new bids and keeps the lost ones. `docs/cli.md` still advises passing over numbers that were seen.
 
 `checkNotRewound` in `sdk/typescript/src/app-starts.ts` has the same rule. Cursor files and PostgreSQL keep the lost place, and do report it. The group's log may hold nothing that tells such a lot from a new one, and then the manual must admit the case.
+
+The recovery has taken the lot, its listing and the group's place, so nothing on the network tells it from a new lot. Without the exemption, every lot that is ever created after the recovery would need a seek. The manual now says that such a namespace begins anew, and that `time` tells a repeat too.

@@ -1,12 +1,12 @@
-# After a trim or a recovery of its catalog, a reader takes another app's entries
+# After a trim of its catalog, a reader takes another app's entries
 
 Scripts: `trimmed-catalog-takes-other-apps-places`
-State: open
+State: fixed
 
-A model that tested the fixes to consumers found it. A reader of an app gets the namespaces that its catalog lists, and a cursor never skips an entry.
+A model that tested the fixes to groups found it. Two apps kept their places in one file. After any trim or recovery of one catalog, its job read the other app's lots and moved their places, so the other job never got those entries. No release had this bug.
 
-Two jobs ran in turn, each for its own app, with one cursor file. That works until a catalog is trimmed or recovered. After a trim that dropped no listing, the first job got the second app's five new bids and moved its place. The second job never got them, and both exited 0. It showed in 3 of 3 runs, and in 1 of 1 after a recovery that lost nothing. The control passed. Release 0.5.0 passes with both triggers.
+[The fix for trimmed catalogs](trimmed-catalog-drops-namespaces.md) took every place that it was given for one of the app's.
 
-Once `has_gaps` is set, `Catalog::covers` takes every place that it is given for one of this app's (`crates/client/src/app_reader/catalog.rs`). The flag stays set for good after any trim or recovery, and nothing records which app a place belongs to. The other app's catalog is read as a lot too.
+A group now reads an unlisted namespace only if its own log has a place there. Workers of 0.5.0 copied foreign places into that log, so a group forgets those as it begins. A cursor is trusted only if it has this catalog's mark and no other. So a file that two apps share, or one of 0.5.0 in its first run, still misses a lot whose listing is gone. Both jobs of a shared file must be upgraded together.
 
-`sdk/typescript/src/app-catalog.ts` has the same rule. Workers in Python and TypeScript that kept two apps' places together showed it too, in one run each, and not under 0.5.0. The settling example's table has no column for the group, and its `places` returns every row.
+The test is `test_places_of_another_app_are_left_alone` in `conformance/test_starts.py`, for all three clients.

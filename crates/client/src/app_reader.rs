@@ -35,7 +35,8 @@ pub enum Turn {
     Claimed(Claim),
 }
 
-/// Verified entries of one or more namespaces, each in its own order. One with no entries says where reads start.
+/// Verified entries of one or more namespaces, each in its own order. A read from `Last` or `Next` may give one with no
+/// entries, whose cursors say where it starts.
 #[derive(Clone, Debug, Default)]
 pub struct AppBatch {
     pub entries: Vec<Entry>,
@@ -86,9 +87,14 @@ impl Client {
         }
         let catalog = Catalog::open(self, &read, true).await?;
         let mut leeways = HashMap::new();
-        if !is_fixed && !places.contains_key(&read.ns) {
+        let has_begun = places.contains_key(&read.ns);
+        // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
+        let is_other_mark =
+            |place: &Cursor| place.is_ahead() && place.ns != read.ns && !catalog.lists(place.ns);
+        let are_all_ours = has_begun && !places.values().any(is_other_mark);
+        if !is_fixed && !has_begun {
             let new = catalog.listed().iter().copied().filter(|ns| !places.contains_key(ns)).collect();
-            for (cursor, leeway) in self.starts(&read, new, catalog.time).await? {
+            for (cursor, leeway) in self.starts(&read, new, catalog.time, !places.is_empty()).await? {
                 places.insert(cursor.ns, cursor);
                 leeways.insert(cursor.ns, leeway);
             }
@@ -99,6 +105,7 @@ impl Client {
             ..AppReader::new(self, read, catalog)
         };
         reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
+        reader.open_unlisted(|_| are_all_ours);
         Ok(reader)
     }
 }
@@ -157,7 +164,13 @@ impl AppReader {
             self.steps.push(stream::iter([Err((self.read.ns, error))]).boxed());
         }
         self.meet_listed();
-        for place in Vec::from_iter(self.cursors().filter(|place| self.catalog.covers(place))) {
+    }
+
+    /// A trim or a recovery may have taken the listing of a namespace that has a place.
+    pub(crate) fn open_unlisted(&mut self, is_ours: impl Fn(NsId) -> bool) {
+        for place in
+            Vec::from_iter(self.cursors().filter(|place| self.catalog.covers(place) && is_ours(place.ns)))
+        {
             self.open(place);
         }
     }
@@ -217,7 +230,7 @@ impl AppReader {
         let (mut entries, mut moved, mut weight) = (Vec::new(), HashMap::new(), 0);
         while self.failure.is_none()
             && weight < BATCH_WEIGHT
-            && moved.len() < BATCH_NAMESPACES
+            && (entries.is_empty() || moved.len() < BATCH_NAMESPACES)
             && let Poll::Ready(Some(step)) = self.steps.poll_next_unpin(cx)
         {
             match step {
@@ -230,6 +243,12 @@ impl AppReader {
             }
         }
         self.places.extend(&moved);
+        if let Some(untold) = &mut self.untold
+            && entries.is_empty()
+            && self.read.from == Start::Earliest
+        {
+            untold.extend(moved.drain().map(|(ns, _)| ns));
+        }
         if std::mem::take(&mut self.tells_at_once) || !moved.is_empty() {
             moved.extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
             let last = moved.remove(&self.read.ns);

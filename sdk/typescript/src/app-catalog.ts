@@ -79,7 +79,11 @@ export class Catalog {
     this.reader?.close();
   }
 
-  /** Whether a place is in a namespace to be read. Its listing may be gone. */
+  lists(ns: string): boolean {
+    return this.isListed.has(ns);
+  }
+
+  /** Whether a place of this app's is in a namespace to be read. Its listing may be gone. */
   covers(ns: string, place: Place): boolean {
     return this.isListed.has(ns) || (this.hasGaps && !this.isMark(ns, place));
   }

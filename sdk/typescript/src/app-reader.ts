@@ -19,7 +19,7 @@ const RETRY_MS = { first: 100, longest: 10_000 };
 const REPORTED_TRY = 5;
 const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "frozen", ...NO_ANSWER];
 
-/** Verified entries of one or more namespaces, each in its own order. One with no entries says where reads start. */
+/** Verified entries of one or more namespaces, each in its own order. From "last" or "next" there may be none. */
 export interface AppBatch {
   entries: Entry[];
   /** By namespace, the places that are new or have moved. */
@@ -126,13 +126,18 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal Reads the whole app. Unless these places show that it has begun, it fixes the starts that they lack. */
   async begin(places: Map<string, Place>): Promise<void> {
     const { catalog, looks, plan } = this;
+    // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
+    const areAllOurs =
+      places.has(catalog.ns) &&
+      ![...places].some(([ns, { isAhead }]) => isAhead && ns !== catalog.ns && !catalog.lists(ns));
     const lacking = places.has(catalog.ns) ? [] : catalog.listed.filter((ns) => !places.has(ns));
     const starts = new Map(
-      (await looks.starts(plan.from, lacking, catalog.time)).map((one) => [one.ns, one]),
+      (await looks.starts(plan.from, lacking, catalog.time, places.size > 0)).map((one) => [one.ns, one]),
     );
     for (const { ns, place } of starts.values()) places.set(ns, place);
     [this.untold, this.tellsAtOnce] = [new Set(lacking), plan.from !== "earliest"];
     this.seek(() => true, places, starts, undefined);
+    this.openUnlisted(() => areAllOurs);
   }
 
   /** @internal Goes on in the namespaces that it `covers`, from these places. A follow that is already there is kept. */
@@ -155,7 +160,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const loss = this.catalog.loss(this.places.get(this.catalog.ns));
     if (loss) this.report(loss, false);
     this.meetListed();
-    for (const [ns, place] of this.places) if (this.catalog.covers(ns, place)) this.open(ns);
+  }
+
+  /** @internal A trim or a recovery may have taken the listing of a namespace that has a place. */
+  openUnlisted(isOurs: (ns: string) => boolean): void {
+    for (const [ns, place] of this.places) if (this.catalog.covers(ns, place) && isOurs(ns)) this.open(ns);
   }
 
   /** @internal All that has come. */
@@ -167,7 +176,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
     this.starts.clear();
     for (
       let feed, bytes = 0;
-      bytes < BATCH.bytes && moved.size < BATCH.namespaces && (feed = this.rota.next());
+      bytes < BATCH.bytes &&
+      (pages.length === 0 || moved.size < BATCH.namespaces) &&
+      (feed = this.rota.next());
     ) {
       const [{ ns }, part] = [feed, this.parts.get(feed.ns)];
       if (part?.feed !== feed || !part.hasStarted) continue;
@@ -190,8 +201,12 @@ export class AppReader implements AsyncIterable<AppBatch> {
         this.failed(ns, part, error as Error);
       }
     }
-    if (moved.size === 0 && !this.tellsAtOnce) return this.failure && this.take();
     for (const [ns, place] of moved) this.places.set(ns, place);
+    if (this.untold && pages.length === 0 && this.plan.from === "earliest") {
+      for (const ns of moved.keys()) this.untold.add(ns);
+      moved.clear();
+    }
+    if (moved.size === 0 && !this.tellsAtOnce) return this.failure && this.take();
     const told = [...moved.keys(), ...(this.untold ?? [])];
     this.untold?.clear();
     this.tellsAtOnce = false;

@@ -18,8 +18,6 @@ import type { Session } from "./session.js";
 
 /** How many namespaces are looked at at once. */
 const LOOKS_IN_FLIGHT = 1024;
-/** The size of a namespace that did not answer. */
-export const ANY_SIZE = Number.MAX_SAFE_INTEGER;
 export const NO_ANSWER: ReadError["code"][] = ["timeout", "busy", "unavailable"];
 
 export type From = "earliest" | "last" | "next";
@@ -61,17 +59,29 @@ export class Looks {
     readonly timeoutMs: number,
   ) {}
 
-  /** Where `from` is now in each of these. `now` is a log time from just before. */
-  starts(from: From, namespaces: string[], now: number): Promise<({ ns: string; place: Place } & Leeway)[]> {
+  /**
+   * Where `from` is now in each of these. `now` is a log time from just before.
+   *
+   * A consumer that `hasRun` under 0.5.0 stored no starts. It lacks a place in an older namespace only if nothing
+   * was kept there, so all of any other is owed.
+   */
+  starts(
+    from: From,
+    namespaces: string[],
+    now: number,
+    hasRun: boolean,
+  ): Promise<({ ns: string; place: Place } & Leeway)[]> {
     return lookAtEach(namespaces, async (ns) => {
       try {
-        return { ns, ...(await this.start(from, ns)) };
+        const { place, older } = await this.start(from, ns);
+        return hasRun && place.seq < older
+          ? { ns, place: bare(0, place.era), older: 0 }
+          : { ns, place, older };
       } catch (error) {
         if (!(error instanceof ReadError) || error.code === "stopped") throw error;
         // One that does not exist yet will all be new, and its read reports any other trouble.
         const start = { ns, place: bare(0), older: 0 };
-        if (!NO_ANSWER.includes(error.code)) return start;
-        return from === "earliest" ? { ...start, older: ANY_SIZE } : { ...start, asOf: now };
+        return from !== "earliest" && NO_ANSWER.includes(error.code) ? { ...start, asOf: now } : start;
       }
     });
   }

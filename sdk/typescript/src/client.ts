@@ -323,7 +323,7 @@ export class Client {
     const patience = { follow, timeoutMs: this.timeout({}) };
     const reader = await persist(patience, () =>
       this.appReader(source, { ...options, from: "earliest" }, ({ catalog }) =>
-        begin(log, catalog, this.looks(options)),
+        begin(log, catalog, this.looks(options), places !== undefined),
       ),
     );
     return new Worker(log, reader, { ...patience, leaseMs: Math.round(leaseMs), places });

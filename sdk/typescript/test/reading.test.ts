@@ -163,6 +163,20 @@ test("a cursor that is saved from a shorter list keeps the other namespaces' pla
   assert.deepEqual(await book(lots), ["second"]);
 });
 
+test("a start that moves past a trim gives no empty batch", async (t) => {
+  const bus = await client(t);
+  const [app, ns] = [await bus.create(t.name), await bus.create(`${t.name} lot`)];
+  saved(await bus.write(app, JSON.stringify({ ns })));
+  const floor = saved(await bus.write(ns, "kept"));
+  const consumers = [await bus.readApp(app), await bus.join("g", { app })];
+  saved(await bus.change(ns, { kind: "trim", floor }));
+  for (const consumer of consumers) {
+    const sizes = [];
+    for await (const { entries } of consumer) sizes.push(entries.length);
+    assert.ok(sizes.length > 0 && !sizes.includes(0), String(sizes));
+  }
+});
+
 test("`resume` holds for a namespace that the saved cursor lacks", async (t) => {
   const bus = await client(t, { store: memoryStore() });
   const [old, taken] = await Promise.all(["a", "b"].map((name) => bus.create(`${t.name} ${name}`)));

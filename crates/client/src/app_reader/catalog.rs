@@ -101,7 +101,11 @@ impl Catalog {
         &self.listed
     }
 
-    /// Whether a place is in a namespace to be read. Its listing may be gone.
+    pub fn lists(&self, ns: NsId) -> bool {
+        self.is_listed.contains(&ns)
+    }
+
+    /// Whether a place of this app's is in a namespace to be read. Its listing may be gone.
     pub fn covers(&self, place: &Cursor) -> bool {
         self.is_listed.contains(&place.ns) || (self.has_gaps && !self.is_mark(place))
     }

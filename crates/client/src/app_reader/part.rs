@@ -96,6 +96,7 @@ impl Part {
                 let cursor = reader.cursor();
                 // No entry is there to bring this start to the consumer.
                 if cursor.seq != self.place.seq && cursor.seq >= reader.head().item.size {
+                    let cursor = Cursor { root: None, ..cursor };
                     return Ok(Some(Piece { entries: Vec::new(), cursor, weight: 0 }));
                 }
                 reader

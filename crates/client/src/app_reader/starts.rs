@@ -13,7 +13,7 @@ use keelway_protocol::{Access, Answer, Cursor, Lineage, Question, Read, ReadErro
 pub(crate) const LOOKS_IN_FLIGHT: usize = 1024;
 /// Looks share one budget. Callers number their groups of reads from 0, and readers of apps have the upper half.
 const LOOKS_GROUP: u32 = u32::MAX / 2;
-/// The size of a namespace that did not answer. It is the largest number that JavaScript holds exactly.
+/// No namespace is longer. It is the largest number that JavaScript holds exactly.
 pub(crate) const ANY_SIZE: Seq = (1 << 53) - 1;
 
 /// How far a start may still move before its first entry is given.
@@ -34,18 +34,24 @@ pub(crate) struct Resumed {
 
 impl Client {
     /// Where `read.from` is now in each of these. `now` is a log time from just before.
+    ///
+    /// A consumer that `has_run` under 0.5.0 stored no starts. It lacks a place in an older namespace only if nothing
+    /// was kept there, so all of any other is owed.
     pub(crate) async fn starts(
         &self,
         read: &Read,
         namespaces: Vec<NsId>,
         now: Time,
+        has_run: bool,
     ) -> Result<Vec<(Cursor, Leeway)>, ReadError> {
         let starts = stream::iter(namespaces).map(|ns| async move {
             let leeway = match self.start_of(Read { ns, ..read.clone() }).await {
+                Ok((cursor, size)) if has_run && cursor.seq < size => {
+                    return Ok((Cursor { seq: 0, ..cursor }, Leeway::Older(0)));
+                }
                 Ok((cursor, size)) => return Ok((cursor, Leeway::Older(size))),
                 Err(ReadError::Stopped) => return Err(ReadError::Stopped),
-                Err(ReadError::Timeout(_)) if read.from == Start::Earliest => Leeway::Older(ANY_SIZE),
-                Err(ReadError::Timeout(_)) => Leeway::AsOf(now),
+                Err(ReadError::Timeout(_)) if read.from != Start::Earliest => Leeway::AsOf(now),
                 // One that does not exist yet will all be new, and its read reports any other trouble.
                 Err(_) => Leeway::Older(0),
             };

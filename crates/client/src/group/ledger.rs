@@ -64,7 +64,12 @@ impl Ledger {
         self.seq = seq;
         self.drop_workers(|_, member| member.until <= time.0);
         match record {
-            Some(Record::Begin { places, sizes }) => {
+            Some(Record::Begin { places, sizes, forget }) => {
+                for copy in forget {
+                    if self.place(copy.ns) == Some(copy) {
+                        self.places.remove(&copy.ns);
+                    }
+                }
                 for start in places {
                     self.places.entry(start.ns).or_insert_with(|| {
                         self.older.extend(sizes.get(&start.ns.to_string()).map(|size| (start.ns, *size)));
@@ -179,6 +184,25 @@ impl Ledger {
 
     pub fn places(&self) -> impl ExactSizeIterator<Item = Cursor> {
         self.places.values().copied()
+    }
+
+    /// Where a worker goes on that has these places of its own. They are only those that batches have moved, so the
+    /// starts and the catalog's mark come from here.
+    pub fn with_own(&self, own: Vec<Cursor>, is_mark: impl Fn(&Cursor) -> bool) -> Vec<Cursor> {
+        let start = |copy: Cursor| {
+            if copy.root.is_none() || copy.is_ahead() { copy } else { Cursor::bare(copy.ns, 0, 0) }
+        };
+        let mut places = BTreeMap::from_iter(self.places().map(|copy| (copy.ns, start(copy))));
+        for place in own {
+            let place = match self.place(place.ns) {
+                Some(mark) if is_mark(&mark) && is_mark(&place) && place.seq <= mark.seq => mark,
+                // A bare number was put there by hand, since the copy was made.
+                Some(copy) if place.root.is_none() && place.era == 0 => Cursor { era: copy.era, ..place },
+                _ => place,
+            };
+            places.insert(place.ns, place);
+        }
+        places.into_values().collect()
     }
 
     /// Whether this worker is the one that keeps the log short.

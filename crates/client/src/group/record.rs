@@ -18,6 +18,9 @@ pub(super) enum Record {
         #[serde(deserialize_with = "printed_places")]
         places: Vec<Cursor>,
         sizes: BTreeMap<String, Seq>,
+        /// Copies of other groups' places, which workers of 0.5.0 made if they were kept with their own.
+        #[serde(default, deserialize_with = "printed_places")]
+        forget: Vec<Cursor>,
     },
     /// Ends the worker's last claim. It gets those of the shares that nobody else holds.
     Claim {
@@ -98,7 +101,10 @@ fn printed_places<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Curs
     let printed = |text: &String| {
         let cursor: Cursor = text.parse().ok()?;
         let most_era = if cursor.is_ahead() { 0 } else { limits::ERA };
-        (cursor.to_string() == *text && cursor.seq <= ANY_SIZE && cursor.era <= most_era).then_some(cursor)
+        let is_sound =
+            cursor.lineage == cursor.lineage.up_to(cursor.seq) && cursor.lineage.written_in() <= cursor.era;
+        (is_sound && cursor.to_string() == *text && cursor.seq <= ANY_SIZE && cursor.era <= most_era)
+            .then_some(cursor)
     };
     Ok(Vec::<String>::deserialize(deserializer)?.iter().filter_map(printed).collect())
 }

@@ -160,6 +160,10 @@ impl Seat {
             () = tokio::time::sleep_until(self.renew_at), if stage.is_some() => {}
             batch = self.log.next_batch() => self.hear(batch).await?,
             turn = self.reader.next(), if self.is_wanted && stage == Some(Stage::Reading) => match turn.transpose()? {
+                Some(Turn::Entries(starts)) if starts.entries.is_empty() => {
+                    self.in_hand = starts.cursors;
+                    self.commit().await?;
+                }
                 Some(Turn::Entries(batch)) => {
                     self.in_hand.clone_from(&batch.cursors);
                     self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
@@ -224,16 +228,15 @@ impl Seat {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             *stage = Stage::Reading;
             let ledger = &self.log.ledger;
-            // A caller's own places are only those that batches have moved.
-            let starts = ledger.places().filter(|place| place.root.is_none() || place.is_ahead());
-            // A bare number among them was put there by hand, since the group's copy was made.
-            let places = places.into_iter().map(|place| match ledger.place(place.ns) {
-                Some(copy) if place.root.is_none() && place.era == 0 => Cursor { era: copy.era, ..place },
-                _ => place,
-            });
+            let places = ledger.with_own(places, |place| self.reader.catalog.is_mark(place));
             let leeways = ledger.older().iter().map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
-            self.reader.seek(claim.shares, starts.chain(places), leeways, ledger.doubted());
-            let differing = self.reader.cursors().filter(|cursor| ledger.place(cursor.ns) != Some(*cursor));
+            self.reader.seek(claim.shares, places, leeways, ledger.doubted());
+            // A caller may keep other groups' places with its own.
+            self.reader.open_unlisted(|ns| ledger.place(ns).is_some());
+            let differs = |own: &Cursor| {
+                ledger.place(own.ns).map_or(self.reader.catalog.lists(own.ns), |copy| copy != *own)
+            };
+            let differing = self.reader.cursors().filter(differs);
             self.unsaved = differing.map(|cursor| (cursor.ns, cursor)).collect();
         }
     }
@@ -270,12 +273,14 @@ impl Seat {
     /// Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide.
     async fn move_mark(&mut self) -> Result<(), GroupError> {
         let (catalog, ledger) = (&self.reader.catalog, &self.log.ledger);
-        let Ok(Some(mark)) = catalog.next_mark(ledger.place(self.group.source)) else { return Ok(()) };
+        let held = self.unsaved.get(&self.group.source).copied().or(ledger.place(self.group.source));
+        let Ok(Some(mark)) = catalog.next_mark(held) else { return Ok(()) };
         let new = catalog.listed()[self.placed..].iter().filter(|ns| ledger.place(**ns).is_none());
         let starts = Vec::from_iter(new.map(|ns| Cursor::bare(*ns, 0, 0)));
         self.placed = catalog.listed().len();
         for places in starts.chunks(PLACES_PER_RECORD) {
-            self.post(&Record::Begin { places: places.into(), sizes: BTreeMap::new() }).await?;
+            self.post(&Record::Begin { places: places.into(), sizes: BTreeMap::new(), forget: Vec::new() })
+                .await?;
         }
         self.unsaved.insert(mark.ns, mark);
         Ok(())

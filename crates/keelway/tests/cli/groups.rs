@@ -122,6 +122,39 @@ fn a_lot_that_is_down_when_a_follow_begins_starts_where_it_was_then() {
     }
 }
 
+#[test]
+fn a_lot_that_is_down_when_a_group_begins_hides_no_later_trim() {
+    let (shell, is_down) = (with_lots(1), AtomicBool::new(true));
+    let lot = text(&shell.json(0, "keelway ns show lot1")["ns"]);
+    let meddle = |request: &Request| match request {
+        Request::Query { tag, ns, .. } if ns.to_string() == lot && is_down.load(SeqCst) => {
+            Some(Reply::Declined { tag: *tag, why: Decline::Unavailable })
+        }
+        _ => None,
+    };
+    relayed(&shell, meddle, |flags| {
+        let _worker = shell.start(&format!(
+            "keelway pipe --app house --group g --follow --exec true --timeout 5s {flags} 2> said"
+        ));
+        await_lag(&shell, ".workers != []");
+        shell.ok("seq 3 | keelway write lot1 --lines; keelway ns trim lot1 --below 4");
+        is_down.store(false, SeqCst);
+        shell.ok("until grep trimmed said; do ((SECONDS < 60)); sleep 0.1; done");
+    });
+}
+
+#[test]
+fn a_following_worker_waits_for_its_first_node() {
+    let shell = with_lots(1);
+    let pids = Vec::from_iter(shell.nodes().iter().map(|node| node["pid"].to_string())).join(" ");
+    shell.ok(&format!("kill -STOP {pids}"));
+    let worker = shell.start("keelway pipe lot1 --group g --follow --exec cat --timeout 2s 2> said");
+    shell.ok(&format!(
+        "trap 'kill -CONT {pids}' EXIT; until [ -s said ]; do ((SECONDS < 60)); sleep 0.1; done"
+    ));
+    assert_eq!(worker.next().unwrap()["seq"], 1);
+}
+
 fn is_save(request: &Request) -> bool {
     let is_save = |payload: &[u8]| payload.starts_with(br#"{"op":"save""#);
     matches!(request, Request::Write { write, .. } if write.payload().is_some_and(|payload| is_save(payload)))

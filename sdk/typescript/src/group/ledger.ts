@@ -89,6 +89,8 @@ export class Ledger {
     this.seq = seq;
     for (const [worker, { until }] of this.workers) if (until <= time) this.drop(worker);
     if (record?.op === "begin") {
+      for (const copy of record.forget ?? [])
+        if (this.places.get(copy.slice(0, 64)) === copy) this.places.delete(copy.slice(0, 64));
       for (const cursor of record.places) {
         const ns = cursor.slice(0, 64);
         if (this.places.has(ns)) continue;

@@ -1,7 +1,7 @@
 /** Holding a group's places against its namespaces: its beginning, the lag, and seeks. */
 
 import type { Catalog } from "../app-catalog.js";
-import { ANY_SIZE, bare, isError, lookAtEach, type Looks } from "../app-starts.js";
+import { bare, isError, lookAtEach, type Looks } from "../app-starts.js";
 import { type Place, printPlace } from "../feed.js";
 import { toHex } from "../format/hash.js";
 import { ReadError, saved } from "../outcome.js";
@@ -21,13 +21,22 @@ export interface Lag {
 }
 
 /** A new group stores where it starts in each namespace. It is safe to repeat, also if an earlier try's writes land. */
-export async function begin(log: GroupLog, catalog: Catalog, looks: Looks): Promise<void> {
+export async function begin(
+  log: GroupLog,
+  catalog: Catalog,
+  looks: Looks,
+  hasOwnPlaces: boolean,
+): Promise<void> {
   await log.create();
   await log.read();
   const { places } = log.ledger;
   if (places.has(catalog.ns)) return;
   const [lacking, mark] = [catalog.listed.filter((ns) => !places.has(ns)), catalog.nextMark(undefined)];
-  const starts = await looks.starts("earliest", lacking, catalog.time);
+  const unlisted = [...places].filter(([ns]) => hasOwnPlaces && !catalog.lists(ns)).map(([, copy]) => copy);
+  for (const forget of inRecords(unlisted))
+    if (forget.length > 0) saved(await log.write({ op: "begin", places: [], sizes: {}, forget }));
+  const hasRun = [...places.keys()].some((ns) => log.ledger.place(ns)!.root !== undefined);
+  const starts = await looks.starts("earliest", lacking, catalog.time, hasRun);
   if (mark) starts.push({ ns: catalog.ns, place: mark, older: 0 });
   // The source's place says that the group has begun.
   starts.sort((a, b) => Number(a.ns === catalog.ns) - Number(b.ns === catalog.ns));
@@ -48,7 +57,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
   await lookAtEach(new Set([...catalog.listed, ...placed]), async (ns) => {
     const place = ledger.place(ns) ?? bare(0);
     const hasStart = ledger.places.has(ns) || ledger.places.has(catalog.ns);
-    const older = hasStart ? (ledger.older.get(ns) ?? 0) : ANY_SIZE;
+    const older = hasStart ? (ledger.older.get(ns) ?? 0) : Infinity;
     let [seq, size] = [place.seq, 0];
     try {
       const { head } = await looks.page(ns);

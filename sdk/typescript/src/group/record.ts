@@ -20,7 +20,7 @@ export interface Member {
 }
 
 export type GroupRecord =
-  | { op: "begin"; places: string[]; sizes: Record<string, number> }
+  | { op: "begin"; places: string[]; sizes: Record<string, number>; forget?: string[] }
   | { op: "claim"; worker: string; lease_ms: number; shares: number[]; own_places?: boolean }
   | { op: "save"; worker: string; fence: number; places: string[]; done: boolean; as_of?: number }
   | { op: "leave"; worker: string }
@@ -68,7 +68,7 @@ const has =
 const isWhole = isBelow(2 ** 53);
 const [places, shares, lease_ms] = [listOf(isText), listOf(isBelow(SHARES)), isBelow(2 ** 32)];
 const CHECKS = new Map<unknown, Check>([
-  ["begin", has({ places, sizes: mapOf(isWhole) })],
+  ["begin", has({ places, sizes: mapOf(isWhole), forget: perhaps(places) })],
   ["claim", has({ worker: isText, lease_ms, shares, own_places: perhaps(isFlag) })],
   ["save", has({ worker: isText, fence: isWhole, places, done: isFlag, as_of: perhaps(isWhole) })],
   ["leave", has({ worker: isText })],
@@ -96,7 +96,11 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 function isPrinted(text: string): boolean {
   try {
     const [ns, place] = [...parseCursor(text, "a record")][0]!;
-    return printPlace(ns, place) === text && isWhole(place.seq) && place.era! <= LIMITS.era;
+    const isSound = (place.lineage ?? []).every(
+      ({ era, first }, at, all) =>
+        era <= place.era! && era > (all[at - 1]?.era ?? -1) && first > (all[at - 1]?.first ?? 0),
+    );
+    return isSound && printPlace(ns, place) === text && isWhole(place.seq) && place.era! <= LIMITS.era;
   } catch {
     return false;
   }

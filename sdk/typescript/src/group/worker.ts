@@ -71,8 +71,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       for (let batch; (batch = await this.next());) {
         const cursors = [...batch.cursors];
         yield batch;
-        for (const [ns, cursor] of cursors) this.unsaved.set(ns, cursor);
-        if (!this.options.places) await this.save();
+        await this.commit(cursors);
       }
     } finally {
       await this.leave();
@@ -107,8 +106,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
         const batch = this.reader.take();
-        if (batch) return { ...batch, claim: serving.claim };
-        if (this.reader.isDone && !serving.isDone) [serving.isDone, this.renewAt] = [true, 0];
+        if (batch?.entries.length) return { ...batch, claim: serving.claim };
+        // One with no entries only moves starts.
+        if (batch) await this.commit(batch.cursors);
+        else if (this.reader.isDone && !serving.isDone) [serving.isDone, this.renewAt] = [true, 0];
         else await this.reader.rota.sleep();
       }
     }
@@ -133,22 +134,32 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     const covers = (ns: string) => shares.has(shareOf(ns));
     const given = own && parseCursor([...(await own(claim))].join("\n"), "the places");
     if (this.options.isStopping) return;
-    const { ledger } = this.log;
+    const [{ catalog }, { ledger }] = [this.reader, this.log];
     const copies = parseCursor([...ledger.places.values()].join("\n"), "the group");
     const places = given || copies;
     for (const [ns, copy] of copies) {
       const place = places.get(ns);
-      // A caller's own places are only those that batches have moved.
-      if (!place && copy.root === undefined) places.set(ns, copy);
-      // A bare number among them was put there by hand, since the group's copy was made.
-      if (place && place.root === undefined && !place.era) places.set(ns, { ...place, era: copy.era });
+      // A caller's own places are only those that batches have moved, so the starts and the mark are the group's.
+      if (!place) places.set(ns, copy.root === undefined ? copy : bare(0));
+      else if (catalog.isMark(ns, copy) && catalog.isMark(ns, place) && place.seq <= copy.seq)
+        places.set(ns, copy);
+      // A bare number was put there by hand, since the copy was made.
+      else if (place.root === undefined && !place.era) places.set(ns, { ...place, era: copy.era });
     }
     const leeways = new Map(Array.from(ledger.older, ([ns, older]) => [ns, { older }]));
     this.reader.seek(covers, places, leeways, ledger.doubted);
+    // A caller may keep other groups' places with its own.
+    const isOurs = (ns: string) => ledger.places.has(ns) || catalog.lists(ns);
+    this.reader.openUnlisted(isOurs);
     for (const [ns, place] of this.reader.places) {
       const cursor = printPlace(ns, place);
-      if (cursor !== ledger.places.get(ns)) this.unsaved.set(ns, cursor);
+      if (isOurs(ns) && cursor !== ledger.places.get(ns)) this.unsaved.set(ns, cursor);
     }
+  }
+
+  private async commit(cursors: Iterable<[string, string]>): Promise<void> {
+    for (const [ns, cursor] of cursors) this.unsaved.set(ns, cursor);
+    if (!this.options.places) await this.save();
   }
 
   /** Renews the lease, with the places that have moved. */
@@ -157,9 +168,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   }
 
   /** Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide. */
-  private async nextMark(): Promise<string[]> {
+  private async nextMark(unsaved: string[]): Promise<string[]> {
     const [{ catalog }, { ledger }] = [this.reader, this.log];
-    const mark = catalog.nextMark(ledger.place(catalog.ns));
+    const own = parseCursor(unsaved.find((cursor) => cursor.startsWith(catalog.ns)) ?? "", "the places");
+    const mark = catalog.nextMark(own.get(catalog.ns) ?? ledger.place(catalog.ns));
     if (!mark) return [];
     const lacking = catalog.listed.slice(this.placed).filter((ns) => !ledger.places.has(ns));
     this.placed = catalog.listed.length;
@@ -178,7 +190,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       follow ? 0 : serving.at,
     ];
     this.unsaved.clear();
-    if (shares.includes(shareOf(this.reader.catalog.ns))) cursors.push(...(await this.nextMark()));
+    if (shares.includes(shareOf(this.reader.catalog.ns))) cursors.push(...(await this.nextMark(cursors)));
     const lists = inRecords(cursors);
     for (const places of lists)
       await this.post({ op: "save", worker, fence, places, done: isDone && places === lists.at(-1), as_of });
