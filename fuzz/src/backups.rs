@@ -67,5 +67,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     trimmed.trim(longer.ns(), 8);
     let rotten = Holder::of(&[&longer]);
     [&b"bid"[..], b"more"].into_iter().for_each(|payload| rotten.rot(payload));
-    [&HONEST, &trimmed.backup(), &rotten.backup(), &SIGNED.plan.encode(), &SIGNED.seed].map(|file| unframed(file)).into()
+    [&HONEST, &trimmed.backup(), &rotten.backup(), &SIGNED.plan.encode(), &SIGNED.seed]
+        .map(|file| unframed(file))
+        .into()
 }

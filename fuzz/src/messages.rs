@@ -173,7 +173,12 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
         [&Token::sign(&key, ns, Time(1)), &Prefix::of(ns, 13), &ns, &DiskId([7; 16]), &auto];
     seeds.extend(texts.map(|text| ("text", text.to_string().into_bytes())));
     seeds.push(("text", Invitation::sign(&key, ns, key.public(), true, Time(1)).to_string().into_bytes()));
-    seeds.push(("text", Cursor { ns, seq: 7, root: Some(Hash([7; 32])), era: 1, lineage: Default::default() }.to_string().into_bytes()));
+    seeds.push((
+        "text",
+        Cursor { ns, seq: 7, root: Some(Hash([7; 32])), era: 1, lineage: Default::default() }
+            .to_string()
+            .into_bytes(),
+    ));
     seeds
 }
 
