@@ -1,7 +1,7 @@
 # A recovery erases sound writes that a damaged survivor's backup and archive leave out
 
 Scripts: `apply-erases-what-backup-skipped`
-State: open
+State: fixed
 
 A model that tested the fixes to recovery found it. docs/recovery.md promises that a backup of a damaged disk saves what it can read, that a plan fills gaps from other backups, and that nodes keep omitted entries in their archives.
 
@@ -18,3 +18,5 @@ The erasure is new. 0.5.0 does not recover the write either, but its survivor st
 ## Where else to look
 
 An archive with a gap holds the entries after it, but no command reads them: `export --backup` says that a copy with any gap is not usable, even for the entries before the gap. A lost node that returns with damage archives and forgets in the same way, with no plan that names the loss.
+
+**The fix.** A namespace whose policy or remains are damaged is saved with its true root and every entry that can be read. A plan takes what is missing from another backup, and checks the whole against that root. The tests are the two that begin with `so_are` in `plans.rs`.

@@ -1,7 +1,7 @@
 # A former member still erases the last copy at its start, if it has left the parent committee too
 
 Scripts: `leaving-parent-erases-last-copy`
-State: open
+State: fixed
 
 A model that tested the fixes to recovery found it. docs/storage.md promises that a member that was away keeps its copy until the present members have served it each namespace's head. A recovery keeps what some survivor knows to be committed.
 
@@ -18,3 +18,5 @@ This comes from reading. Forgetting a committee takes every namespace under its 
 ## Where else to look
 
 A learner that is dismissed from the parent forgets it at once too, and so does a seat that `balance` moves. The namespaces of a child in which the node never had a seat wait in the same list. None of these was tried.
+
+**The fix.** Forgetting a parent spares the children that await their proof, and the parent awaits one itself if the node has yet to look for a child's namespaces. The test is `leaving_the_parent_too_takes_nothing_of_the_childs_last_copy`.

@@ -8,7 +8,7 @@ use crate::unapplied::{Committed, Unapplied};
 use borsh::BorshSerialize;
 use keelway_format::{Era, Hash, Hashed, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_log::Log;
-use keelway_store::{self as store, Disk, StoreError};
+use keelway_store::{self as store, Disk, StoreError, Stored};
 use std::collections::{BTreeSet, VecDeque};
 
 const LISTED_AT_ONCE: usize = 2048;
@@ -53,7 +53,9 @@ type Listed = (Vec<NsId>, Option<NsId>);
 
 /// A node's copy of one namespace, as far as it knows that to be committed.
 pub(crate) struct Local {
+    /// It lacks its policy if that is damaged.
     pub log: Log,
+    pub is_damaged: bool,
     /// How many of the entries the index holds, and the rest of them.
     pub indexed: Seq,
     pub later: VecDeque<Entries>,
@@ -61,7 +63,13 @@ pub(crate) struct Local {
 
 impl Local {
     pub fn read((disk, unapplied): (&Disk, &Unapplied), ns: NsId) -> Result<Self, StoreError> {
-        let stored = store::load(disk, ns, Default::default())?;
+        let (stored, is_damaged) = match store::load(disk, ns, Default::default()) {
+            Err(StoreError::Damaged(_)) => (
+                Stored { tree: store::tree_at(disk, ns, store::size(disk, ns)?)?, ..Stored::default() },
+                true,
+            ),
+            stored => (stored?, false),
+        };
         // The network matters only to a log that judges writes.
         let mut log = Log::restore(NsId::default(), ns, stored.tree, stored.policy);
         let (indexed, mut later) = (log.size(), VecDeque::new());
@@ -80,7 +88,7 @@ impl Local {
             }
             later.push_back(Entries { first: next, runs: vec![run], old_through: last_old_use });
         }
-        Ok(Self { log, indexed, later })
+        Ok(Self { log, is_damaged, indexed, later })
     }
 
     pub fn holding(&self) -> Holding {
@@ -100,11 +108,6 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
-    /// Stands for a namespace whose policy is damaged.
-    pub fn unreadable(disk: &Disk, ns: NsId) -> Result<Self, StoreError> {
-        Ok(Self { ns, size: store::size(disk, ns)?, root: Hash::default(), resumed: 0 })
-    }
-
     /// Adds it to a digest, which starts at zero. Namespaces are added by ascending ID.
     pub fn add_to(&self, digest: &mut Hash) {
         *digest = crate::hash("keelway holdings", &(*digest, self));
@@ -120,10 +123,7 @@ pub fn holdings(
 ) -> Result<(Hash, Option<NsId>), StoreError> {
     let (listed, next) = range.list((disk, unapplied), from)?;
     for ns in listed {
-        let holding = match Local::read((disk, unapplied), ns) {
-            Err(StoreError::Damaged(_)) => Holding::unreadable(disk, ns)?,
-            local => local?.holding(),
-        };
+        let holding = Local::read((disk, unapplied), ns)?.holding();
         if holding.size > 0 {
             holding.add_to(&mut digest);
         }

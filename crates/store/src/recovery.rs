@@ -179,20 +179,26 @@ impl Scanned {
         records: &mut Vec<(Pos, Bytes)>,
     ) -> Self {
         let mut scanned = Self { header, bytes, flush_from: Header::BYTES, end: header.end() };
-        while let Some(frame) = scanned.frame(scanned.end) {
-            let at = scanned.end.plus(Frame::BYTES);
-            let rest = &scanned.bytes[at.offset() as usize..];
-            match frame.record(rest) {
-                // A copy, so that one record does not keep a whole segment in memory.
-                Some(record) if at > from || (at == from && frame.len > 0) => {
-                    records.push((at, Bytes::copy_from_slice(record)))
-                }
-                None if at >= checked_from || rest.len() < frame.len as usize => break,
-                _ => {}
-            }
-            (scanned.flush_from, scanned.end) = (frame.flush_from, at.plus(frame.len));
+        scanned.go_on(from, records);
+        if scanned.end < checked_from && checked_from.offset() as usize <= scanned.bytes.len() {
+            // It may be the place of a record, which is behind its frame.
+            let framed = Pos(checked_from.0 - u64::from(Frame::BYTES));
+            scanned.end = if scanned.frame(framed).is_some() { framed } else { checked_from };
+            scanned.go_on(from, records);
         }
         scanned
+    }
+
+    fn go_on(&mut self, from: Pos, records: &mut Vec<(Pos, Bytes)>) {
+        while let Some(frame) = self.frame(self.end) {
+            let at = self.end.plus(Frame::BYTES);
+            let Some(record) = frame.record(&self.bytes[at.offset() as usize..]) else { break };
+            if at > from || (at == from && frame.len > 0) {
+                // A copy, so that one record does not keep a whole segment in memory.
+                records.push((at, Bytes::copy_from_slice(record)));
+            }
+            (self.flush_from, self.end) = (frame.flush_from, at.plus(frame.len));
+        }
     }
 
     fn frame(&self, at: Pos) -> Option<Frame> {

@@ -229,12 +229,19 @@ impl Committees {
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
         let Some(replica) = self.get(&committee) else { return };
         let (seat, was_away) = (replica.seat, is_left_out(replica, host) && was_away(replica, host));
+        // It may hold the first entries of children in which it never had a seat.
+        let is_known = |child: Prefix| {
+            self.get(&child).is_some()
+                || self.tombstones.contains_key(&child)
+                || host.upkeep.has_sought(&child)
+        };
+        let needs_proof = was_away || !replica.carved.from(committee).all(is_known);
         mark("core.retired");
         self.remove(committee, host);
         self.tombstones.insert(committee, seat.member.number);
         host.storage.append(&Record::Replica(committee, Step::Retire), Bytes::new());
         let epoch = host.storage.sync();
-        if was_away { host.leave_once_served(committee) } else { host.upkeep.leave(committee, epoch) }
+        if needs_proof { host.leave_once_served(committee) } else { host.upkeep.leave(committee, epoch) }
     }
 
     /// One that was away first applies all that it knows to be committed, since it may hold the last copy.

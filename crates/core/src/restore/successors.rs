@@ -58,6 +58,14 @@ impl Successors {
         self.round_at.filter(|_| !self.is_listing)
     }
 
+    /// The committees below `committee` that still await their proof.
+    pub fn under(&self, committee: Prefix) -> impl Iterator<Item = Prefix> {
+        self.left
+            .keys()
+            .copied()
+            .filter(move |left| committee.is_above(left) && rule("core.parents_spare_unproved_children"))
+    }
+
     /// Takes a page of each of these committees' namespaces, and where it goes on.
     pub fn listed(&mut self, pages: Vec<(Prefix, Vec<NsId>, Option<NsId>)>, now: Duration) {
         for (committee, listed, rest) in pages {

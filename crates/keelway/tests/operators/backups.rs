@@ -50,7 +50,14 @@ fn a_bad_byte_is_reported_and_costs_no_other_namespace() {
     shell.ok("cp n.kwb good; sed -i s/ROTTEN/ROTTON/ home/dev/node1/data/journal/*.segment");
     shell.fails(1, &format!("{BACKUP} >said"), "The data folder is damaged");
     let verified = shell.json(0, "cmp good n.*.kwb; keelway verify n.kwb");
-    assert_eq!((&verified["entries"], &verified["damaged"]), (&22.into(), &1.into()));
+    assert_eq!((&verified["entries"], &verified["damaged"]), (&23.into(), &1.into()));
+}
+
+#[test]
+fn a_bad_block_before_the_checkpoint_costs_no_write_after_it() {
+    let shell = killed_after(&format!("{BACKUP}; seq 20 | keelway write auction --lines"));
+    shell.ok("dd if=/dev/zero of=home/dev/node1/data/journal/0000000001.segment bs=1 seek=80 count=20 conv=notrunc");
+    assert_eq!(shell.json(0, BACKUP)["entries"], 22);
 }
 
 #[test]

@@ -10,12 +10,13 @@ use std::io::{Read, Seek};
 pub(crate) struct Shortened<'a> {
     whole: &'a Claim,
     trimmed: (Frontier, Vec<Entry>),
+    floor: Seq,
     log: Option<Log>,
 }
 
 impl<'a> Shortened<'a> {
     pub fn new(whole: &'a Claim) -> Self {
-        Self { whole, trimmed: Default::default(), log: None }
+        Self { whole, trimmed: Default::default(), floor: whole.floor, log: None }
     }
 
     fn log(&mut self) -> &mut Log {
@@ -29,6 +30,7 @@ impl<'a> Shortened<'a> {
     pub fn take(&mut self, data: Data) {
         match data {
             Data::Remains(part) if part.tree.size() <= self.whole.size => {
+                self.floor = self.floor.max(part.tree.size() + 1);
                 self.trimmed.0 = part.tree;
                 self.trimmed.1.extend(part.policy);
             }
@@ -43,8 +45,8 @@ impl<'a> Shortened<'a> {
 
     /// None if the part is empty, or lacks the trim that allows its floor.
     pub fn claim(mut self) -> Option<Claim> {
-        let (whole, log) = (self.whole, &*self.log());
-        let (size, floor) = (log.size(), whole.floor.min(log.size() + 1));
+        let (whole, floor, log) = (self.whole, self.floor, &*self.log());
+        let (size, floor) = (log.size(), floor.min(log.size() + 1));
         let policy = log.policy().filter(|policy| policy.may_start_at(floor))?;
         Some(Claim {
             size,
@@ -61,7 +63,7 @@ impl<'a> Shortened<'a> {
 impl<R: Read + Seek> Reader<R> {
     /// The claim that fits what [`Reader::read`] gives, if that is of any use.
     pub fn claim_before_gap(&mut self, copy: &Copy) -> Result<Option<Claim>, BackupError> {
-        if copy.gaps.is_empty() {
+        if !copy.is_damaged() {
             return Ok(copy.claim.is_usable.then(|| copy.claim.clone()));
         }
         let mut shortened = Shortened::new(&copy.claim);
@@ -78,10 +80,10 @@ impl<R: Read + Seek> Reader<R> {
 }
 
 impl Copy {
-    /// Whether it has all the entries of another copy's gap.
+    /// Whether it has all the entries of another copy's gap, or their remains if that gap comes first.
     pub fn fills(&self, gap: Gap) -> bool {
         self.claim.is_usable
-            && self.claim.floor <= gap.first
+            && self.claim.floor <= if gap.first == 1 { gap.last + 1 } else { gap.first }
             && gap.last <= self.claim.size
             && self.gaps.iter().all(|own| own.last < gap.first || gap.last < own.first)
     }

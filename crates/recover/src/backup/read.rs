@@ -41,6 +41,12 @@ pub(crate) struct Copy {
     earlier: Range<u64>,
 }
 
+impl Copy {
+    pub fn is_damaged(&self) -> bool {
+        !(self.gaps.is_empty() && (self.claim.is_usable || self.data.is_empty()))
+    }
+}
+
 pub(crate) enum Data {
     Remains(Box<Remains>),
     Entries(Entries),
@@ -236,9 +242,9 @@ fn walk(network: NsId, file: impl Read + Seek, spread: Option<Spread>) -> Result
         damaged: 0,
     };
     while let Some(copy) = reader.next_copy()? {
-        contents.damaged += u64::from(!copy.gaps.is_empty());
+        contents.damaged += u64::from(copy.is_damaged());
         let Some(claim) = &reader.claim_before_gap(&copy)? else {
-            contents.unfinished += u64::from(copy.gaps.is_empty());
+            contents.unfinished += u64::from(!copy.is_damaged());
             continue;
         };
         let certified = claim.certified(&directory).map_or(0, |head| head.item.size);

@@ -19,7 +19,7 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
             held = new.next_copy()?;
         }
         let is_held = match &held {
-            _ if !copy.claim.is_usable => true,
+            _ if !(copy.claim.is_usable || copy.is_damaged()) => true,
             Some(held) if held.claim.ns == ns => extends((&mut new, held), (&mut old, &copy))?,
             _ => false,
         };

@@ -46,6 +46,8 @@ pub struct Backup {
 
 enum Stage {
     Claim,
+    /// The same, for a namespace whose remains are damaged.
+    ClaimWithoutRemains,
     Remains(RemainsCursor),
     /// With the next one's number.
     Entries(Seq),
@@ -113,7 +115,7 @@ impl Backup {
                     Some(from)
                 };
                 if let Some(ns) = ns {
-                    self.put_unreadable(Holding { ns, size: 1, root: Default::default(), resumed: 0 });
+                    self.put_unreadable(ns);
                 }
             }
             listed => {
@@ -127,7 +129,14 @@ impl Backup {
 
     fn go_on(&mut self, disk: &Disk, ns: NsId) -> Result<(), StoreError> {
         let stage = match std::mem::replace(&mut self.stage, Stage::Claim) {
-            Stage::Claim => self.claim(disk, ns),
+            Stage::Claim => self.claim(disk, ns, true),
+            Stage::ClaimWithoutRemains => match self.claim(disk, ns, false) {
+                Err(StoreError::Damaged(_)) => {
+                    self.put_unreadable(ns);
+                    Ok(Stage::Done)
+                }
+                stage => stage,
+            },
             Stage::Remains(cursor) => store::read_remains(disk, ns, self.trimmed + 1, Some(cursor))
                 .map(|part| self.put_remains(part)),
             Stage::Entries(next) if next <= self.indexed => match self.put_page(disk, ns, next, self.indexed)
@@ -154,50 +163,52 @@ impl Backup {
                 mark("recover.trim_overtook_backup");
                 self.tries += 1;
             }
-            Err(StoreError::Damaged(_)) => {
-                let holding = Local::read((disk, &self.unapplied), ns).map(|local| local.holding());
-                self.put_unreadable(holding.or_else(|_| Holding::unreadable(disk, ns))?);
-                self.stage = Stage::Done;
-            }
+            Err(StoreError::Damaged(_)) => (self.stage, self.trimmed) = (Stage::ClaimWithoutRemains, 0),
             Err(error) => return Err(error),
         }
         Ok(())
     }
 
     /// Reads what may only grow in the order of its size: the trimmed entries and the head before the tree.
-    fn claim(&mut self, disk: &Disk, ns: NsId) -> Result<Stage, StoreError> {
-        let remains = match store::read_runs(disk, ns, 1, 0, 1) {
-            Err(StoreError::Trimmed { .. }) => Some(store::read_remains(disk, ns, self.trimmed + 1, None)?),
-            other => other.map(|_| None)?,
+    fn claim(&mut self, disk: &Disk, ns: NsId, has_remains: bool) -> Result<Stage, StoreError> {
+        let first = match store::read_runs(disk, ns, 1, 0, 1) {
+            Err(StoreError::Trimmed { floor }) => floor,
+            other => other.map(|_| 1)?,
         };
+        let remains =
+            (first > 1 && has_remains).then(|| store::read_remains(disk, ns, self.trimmed + 1, None));
+        let remains = remains.transpose()?;
         if self.trimmed > remains.as_ref().map_or(0, |part| part.tree.size()) {
             return Err(StoreError::Absent(format!("that copy of namespace {ns} any more")));
         }
         let floor = store::trim_floor(disk, ns)?;
-        let head = match store::certified_head(disk, ns) {
-            Err(StoreError::Damaged(_)) => None,
-            head => head?,
-        };
+        let head = unless_damaged(store::certified_head(disk, ns))?;
         let local = Local::read((disk, &self.unapplied), ns)?;
         let (Holding { size, root, resumed, .. }, policy) = (local.holding(), local.log.policy());
         let floor = floor.min(size + 1);
-        let is_usable = policy.is_some_and(|policy| policy.may_start_at(floor));
+        let is_damaged = local.is_damaged || !has_remains;
+        let is_usable = !is_damaged && policy.is_some_and(|policy| policy.may_start_at(floor));
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
         let head = head.filter(|head| head.item.size <= size);
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable };
-        if self.trimmed > 0 && is_usable {
+        if self.trimmed > 0 && (is_usable || is_damaged) {
             self.file.put(&Record::Overtaken);
         }
         self.file.put(&Record::Namespace(Box::new(claim)));
         (self.indexed, self.later) = (local.indexed, local.later);
+        if first > 1 && !has_remains {
+            self.file.put(&Record::Gap(Gap { first: 1, last: first - 1 }));
+        }
         Ok(match remains {
-            _ if !is_usable => Stage::Done,
+            _ if !(is_usable || is_damaged) => Stage::Done,
             Some(remains) => self.put_remains(remains),
-            None => Stage::Entries(1),
+            None => Stage::Entries(first),
         })
     }
 
-    fn put_unreadable(&mut self, Holding { ns, size, root, resumed }: Holding) {
+    /// Notes that not even the size of a namespace can be read.
+    fn put_unreadable(&mut self, ns: NsId) {
+        let (size, root, resumed) = (1, Default::default(), 0);
         let claim =
             Claim { ns, size, root, resumed, floor: 1, is_retained: false, head: None, is_usable: false };
         self.file.put(&Record::Namespace(Box::new(claim)));
@@ -217,7 +228,7 @@ impl Backup {
     fn put_page(&mut self, disk: &Disk, ns: NsId, first: Seq, last: Seq) -> Result<Seq, StoreError> {
         let runs = store::read_runs(disk, ns, first, last, limits::PAGE_BYTES)?;
         let next = first + runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>();
-        let old_through = store::last_old_use(disk, ns, first..=next - 1)?;
+        let old_through = unless_damaged(store::last_old_use(disk, ns, first..=next - 1))?;
         self.file.put(&Record::Entries(Entries { first, runs, old_through }));
         Ok(next)
     }
@@ -233,6 +244,10 @@ impl Backup {
             next => next.map(Stage::Runs),
         }
     }
+}
+
+fn unless_damaged<T>(read: Result<Option<T>, StoreError>) -> Result<Option<T>, StoreError> {
+    if let Err(StoreError::Damaged(_)) = read { Ok(None) } else { read }
 }
 
 /// Bisects for the first ID in `low..=high`, but for `low`, from which on `passes` holds.

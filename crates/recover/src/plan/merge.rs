@@ -18,7 +18,7 @@ use keelway_format::{
 };
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Seek};
 
 /// What the backups give one new committee.
@@ -141,7 +141,7 @@ impl<R: Read + Seek> Backups<R> {
         mut take: impl FnMut(&Data) -> Result<(), Error>,
     ) -> Result<Option<(usize, Claim)>, Error> {
         let mut offers = Vec::new();
-        for (at, copy) in copies.iter().filter(|(_, copy)| copy.claim.is_usable) {
+        for (at, copy) in copies {
             offers.extend(self.offer((*at, copy), copies)?);
         }
         let merit = |one: &Offer| (one.claim.rank(), Reverse((one.patches.len(), one.claim.floor, one.at)));
@@ -162,22 +162,36 @@ impl<R: Read + Seek> Backups<R> {
         (at, copy): (usize, &'c Copy),
         copies: &'c [(usize, Copy)],
     ) -> Result<Option<Offer<'c>>, Error> {
-        let patch = |gap: &Gap| {
-            let fills =
-                |(_, other): &&(usize, Copy)| other.claim.resumed == copy.claim.resumed && other.fills(*gap);
-            Some((*gap, copies.iter().find(fills)?))
-        };
-        let patches = Vec::from_iter(copy.gaps.iter().map_while(patch));
-        let offer = Offer { at, copy, patches, claim: copy.claim.clone() };
-        if offer.patches.len() == copy.gaps.len() {
-            return Ok(Some(offer));
+        let whole = Offer { at, copy, patches: Vec::new(), claim: copy.claim.clone() };
+        if !copy.is_damaged() {
+            return Ok(copy.claim.is_usable.then_some(whole));
         }
-        let mut shortened = Shortened::new(&copy.claim);
-        offer.read((&self.names, &mut self.readers), |data| {
-            shortened.take(data);
-            Ok(())
-        })?;
-        Ok(shortened.claim().map(|claim| Offer { claim, ..offer }))
+        let mut patched = |donors: &[&'c (usize, Copy)]| {
+            let patch = |gap: &Gap| Some((*gap, *donors.iter().find(|(_, other)| other.fills(*gap))?));
+            let offer = Offer {
+                patches: copy.gaps.iter().map_while(patch).collect(),
+                claim: whole.claim.clone(),
+                ..whole
+            };
+            let mut shortened = Shortened::new(&copy.claim);
+            offer.read((&self.names, &mut self.readers), |data| {
+                shortened.take(data);
+                Ok(())
+            })?;
+            Ok(shortened.claim().map(|claim| Offer { claim, ..offer }))
+        };
+        // A copy of another era may have other entries there. Only the root can tell, and only if no gap is left.
+        let mut donors = Vec::from_iter(copies);
+        for era in BTreeSet::from_iter(copies.iter().map(|(_, other)| other.claim.resumed)).into_iter().rev()
+        {
+            donors.sort_by_key(|(_, other)| other.claim.resumed.abs_diff(era));
+            if let Some(offer) = patched(&donors)?.filter(|offer: &Offer| offer.claim.root == copy.claim.root)
+            {
+                return Ok(Some(offer));
+            }
+        }
+        donors.retain(|(_, other)| copy.claim.is_usable && other.claim.resumed == copy.claim.resumed);
+        patched(&donors)
     }
 
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
@@ -274,6 +288,7 @@ impl Offer<'_> {
                         Data::Entries(all) if let Some(entries) = all.within(*gap) => {
                             take(Data::Entries(entries))
                         }
+                        Data::Remains(_) if gap.first == 1 => take(data),
                         _ => Ok(()),
                     },
                 )?;

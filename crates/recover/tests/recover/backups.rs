@@ -191,7 +191,7 @@ fn a_bad_byte_costs_only_its_own_entry_and_never_the_last_backup() {
     holder.rot(b"small");
     assert_eq!(
         (counts(&holder.backup()), verify(&holder.backup()).unwrap().damaged),
-        ([2, 41 + 3, 41, 0], 2)
+        ([3, 41 + 1 + 3, 41 + 1, 0], 2)
     );
     other.take(&long.written(1, b"more"), 0);
     assert!(!outlasts(&holder, &other));
@@ -202,11 +202,7 @@ fn a_bad_byte_in_the_index_costs_only_the_namespaces_of_its_block() {
     let all = Vec::from_iter((0..3000).map(|at| History::created(&at.to_string())));
     let mut holder = Holder::empty();
     all.iter().for_each(|history| holder.take(history, 0));
-    holder.update(Update { sync: true, ..Update::default() });
-    let tables = holder.memory.index_files().disk().files;
-    let (table, len) = tables.list().unwrap().into_iter().max_by_key(|(_, len)| *len).unwrap();
-    let byte = tables.read(table, len / 2, 1).unwrap().unwrap()[0];
-    tables.write(table, len / 2, &[!byte]).unwrap();
+    holder.rot_index();
     let Contents { namespaces, damaged, .. } = verify(&holder.backup()).unwrap();
     assert!((2800..3000).contains(&namespaces) && damaged > 0, "{namespaces} {damaged}");
 }

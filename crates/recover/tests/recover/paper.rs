@@ -127,6 +127,15 @@ impl Holder {
         files.write(segment, at as u32, &[!payload[0]]).unwrap();
     }
 
+    /// Changes the byte in the middle of the largest table.
+    pub fn rot_index(&mut self) {
+        self.update(Update { sync: true, ..Update::default() });
+        let tables = self.memory.index_files().disk().files;
+        let (table, len) = tables.list().unwrap().into_iter().max_by_key(|(_, len)| *len).unwrap();
+        let byte = tables.read(table, len / 2, 1).unwrap().unwrap()[0];
+        tables.write(table, len / 2, &[!byte]).unwrap();
+    }
+
     pub fn trim(&mut self, ns: NsId, floor: Seq) {
         self.update(Update { removals: vec![Removal::Trim { ns, floor }], ..Update::default() });
         let mut cleaner = Cleaner::default();

@@ -102,7 +102,37 @@ fn a_damaged_survivors_gaps_are_filled_from_other_backups_as_far_as_they_can_be(
     assert_eq!(plan(&[b"old and"], &[&nightly]), (13 + 2, 0));
     assert_eq!(plan(&[b"old and", b"new and"], &[&nightly]), (10 + 2, 1));
     assert_eq!(plan(&[b"old and"], &[]), (4 + 2, 1));
-    assert_eq!(plan(&[b"small"], &[&tiny]), (13 + 2, 1));
+    assert_eq!(plan(&[b"small"], &[&tiny]), (13 + 2, 0));
+}
+
+#[test]
+fn so_are_those_of_a_small_namespace_and_from_an_earlier_era_whose_entries_fit() {
+    let plan = |whole: &History, rotten: &[u8], earlier: &History| {
+        let survivor = Holder::of(&[whole]);
+        survivor.rot(rotten);
+        entries(
+            &Nodes::emptied().plan(options(), &[survivor.backup(), Holder::of(&[earlier]).backup()]).unwrap(),
+        )
+    };
+    let small = History::created("small").written(1, b"rotten");
+    assert_eq!(plan(&small.clone().written(1, b"precious"), b"rotten", &small), 3);
+    let resumed = lot().changed(Change::Resume { era: 1, open: true }).written(3, b"new era");
+    assert_eq!(plan(&resumed, b"first", &lot().written(9, b"lost")), 8);
+    assert_eq!(plan(&resumed, b"new era", &lot().written(9, b"lost")), 5);
+}
+
+#[test]
+fn so_are_the_damaged_ids_of_trimmed_entries() {
+    let nightly = lot().written(3000, b"").changed(Change::Trim { floor: 3000 });
+    let mut survivor = Holder::of(&[&nightly.clone().written(2, b"precious")]);
+    survivor.trim(nightly.ns(), 3000);
+    survivor.rot_index();
+    let backups = [survivor.backup(), Holder::of(&[&nightly]).backup()];
+    assert_eq!(
+        keelway_recover::backup::skim(directory().network(), Cursor::new(&backups[0])).unwrap().damaged,
+        1
+    );
+    assert_eq!(entries(&Nodes::emptied().plan(options(), &backups).unwrap()), 8);
 }
 
 #[test]

@@ -511,3 +511,27 @@ fn requests_that_add_no_entry_wait_for_a_slow_cleaner() {
         stage.end()
     });
 }
+
+#[test]
+fn a_member_whose_disk_fills_under_load_erases_its_last_batch_too() {
+    needs("core.full_members_hear_of_commits", "has erased it", || {
+        let mut stage = with_small_disks(&[])?;
+        stage.tell("C stores a bid, and is full by the time it could hear that this is committed");
+        [A, B].into_iter().for_each(|node| stage.hold(node, Lane::Journal));
+        let (user, draft) = (stage.via(A), Draft::data(stage.app.ns, &stage.bidder, "a secret"));
+        stage.send(user, draft, ms(10_000));
+        stage.run_for(ms(50))?;
+        expect(stage.hosts[C].memory.holds(b"a secret"), "C has the bid")?;
+        stage.kill(C);
+        [A, B].into_iter().for_each(|node| stage.release(node));
+        stage.bid(A, "one more")?;
+        leave_free(&mut stage, C, RESERVE / 3);
+        stage.isolate(&[C]);
+        stage.start(C);
+        stage.run_for(ms(1_000))?;
+        stage.isolate_instead(&[]);
+        stage.change(Change::Delete)?;
+        stage.run_for(ms(90_000))?;
+        expect(!stage.hosts[C].memory.holds(b"a secret"), "C has erased it")
+    });
+}

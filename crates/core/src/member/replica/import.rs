@@ -100,6 +100,7 @@ impl Replica {
         let peers = Peers::new(self.seat.member, from, self.known_voters(&offer, host), &offer);
         let may_try = peers.is_voter() && !self.is_left_behind(host);
         if host.is_full() && !(may_try && rule("core.full_members_copy_changes")) {
+            self.learn_commit_without_room(offer.base.index, offer.base.term);
             return self.fall_behind(from, host);
         }
         // The log that follows holds only the end of a long chain.

@@ -132,6 +132,12 @@ impl Replica {
             self.room.highest.clear();
             return true;
         }
+        if let Message::Append { term, prev_index, prev_term, commit, .. } = *message
+            && (self.raft.leader(), self.raft.term()) == (Some(from), term)
+        {
+            self.learn_commit_without_room(commit, term);
+            self.learn_commit_without_room(commit.min(prev_index), prev_term);
+        }
         match *message {
             Message::PreVote(_) if self.room.is_left_behind => {
                 self.fall_behind(from, host);
@@ -169,6 +175,17 @@ impl Replica {
                 is_needed && self.room.affords(&entries[(index - prev_index - 1) as usize..], host)
             }
             _ => true,
+        }
+    }
+
+    /// Applies what it has stored already, so that trims reach it. A leader that has committed `commit` holds an entry
+    /// of `term` there or later, or leads in that term. So its log has every entry of that term up to there.
+    pub(super) fn learn_commit_without_room(&mut self, commit: Index, term: Term) {
+        let mut open = self.raft.commit() + 1..=commit.min(self.raft.last_index());
+        if let Some(index) = open.rfind(|index| self.raft.term_at(*index) == Some(term))
+            && rule("core.full_members_hear_of_commits")
+        {
+            self.raft.learn_commit(index, term);
         }
     }
 

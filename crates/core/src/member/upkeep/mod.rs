@@ -183,6 +183,11 @@ impl Upkeep {
         }
     }
 
+    /// Whether the index has been searched for namespaces of this child.
+    pub fn has_sought(&self, child: &Prefix) -> bool {
+        self.sought.contains(child)
+    }
+
     pub fn has_yet_to_forget(&self, committee: &Prefix) -> bool {
         self.left.contains_key(committee)
     }
@@ -348,7 +353,8 @@ fn forget(committees: &Committees, host: &mut Host) -> Option<Chore> {
         return None;
     }
     let ready = host.upkeep.left.iter().find_map(|(&committee, &(epoch, from))| {
-        let kept = committees.kept_under(committee).filter(|_| epoch <= host.storage.indexed)?;
+        let mut kept = committees.kept_under(committee).filter(|_| epoch <= host.storage.indexed)?;
+        kept.extend(host.restore.successors.under(committee));
         let selection = Selection::of_leavings(committee, &host.directory, &host.restore.decrees);
         let goes = |ns: NsId| {
             committee.covers(ns) && !kept.iter().any(|child| child.covers(ns)) && selection.has(ns)

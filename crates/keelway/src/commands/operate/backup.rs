@@ -61,7 +61,11 @@ impl Args {
         out.result(&json, format_args!("saved {held} in {file}, {size}"))?;
         let unread =
             (contents.damaged > 0).then(|| format!("{} namespaces cannot be read whole", contents.damaged));
-        let Some(damage) = damage.or(unread) else { return Ok(Exit::Done) };
+        let Some(damage) =
+            damage.map(|why| format!("{why}, so the last seconds' writes may be missing")).or(unread)
+        else {
+            return Ok(Exit::Done);
+        };
         print::note(format_args!(
             "The data folder is damaged: {damage}. The backup holds all the rest. In a recovery, give the plan earlier \
              backups too, which fill its gaps. Otherwise start the node with --new-disk."

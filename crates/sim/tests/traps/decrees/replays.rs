@@ -115,6 +115,31 @@ fn a_member_that_was_replaced_while_away_keeps_its_copy_until_its_successors_ser
 }
 
 #[test]
+fn leaving_the_parent_too_takes_nothing_of_the_childs_last_copy() {
+    let script = |had_a_seat: bool, pause| {
+        let mut stage = staged(two_committees(9), right())?;
+        if !had_a_seat {
+            stage.cut_power(A);
+        }
+        stage.carve_auction()?;
+        stage.settle()?;
+        stage.cut_power(A);
+        stage.move_auction(&[G, H, I])?;
+        stage.run_for(ms(30_000))?;
+        stage.renew(&[G, H, I])?;
+        stage.start(A);
+        stage.run_for(pause)?;
+        stage.move_to(left(), &[B, C, D])?;
+        stage.run_for(ms(90_000))?;
+        expect(stage.held(A, stage.app.ns).0 == 3, "A keeps the auction")
+    };
+    holds(|| script(false, ms(2_000)));
+    for had_a_seat in [true, false] {
+        needs("core.parents_spare_unproved_children", "keeps the auction", || script(had_a_seat, ms(30_000)));
+    }
+}
+
+#[test]
 fn it_ends_its_replay_before_it_gives_up_its_seat() {
     needs("core.former_members_end_their_replay", WRONG_LOG, || former_member_holds_the_last_copy(false));
 }
