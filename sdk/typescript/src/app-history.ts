@@ -37,6 +37,7 @@ export class History {
   isDeleted = false;
   /** Tells the last revocation that made grants fall from any other. */
   lastFall = "";
+  readonly times = new Map<number, number>();
   readonly appGiven = new Lists<Given>();
   readonly revoked = new Lists<Revoked>();
   /** Every key that has ever been an owner or an admin. */
@@ -61,6 +62,11 @@ export class History {
 
   given(key: string, role: Role): Given[] {
     return this.granted.of(key).filter((given) => given.role === role);
+  }
+
+  /** The first revocation that made some of this key's grants fall, or infinity. */
+  felledAt(key: string | undefined): number {
+    return this.revoked.of(key).find(({ trusted }) => trusted < Infinity)?.seq ?? Infinity;
   }
 
   stands(key: string, { role, issuer, seq }: Given): boolean {
@@ -105,6 +111,7 @@ export class History {
   }
 
   private fold(seq: number, time: number, { action, signers }: Write): void {
+    this.times.set(seq, time);
     const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);
     const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;
     const act = { seq, issuer: keys.length === 1 ? keys[0] : undefined, rank };

@@ -12,7 +12,12 @@ export interface Asked {
   keys: Set<string>;
   roles?: Role[];
   grantsFall?: boolean;
+  /** Whether the caller's own copies may have landed after a ban that makes them fall. */
+  hasRaced?: boolean;
 }
+
+/** How long a copy can be on its way, with the difference of two committees' clocks. */
+const SLACK_MS = 600_000;
 
 /** A key, with the last entry whose grants by it may stand. */
 type Ban = [key: string, trusted: number];
@@ -47,6 +52,15 @@ export class Rights {
     return roles && [...keys].sort().flatMap((key) => this.bans(key))[0]?.seq;
   }
 
+  /** Whether the catalog might take this revocation from `me`, though it would be no ban. */
+  isBeyond(me: string, { keys, roles }: Asked): boolean {
+    const rank = this.catalog.rank(me);
+    return (
+      rank === RANK.inviter ||
+      (rank === RANK.admin && !roles && [...keys].some((key) => this.wasAdmin(key, Infinity)))
+    );
+  }
+
   /** What `me` must add to the catalog. */
   unrecorded(me: string, { keys, roles, grantsFall }: Asked): Change[] {
     if (!roles) {
@@ -64,10 +78,10 @@ export class Rights {
   }
 
   /** What a namespace lacks that `me` has just listed. The catalog's owners become admins, so that bans reach it. */
-  missingToJoin(lot: History, me: string): Change[] {
+  missingToJoin(lot: History, me: string, hasRaced = false): Change[] {
     const { threshold, keys } = this.catalog.owners;
     const others = keys.filter((key) => threshold === 1 && lot.rank(me) === RANK.owner && !lot.isOwner(key));
-    return this.missing(lot, me, { keys: new Set(others), roles: ["admin"] });
+    return this.missing(lot, me, { keys: new Set(others), roles: ["admin"], hasRaced });
   }
 
   /**
@@ -82,7 +96,7 @@ export class Rights {
       rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
     const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
-    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan))))
+    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
       if (mayBan(ban) || asked.grantsFall) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
@@ -94,8 +108,10 @@ export class Rights {
       if (!isBarred && !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given)))
         roles.set(key, inOrder([...(roles.get(key) ?? []), role]));
     };
+    const isTrusted = ({ issuer }: Given) =>
+      lot.felledAt(issuer) === Infinity || catalog.felledAt(issuer) < Infinity;
     for (const key of copies ? catalog.appGiven.keys() : [])
-      for (const { role } of this.standing(key))
+      for (const { role } of this.standing(key).filter(isTrusted))
         if (rank > RANK[role] && !this.hasHad(lot, me, key, role)) give(key, role);
     for (const key of asked.keys) for (const role of asked.roles ?? []) give(key, role);
 
@@ -119,13 +135,19 @@ export class Rights {
    * ban, and an admin's is none for an admin of the app, or where `needsOwner`.
    */
   private bans(key: string | undefined, needsOwner = false): Revoked[] {
-    const wasAdmin = (at: number) =>
-      this.catalog.appGiven.of(key).some(({ role, seq }) => role === "admin" && seq < at);
     return this.catalog.revoked
       .of(key)
       .filter(
-        ({ rank, seq }) => rank === RANK.owner || (rank === RANK.admin && !needsOwner && !wasAdmin(seq)),
+        ({ rank, seq }) =>
+          rank === RANK.owner || (rank === RANK.admin && !needsOwner && !this.wasAdmin(key, seq)),
       );
+  }
+
+  /** Whether a key was an admin of the app just before the catalog's entry `at`. */
+  private wasAdmin(key: string | undefined, at: number): boolean {
+    const stood = ({ issuer, seq }: Given) =>
+      seq < at && !this.catalog.revoked.of(issuer).some((ban) => ban.seq < at && ban.trusted < seq);
+    return this.catalog.appGiven.of(key).some((given) => given.role === "admin" && stood(given));
   }
 
   private hasFallen({ issuer, seq }: Given): boolean {
@@ -161,7 +183,7 @@ export class Rights {
    * The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
    * the original. Only a revocation of its holder ends it, unless that copier's own grants are `falling`.
    */
-  private *fallenCopies(lot: History, falling: Map<string, number>): Generator<Ban> {
+  private *fallenCopies(lot: History, falling: Map<string, number>, asked: Asked): Generator<Ban> {
     for (const [key, all] of this.catalog.appGiven) {
       if (lot.isOwner(key) || this.catalog.isOwner(key)) continue;
       const isCovered = (fallen: Role) =>
@@ -175,10 +197,25 @@ export class Rights {
         lot.stands(key, given);
       const held = all.filter(
         (given) =>
-          this.hasFallen(given) && !isCovered(given.role) && lot.given(key, given.role).some(isLastingCopy),
+          this.hasFallen(given) &&
+          !isCovered(given.role) &&
+          lot
+            .given(key, given.role)
+            .some((copy) => isLastingCopy(copy) && this.isInTime(lot, given, copy, asked)),
       );
       if (held.length > 0) yield [key, held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity];
     }
+  }
+
+  /**
+   * Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
+   * namespace's own ban of the issuer is a new grant.
+   */
+  private isInTime(lot: History, original: Given, given: Given, { hasRaced }: Asked): boolean {
+    const fellAt = this.bans(original.issuer).find(({ trusted }) => trusted < original.seq)!.seq;
+    const [time, isNew] = [lot.times.get(given.seq)!, !hasRaced && lot.felledAt(original.issuer) < given.seq];
+    const { times } = this.catalog;
+    return !isNew && times.get(original.seq)! <= time + SLACK_MS && time <= times.get(fellAt)! + SLACK_MS;
   }
 
   /**

@@ -21,6 +21,8 @@ import type { Reader } from "./reader.js";
 
 /** One policy may be tens of megabytes. */
 const IN_FLIGHT = 64;
+/** How many entries are read to tell a catalog from a lot. */
+const FIRST_ENTRIES = 256;
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
 type Listing = Pick<Entry, "ns" | "signer" | "time">;
@@ -48,7 +50,8 @@ export class App {
     const ns = await client.create(name, { ...as, acceptEra });
     const [before, trimmed] = await Promise.all([this.history(catalog), this.trimmed()]);
     // Another app lists this catalog, and its guests must not list namespaces here.
-    if (before.app && before.appGiven.size === 0) saved(await client.change(catalog, NO_GUESTS, as));
+    if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) >= RANK.admin)
+      saved(await client.change(catalog, NO_GUESTS, as));
     for (let id = `catalog/${ns}`; ;) {
       const written = await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id });
       const isTaken = written.outcome === "refused" && written.reason === "conflict";
@@ -61,8 +64,9 @@ export class App {
       lastFall !== rights.catalog.lastFall;
       rights = await this.rights()
     ) {
+      const hasRaced = lastFall !== undefined;
       ({ lastFall } = rights.catalog);
-      await this.complete(ns, (lot) => rights.missingToJoin(lot, as.key.public));
+      await this.complete(ns, (lot) => rights.missingToJoin(lot, as.key.public, hasRaced));
     }
     return ns;
   }
@@ -120,8 +124,7 @@ export class App {
     const [rights, me] = [await this.rights(), this.as.key.public];
     const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
     if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };
-    // The catalog would take its revocation of a guest, but that is no ban.
-    if (changes.length > 0 && rights.catalog.rank(me) === RANK.inviter)
+    if (changes.length > 0 && rights.isBeyond(me, asked))
       return { outcome: "not_yet", reason: "not_entitled" };
     return this.sendAll(this.catalog, changes);
   }
@@ -177,7 +180,7 @@ export class App {
     const felling = changes.findIndex((change) => change.kind === "revoke" && change.grants.kind !== "stand");
     if (felling >= 0) changes.length = felling + 1;
     const setting = changes.findIndex(({ kind }) => kind === "set");
-    if (setting >= 0 && (await this.isCatalog(ns))) changes[setting] = NO_GUESTS;
+    if (setting >= 0 && (await this.isCatalog(ns, lot))) changes[setting] = NO_GUESTS;
     const written = await this.sendAll(ns, changes);
     const refusal = written?.outcome === "refused" && written.reason;
     if (!written || refusal === "deleted") return;
@@ -186,10 +189,14 @@ export class App {
     if (refusal || felling >= 0) return this.complete(ns, missing);
   }
 
-  /** Whether its first data is a creation's listing. Nothing in a policy need show that. */
-  private async isCatalog(ns: string): Promise<boolean> {
-    for await (const entry of await this.kept(ns))
-      if (entry.kind === "data") return entry.id === printId(parseId(`catalog/${listedBy(entry)}`, 0));
+  /** Whether one of its owners or admins has listed a namespace near its start. Nothing in a policy need show that. */
+  private async isCatalog(ns: string, lot: History): Promise<boolean> {
+    let left = FIRST_ENTRIES;
+    for await (const entry of await this.kept(ns)) {
+      const listed = lot.governors.has(entry.signer) && listedBy(entry);
+      if (listed && entry.id === printId(parseId(`catalog/${listed}`, 0))) return true;
+      if (--left === 0) break;
+    }
     return false;
   }
 }

@@ -156,6 +156,11 @@ impl History {
         self.revoked.get(key).into_iter().flatten()
     }
 
+    /// The first revocation that made some of this key's grants fall.
+    pub fn felled_at(&self, key: &PublicKey) -> Option<Seq> {
+        self.revocations(key).find(|one| one.trusted < Seq::MAX).map(|one| one.seq)
+    }
+
     pub fn stands(&self, key: &PublicKey, given: &Given) -> bool {
         let mut rights = self.policy.rights(key);
         rights.any(|right| {

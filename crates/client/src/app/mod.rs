@@ -18,7 +18,7 @@ pub use rights::AppChange;
 pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;
-use history::History;
+use history::{History, Rank};
 use keelway_format::{
     Action, Body, Certified, Change, Entry, FirstPolicy, Hash, Head, Invitation, NotYet, NsId, PublicKey,
     Refusal, SecretKey, Seq, Setting, Signature, Signers, Time, Write, WriteId,
@@ -139,7 +139,7 @@ impl App {
     pub async fn list(&self, ns: NsId, name: &str) -> Result<(), AppError> {
         let (rights, trimmed) = futures::try_join!(self.rights(), self.trimmed())?;
         // Another app lists this catalog, and its guests must not list namespaces here.
-        if rights.catalog.policy.app().is_some() {
+        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&self.key.public()) >= Rank::Admin {
             let no_guests = self.draft(self.catalog, Change::set([Setting::App(None)]));
             saved(self.catalog, self.client.send(no_guests).await)?;
         }
@@ -173,7 +173,7 @@ impl App {
     /// its admins. If it is new, `next` is its next number, and the one after these entries is returned.
     pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
         let (mut rights, me) = (self.rights().await?, self.key.public());
-        let changes = rights.missing_to_join(&self.new_history(), &me);
+        let changes = rights.missing_to_join(&self.new_history(), &me, false);
         if changes.is_empty() || ns == self.catalog {
             return Ok(next);
         }
@@ -188,10 +188,11 @@ impl App {
             }
             next = saved(ns, written)? + 1;
         }
+        let mut asked = AppChange::default();
         // A ban that makes a role fall may have looked at the namespace before its copy landed.
         loop {
             if !is_whole {
-                let sweep = Sweep { app: self, asked: &AppChange::default(), rights: rights.clone() };
+                let sweep = Sweep { app: self, asked: &asked, rights: rights.clone() };
                 if let Swept::Written(written) = sweep.complete(ns, None).await? {
                     saved(ns, *written)?;
                 }
@@ -200,14 +201,14 @@ impl App {
             if now.catalog.last_fall == rights.catalog.last_fall {
                 return Ok(next);
             }
-            (rights, is_whole) = (now, false);
+            (rights, is_whole, asked.has_raced) = (now, false, true);
         }
     }
 
     /// Whether [`App::copy_rights`] has nothing left to do.
     pub async fn has_rights(&self, ns: NsId) -> Result<bool, AppError> {
         let (rights, (lot, _), me) = (self.rights().await?, self.history(ns).await?, self.key.public());
-        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me).is_empty())
+        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me, false).is_empty())
     }
 
     /// As of now, or later.

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The grants of a key that is trusted until this time all stand.
 const FOR_EVER: Time = Time(u64::MAX);
+/// How long a copy can be on its way, with the difference of two committees' clocks.
+const SLACK_MS: u64 = 600_000;
 
 /// One grant or ban, as a caller asks for it.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +17,8 @@ pub struct AppChange {
     /// None for a ban.
     pub(super) roles: Option<BTreeSet<Role>>,
     pub(super) grants_fall: bool,
+    /// Whether the caller's own copies may have landed after a ban that makes them fall.
+    pub(super) has_raced: bool,
 }
 
 impl AppChange {
@@ -24,7 +28,7 @@ impl AppChange {
 
     /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
     pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall }
+        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall, has_raced: false }
     }
 
     pub fn is_revocation(&self) -> bool {
@@ -67,10 +71,27 @@ impl Rights {
     /// The catalog's revocations of a key that ban it. Whoever copies one lends it its own rank. So an inviter's is no
     /// ban, and an admin's is none for an admin of the app, or where `needs_owner`.
     fn bans(&self, key: &PublicKey, needs_owner: bool) -> impl Iterator<Item = &Revoked> {
-        let was_admin = |seq| self.all_given(key).any(|given| given.role == Role::Admin && given.seq < seq);
         self.catalog.revocations(key).filter(move |ban| {
-            ban.rank == Rank::Owner || (ban.rank == Rank::Admin && !needs_owner && !was_admin(ban.seq))
+            ban.rank == Rank::Owner
+                || (ban.rank == Rank::Admin && !needs_owner && !self.was_admin(key, ban.seq))
         })
+    }
+
+    /// Whether a key was an admin of the app just before the catalog's entry `at`.
+    fn was_admin(&self, key: &PublicKey, at: Seq) -> bool {
+        self.all_given(key).any(|given| {
+            let mut bans = given.issuer.iter().flat_map(|issuer| self.catalog.revocations(issuer));
+            given.role == Role::Admin
+                && given.seq < at
+                && !bans.any(|ban| ban.seq < at && ban.trusted < given.seq)
+        })
+    }
+
+    /// Whether the catalog might take this revocation from `me`, though it would be no ban.
+    pub fn is_beyond(&self, me: &PublicKey, asked: &AppChange) -> bool {
+        let rank = self.catalog.rank(me);
+        rank == Rank::Inviter
+            || (rank == Rank::Admin && asked.banned().any(|key| self.was_admin(key, Seq::MAX)))
     }
 
     /// If a key is banned, the catalog's last entry whose grants by that key stand.
@@ -132,8 +153,8 @@ impl Rights {
     }
 
     /// What a namespace lacks that `me` has just listed.
-    pub fn missing_to_join(&self, lot: &History, me: &PublicKey) -> Vec<Change> {
-        self.missing(lot, me, &self.oversight(lot, me))
+    pub fn missing_to_join(&self, lot: &History, me: &PublicKey, has_raced: bool) -> Vec<Change> {
+        self.missing(lot, me, &AppChange { has_raced, ..self.oversight(lot, me) })
     }
 
     /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
@@ -151,8 +172,9 @@ impl Rights {
         bans.retain(|key, _| may_ban(key) || is_asked(key));
         // The copies that those keys made will fall with them.
         let falling = BTreeMap::from_iter(bans.clone().into_iter().filter(|(key, _)| may_ban(key)));
-        for (key, trusted) in
-            self.fallen_copies(lot, &falling).filter(|(key, _)| may_ban(key) || asked.grants_fall)
+        for (key, trusted) in self
+            .fallen_copies(lot, &falling, asked.has_raced)
+            .filter(|(key, _)| may_ban(key) || asked.grants_fall)
         {
             bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
         }
@@ -162,7 +184,13 @@ impl Rights {
         let copies = rank == Rank::Owner || (rank == Rank::Admin && self.catalog.policy.is_owner(me));
         let mut roles = BTreeMap::<PublicKey, BTreeSet<Role>>::new();
         let keys = self.catalog.app_given.keys().filter(|_| copies);
-        let of_app = keys.flat_map(|key| self.standing(key).map(move |given| (key, given.role)));
+        let is_doubted =
+            |issuer| lot.felled_at(&issuer).is_some() && self.catalog.felled_at(&issuer).is_none();
+        let of_app = keys.flat_map(|key| {
+            self.standing(key)
+                .filter(|given| !given.issuer.is_some_and(is_doubted))
+                .map(move |given| (key, given.role))
+        });
         let of_app =
             of_app.filter(|(key, role)| rank > Rank::from(*role) && !self.has_had(lot, me, key, *role));
         for (key, role) in of_app.chain(asked.granted()) {
@@ -211,6 +239,7 @@ impl Rights {
         &self,
         lot: &History,
         falling: &BTreeMap<PublicKey, Seq>,
+        has_raced: bool,
     ) -> impl Iterator<Item = (PublicKey, Seq)> {
         let keys = self.catalog.app_given.keys();
         keys.filter(|key| !lot.policy.is_owner(key) && !self.catalog.policy.is_owner(key)).filter_map(
@@ -225,14 +254,32 @@ impl Rights {
                     given.issuer.is_some_and(|issuer| may_have_copied(issuer) && !will_fall(issuer))
                         && lot.stands(key, given)
                 };
+                let has_copy = |original: &&Given| {
+                    let mut grants = lot.given(key, original.role);
+                    grants.any(|given| {
+                        is_lasting_copy(given) && self.is_in_time(lot, original, given, has_raced)
+                    })
+                };
                 let fallen =
-                    self.all_given(key).filter(|given| self.has_fallen(given)).map(|given| given.role);
-                let held = fallen
-                    .filter(|role| !is_covered(*role) && lot.given(key, *role).any(is_lasting_copy))
-                    .max()?;
+                    self.all_given(key).filter(|given| self.has_fallen(given) && !is_covered(given.role));
+                let held = fallen.filter(has_copy).map(|given| given.role).max()?;
                 Some((*key, if held >= Role::Inviter { 0 } else { Seq::MAX }))
             },
         )
+    }
+
+    /// Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
+    /// namespace's own ban of the issuer is a new grant.
+    fn is_in_time(&self, lot: &History, original: &Given, given: &Given, has_raced: bool) -> bool {
+        let is_in_time = || {
+            let issuer = original.issuer?;
+            let fell_at = self.bans(&issuer, false).find(|ban| ban.trusted < original.seq)?.seq;
+            let (from, to) = (self.catalog.entry(original.seq)?.time, self.catalog.entry(fell_at)?.time);
+            let time = lot.entry(given.seq)?.time;
+            let is_new = !has_raced && lot.felled_at(&issuer).is_some_and(|at| at < given.seq);
+            Some(!is_new && from <= time.plus_ms(SLACK_MS) && time <= to.plus_ms(SLACK_MS))
+        };
+        is_in_time() == Some(true)
     }
 
     /// A copy is not made again once the namespace has had it, so that no later change there is undone. That does not

@@ -1,6 +1,6 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
-use super::history::{History, Membership, Rank};
+use super::history::{History, Membership};
 use super::rights::{AppChange, Rights};
 use super::{App, AppError, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
@@ -11,6 +11,8 @@ use std::sync::Arc;
 const IN_FLIGHT: usize = 8192;
 /// Changes that name more keys keep their policy's turn, which bounds their memory.
 const KEYS_WITHOUT_A_TURN: usize = 128;
+/// How many entries are read to tell a catalog from a lot.
+const FIRST_ENTRIES: usize = 256;
 
 /// Brings listed namespaces up to the app's rights as they were when it began.
 #[derive(Debug)]
@@ -138,8 +140,7 @@ impl App {
             return Ok(Written::bare(Outcome::Refused(Refusal::NamesRevokedKey { at })));
         }
         let changes = rights.unrecorded(&me, change);
-        // The catalog would take its revocation of a guest, but that is no ban.
-        if !changes.is_empty() && rights.catalog.rank(&me) == Rank::Inviter {
+        if !changes.is_empty() && rights.is_beyond(&me, change) {
             return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
         }
         let written = self.send_all(self.catalog, changes).await;
@@ -163,16 +164,16 @@ impl App {
         last
     }
 
-    /// Whether its first data is a creation's listing. Nothing in a policy need show that.
-    async fn is_catalog(&self, ns: NsId) -> Result<bool, ReadError> {
-        let entries = self.client.read(self.kept(ns)).await?;
-        let first =
-            entries.try_filter(|entry| future::ready(entry.write.payload().is_some())).try_next().await?;
-        Ok(first.is_some_and(|entry| {
+    /// Whether one of its owners or admins has listed a namespace near its start. Nothing in a policy need show that.
+    async fn is_catalog(&self, lot: &History) -> Result<bool, ReadError> {
+        let lists = |entry: keelway_format::Entry| {
             let id = entry.write.body.id;
-            Listing::of(&entry)
-                .is_some_and(|one| id == WriteId::from_text(&Self::listing_id(one.ns, None), id.deadline()))
-        }))
+            future::ready(Listing::of(&entry).is_some_and(|one| {
+                lot.governors.contains(&one.signer)
+                    && id == WriteId::from_text(&Self::listing_id(one.ns, None), id.deadline())
+            }))
+        };
+        self.client.read(self.kept(lot.ns())).await?.take(FIRST_ENTRIES).try_any(lists).await
     }
 }
 
@@ -275,12 +276,12 @@ impl Sweep<'_> {
         let mut changes = if listing.is_some() {
             rights.missing(&lot, &me, asked)
         } else {
-            rights.missing_to_join(&lot, &me)
+            rights.missing_to_join(&lot, &me, asked.has_raced)
         };
         changes.retain(|change| membership == Membership::Full || matches!(change, Change::Revoke { .. }));
         let takes_guests = Change::set([Setting::App(Some(app.catalog))]);
         if changes.contains(&takes_guests)
-            && app.is_catalog(ns).await.map_err(|error| AppError::Read(ns, error))?
+            && app.is_catalog(&lot).await.map_err(|error| AppError::Read(ns, error))?
         {
             changes
                 .iter_mut()

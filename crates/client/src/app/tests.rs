@@ -112,7 +112,7 @@ impl World {
     fn complete(&mut self, at: usize, me: u8, asked: Option<&AppChange>) -> Option<()> {
         let missing = |world: &Self| match asked {
             Some(asked) => world.rights().missing(&world.history(at), &key(me), asked),
-            None => world.rights().missing_to_join(&world.history(at), &key(me)),
+            None => world.rights().missing_to_join(&world.history(at), &key(me), false),
         };
         let changes = missing(self);
         self.note(at, me, asked, &changes);
@@ -237,7 +237,7 @@ impl World {
             16 => {
                 let grants = Grants::FallAfter(self.spaces[CATALOG].log.size());
                 self.change(CATALOG, MANAGER, Change::Revoke { keys: vec![key(user)], grants })?;
-                if !self.grants.iter().any(|grant| (grant.1, grant.2) == (user, Role::Admin)) {
+                if !self.roles(user, false).any(|role| role == Role::Admin) {
                     self.bans.entry(user).or_default();
                 }
             }

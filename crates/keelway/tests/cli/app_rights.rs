@@ -180,3 +180,31 @@ fn listing_another_keys_lot_again_makes_no_twin() {
     assert_eq!(shell.ok("keelway ns create vase --app house"), vase);
     assert_eq!(text(&shell.json(0, "keelway app list house")["ns"]), vase);
 }
+
+#[test]
+fn a_key_whose_role_has_fallen_can_be_granted_anew_or_banned_by_an_admin() {
+    let shell = house("new desk thief boss moderator");
+    shell.ok("keelway app grant house desk thief --role admin; keelway ns rotate house new; keelway ns rotate lot new");
+    shell.ok(
+        "keelway app revoke house dev --grants fall --key new; keelway grant lot desk --role admin --key new",
+    );
+    shell.ok("keelway grant house moderator --role admin --key new");
+    shell.ok("keelway app grant house moderator boss --role admin --key new");
+    shell.ok("keelway app revoke house thief --key moderator; keelway ns create later --app house --open --key new");
+    assert!(writes(&shell, "lot", "desk") && !writes(&shell, "later", "thief"));
+    assert_eq!(
+        shell.json_lines(5, "keelway app revoke house boss --key moderator")[0]["reason"],
+        "not_entitled"
+    );
+}
+
+#[test]
+fn a_writer_neither_makes_a_lot_a_catalog_nor_needs_a_say_in_a_catalogs_policy() {
+    let shell = house("seller guest");
+    let ns = "ab".repeat(32);
+    shell.ok("keelway app grant house seller --role writer,reader");
+    shell.ok(&format!(r#"keelway write lot '{{"ns":"{ns}"}}' --id catalog/{ns} --key seller"#));
+    shell.ok("keelway invite --app house guest >invitation");
+    assert!(writes(&shell, "lot", "guest --invitation invitation"));
+    shell.ok("keelway ns create shop --app house; keelway ns create vase --app shop --key seller");
+}
