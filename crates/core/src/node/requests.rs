@@ -7,7 +7,7 @@ use crate::intake::{Checked, Intake};
 use crate::restore::decrees::Desk;
 use crate::{Lane, Output, Session};
 use keelway_format::wire::{Query, Reply, Request};
-use keelway_format::{Decline, Prefix, Ticket};
+use keelway_format::{Decline, NsId, Prefix, Ticket};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker};
 
@@ -18,8 +18,10 @@ pub(super) fn show_ticket(intake: &mut Intake, asker: Asker, ticket: Ticket, hos
     }
 }
 
-fn needs_committee(request: &Request) -> bool {
+/// A client looks up the roster unasked as it connects, and must be able to stay for all that.
+fn needs_committee(request: &Request, roster: NsId) -> bool {
     match request {
+        Request::Query { ns, query, .. } if *ns == roster && query.locates() => false,
         Request::Query { query, .. } => !matches!(query, Query::Decree { .. }),
         request => matches!(request, Request::Write { .. }),
     }
@@ -31,8 +33,9 @@ impl Node {
         // A node that can check no request, or pass none on, would still answer pings, and so keep its clients.
         let hangs =
             host.link.watchdog.hangs(Lane::Cpu, host.now.elapsed) && rule("core.hung_gateway_dismisses");
-        let is_shut_out =
-            needs_committee(&request) && host.is_shut_out() && rule("core.retired_gateway_dismisses");
+        let is_shut_out = needs_committee(&request, host.directory.network())
+            && host.is_shut_out()
+            && rule("core.retired_gateway_dismisses");
         if (hangs || is_shut_out) && !session.is_own() {
             mark("core.client_dismissed");
             return host.out.outputs.push(Output::Dismiss(session));
