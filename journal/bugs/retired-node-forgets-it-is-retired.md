@@ -9,4 +9,6 @@ A model found it by running the simulator's scripts under other seeds. A node th
 
 A refusal now stands until that peer takes a link, so no timer is left. A node that becomes shut out dismisses the clients that wait, and is not ready. A stream counts dismissals as an outage, and ends after its `timeout`.
 
+CI then showed that `status` through a retired node failed if the node already knew its state. The client's own look-up of the roster got it dismissed, so that one request is now let be.
+
 The test is `a_node_that_learns_that_it_is_retired_sends_on_the_clients_that_wait_and_stays_unready`. It costs nothing.

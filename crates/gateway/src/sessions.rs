@@ -11,11 +11,13 @@ use keelway_marks::rule;
 use keelway_peer::{Ask, Reader, Session, What};
 use std::time::Duration;
 
-/// Follows stay open, so they have room of their own and never crowd out reads and writes. Each takes about 1 KiB.
+/// Follows stay open, so they have room of their own and never crowd out reads and writes.
 const FOLLOWS_PER_SESSION: usize = 1 << 16;
-const FOLLOWS: usize = 1 << 19;
-/// The last half of them is for connections with fewer than this, which is enough for 16,384 connections.
+const FOLLOWS: usize = 1 << 20;
+/// So many are part of what any connection takes. Further ones share a part of the memory for clients.
 const FEW_FOLLOWS: usize = 16;
+const FOLLOW_BYTES: usize = 1 << 10;
+const FURTHER_FOLLOWS_BYTES: usize = 256 << 20;
 const KEPT_SLOTS: usize = 32;
 const LOCATION_BYTES: usize = 32 << 10;
 /// How fast a connection may bring new keys that have no right to write.
@@ -121,6 +123,7 @@ pub(crate) struct Sessions {
     passes: Passes,
     bytes: usize,
     follows: usize,
+    further_follows: usize,
 }
 
 impl Sessions {
@@ -163,8 +166,8 @@ impl Sessions {
         let is_full = match open.follower() {
             Some(_) => {
                 let is_light = client.follows < FEW_FOLLOWS;
-                let room = if is_light { FOLLOWS } else { FOLLOWS / 2 };
-                client.follows >= FOLLOWS_PER_SESSION || self.follows >= room
+                let has_room = is_light || self.further_follows * FOLLOW_BYTES < FURTHER_FOLLOWS_BYTES;
+                client.follows >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS || !has_room
             }
             None => {
                 !has_room(client.bytes, self.bytes, limits)
@@ -201,6 +204,7 @@ impl Sessions {
             client.passes.take(&open.ask, &mut self.passes);
         }
         let follows = usize::from(open.follower().is_some());
+        self.further_follows += follows * usize::from(client.follows >= FEW_FOLLOWS);
         (client.bytes, client.follows) = (client.bytes + open.session_bytes(), client.follows + follows);
         (self.bytes, self.follows) = (self.bytes + open.bytes(), self.follows + follows);
     }
@@ -212,6 +216,7 @@ impl Sessions {
         self.passes.give_back(open);
         if let Some(client) = self.clients.get_mut(&open.ask.asker.session) {
             (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
+            self.further_follows -= follows * usize::from(client.follows >= FEW_FOLLOWS);
             client.passes.give_back(open);
         }
     }
@@ -309,6 +314,7 @@ mod tests {
         let taken =
             Vec::from_iter((0..FOLLOWS / FOLLOWS_PER_SESSION).map(|_| fill(&mut sessions, Query::Follow)));
         assert_eq!((taken[0], fill(&mut sessions, Query::Follow)), (FOLLOWS_PER_SESSION, FEW_FOLLOWS));
+        assert_eq!(sessions.follows, FURTHER_FOLLOWS_BYTES / FOLLOW_BYTES + FEW_FOLLOWS * sessions.len());
     }
 
     #[test]

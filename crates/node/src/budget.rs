@@ -21,7 +21,9 @@ const CALM_BYTES: usize = 128 << 20;
 const SPARE_BYTES: usize = 160 << 20;
 /// Up to here it may hold one, unless it was slow to take its last.
 const ONE_PAGE_BYTES: usize = 256 << 20;
-/// Up to here it may hold its [share](Budget::share).
+/// Up to here, the entries of a policy may be gathered.
+const HISTORY_BYTES: usize = 352 << 20;
+/// Up to here a client may hold its [share](Budget::share).
 const SHARES_BYTES: usize = 384 << 20;
 /// Up to here, pages that are held may be opened and turned into JSON. So those who wait for that never fill it.
 const WORK_BYTES: usize = 448 << 20;
@@ -58,6 +60,7 @@ pub struct Budget {
 pub struct Account {
     budget: Arc<Budget>,
     number: u64,
+    sessions: AtomicU64,
     held: Mutex<Held>,
     dropped: CancellationToken,
 }
@@ -84,7 +87,7 @@ pub struct Hold {
     since: Instant,
 }
 
-/// A charge for something that many clients share, which lasts as long as this value.
+/// A charge for something that no one client's pace decides, which lasts as long as this value.
 pub struct Common(Arc<Budget>, usize);
 
 impl Held {
@@ -114,7 +117,7 @@ impl Budget {
             is_dropped: false,
         };
         let (held, dropped) = (Mutex::new(held), CancellationToken::new());
-        let account = Arc::new(Account { budget, number, held, dropped });
+        let account = Arc::new(Account { budget, number, sessions: AtomicU64::new(0), held, dropped });
         self.accounts.lock().insert(number, Arc::downgrade(&account));
         account
     }
@@ -182,6 +185,11 @@ impl Budget {
 impl Account {
     pub fn budget(&self) -> &Arc<Budget> {
         &self.budget
+    }
+
+    /// The connection's number, and how many sessions it has had before this one.
+    pub fn next_session(&self) -> (u64, u64) {
+        (self.number, self.sessions.fetch_add(1, Relaxed))
     }
 
     /// Resolves if the client is dropped for what it holds. Its connection must then free all of that.
@@ -294,7 +302,26 @@ pub fn keeping(bytes: Bytes, charge: impl Send + 'static) -> Bytes {
     Bytes::from_owner(Kept(bytes, charge))
 }
 
+impl Common {
+    /// Raises the charge, unless that would leave no room for the clients' shares.
+    pub fn try_grow(&mut self, bytes: usize) -> bool {
+        let fits = self.1 + bytes <= self.0.share() || self.0.bytes() + bytes <= HISTORY_BYTES;
+        if fits {
+            self.0.bytes.fetch_add(bytes, Relaxed);
+            self.1 += bytes;
+        }
+        fits
+    }
+}
+
 impl Hold {
+    /// Ends a charge whose length says nothing of the client's pace.
+    pub fn release(mut self) {
+        let bytes = std::mem::take(&mut self.own_bytes);
+        self.account.change(|held| held.own_bytes -= bytes);
+        self.account.budget.release(bytes);
+    }
+
     /// Raises the charge to this much, if it is less.
     pub fn grow_to(&mut self, bytes: usize) {
         if bytes > self.own_bytes {

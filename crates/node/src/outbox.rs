@@ -24,6 +24,9 @@ pub const OVERHEAD_BYTES: usize = 128;
 /// How much one write gathers, unless a single message is larger.
 const WRITE_BYTES: usize = 256 << 10;
 
+/// A queue gives back what a burst has made it take, down to this.
+const KEPT_SLOTS: usize = 32;
+
 pub trait Message: Send + 'static {
     fn encoded_len(&self) -> usize;
 
@@ -206,6 +209,10 @@ impl<T: Message> Outbox<T> {
                 taken.push(next);
             }
             queue.bytes -= bytes;
+            let kept = (2 * queue.messages.len()).max(KEPT_SLOTS);
+            if queue.messages.capacity() > 2 * kept {
+                queue.messages.shrink_to(kept);
+            }
             Poll::Ready(taken)
         })
         .await
@@ -275,6 +282,14 @@ mod tests {
         let left = drain(&outbox);
         assert!(left.starts_with(&[0, 1]) && left.ends_with(&[999]) && left.is_sorted() && left.len() < 50);
         assert_eq!(outbox.ended().now_or_never(), None);
+    }
+
+    #[test]
+    fn a_queue_keeps_no_room_for_a_burst_that_is_over() {
+        let outbox = Arc::<Outbox<Numbered>>::default();
+        (0..10_000).for_each(|number| drop(outbox.push(Numbered(number, None, Vec::new()))));
+        assert_eq!(drain(&outbox).len(), 10_000);
+        assert!(outbox.queue.lock().messages.capacity() <= 2 * KEPT_SLOTS);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
-use crate::outbox::{End, Message, OVERHEAD_BYTES, Outbox, Writer};
+use crate::outbox::{End, Message, Outbox, Writer};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -12,19 +12,21 @@ use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
 const PART_REQUESTS: usize = 512;
+const PART_BYTES: usize = 256 << 10;
+/// What a reply takes beside its own parts. Its queue may have twice the room that it needs.
+const SLOT_BYTES: usize = 2 * size_of::<(Queued, usize)>();
 const CROWDED_RETRY_MS: u32 = 250;
 /// What an entry is taken to weigh until a session has been sent some.
 const GUESSED_ENTRY_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Sessions {
-    opened: AtomicU64,
     outlets: Mutex<HashMap<u64, Arc<Outlet>>>,
     /// A live page is sent to all its readers in a row.
     last_live: Mutex<Weak<Live>>,
@@ -78,6 +80,13 @@ fn crowded(tag: Tag) -> Reply {
     Reply::Declined { tag, why: Decline::Busy { retry_ms: CROWDED_RETRY_MS } }
 }
 
+fn memory_bytes(request: &Request, encoded_bytes: usize) -> usize {
+    match request {
+        Request::Write { write, .. } if write.payload().is_none() => write.memory_bytes(),
+        _ => encoded_bytes,
+    }
+}
+
 fn length(reply: &Reply) -> usize {
     borsh::object_length(reply).expect("a reply has a length")
 }
@@ -96,7 +105,7 @@ impl Outlet {
         [wanted, few].into_iter().find(fits)
     }
 
-    /// The reply, or "busy" in place of a page that finds no room.
+    /// The reply, or "busy" in place of a query's answer that finds no room.
     fn admit(&self, reply: Reply) -> Reply {
         let tag = match &reply {
             Reply::Page { tag, page } if !page.runs.is_empty() => {
@@ -104,7 +113,7 @@ impl Outlet {
                 self.entry_bytes.store((page.payload_bytes() / entries).max(1), Relaxed);
                 *tag
             }
-            Reply::Policy { tag, .. } => *tag,
+            Reply::Policy { tag, .. } | Reply::Located { tag, .. } | Reply::Decree { tag, .. } => *tag,
             _ => return reply,
         };
         if self.has_room(length(&reply)) { reply } else { crowded(tag) }
@@ -120,8 +129,8 @@ impl Sessions {
         let live = if let Reply::Live(page) = &reply { Some(self.share(page)) } else { None };
         let len = live.as_ref().map_or_else(|| length(&reply), |live| live.len);
         let hold = match live {
-            Some(_) => outlet.account.hold_shared(OVERHEAD_BYTES, len),
-            None => outlet.account.hold(OVERHEAD_BYTES + len),
+            Some(_) => outlet.account.hold_shared(SLOT_BYTES, len),
+            None => outlet.account.hold(SLOT_BYTES + len),
         };
         outlet.outbox.push(Queued { reply, len, charge: (hold, live) })
     }
@@ -161,11 +170,11 @@ impl OpenSession {
     }
 
     fn numbered_from(first: u64, driver: Arc<Driver>, account: Arc<Account>) -> Self {
-        let Sessions { opened, outlets, .. } = &driver.sessions;
-        let number = first + opened.fetch_add(1, Relaxed);
+        let (connection, nth) = account.next_session();
+        let Session(number) = Session(first + connection).nth(nth);
         let outlet =
             Arc::new(Outlet { outbox: Arc::default(), account, entry_bytes: GUESSED_ENTRY_BYTES.into() });
-        outlets.lock().insert(number, outlet.clone());
+        driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
         Self { driver, number, outlet }
@@ -174,18 +183,20 @@ impl OpenSession {
     /// Feeds the core the requests in one message, waiting while it is behind.
     pub async fn feed(&self, mut message: &[u8]) -> Result<(), DecodeError> {
         while !message.is_empty() {
-            let (mut inputs, before) = (Vec::new(), message.len());
-            while !message.is_empty() && inputs.len() < PART_REQUESTS {
-                inputs.extend(self.fit(Request::deserialize(&mut message)?));
+            let (mut inputs, mut bytes) = (Vec::new(), 0);
+            while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
+                let (before, request) = (message.len(), Request::deserialize(&mut message)?);
+                bytes += memory_bytes(&request, before - message.len());
+                inputs.extend(self.fit(request));
             }
-            self.submit(inputs, before - message.len()).await;
+            self.submit(inputs, bytes).await;
         }
         Ok(())
     }
 
     /// Feeds the core a request from within this process.
     pub async fn request(&self, request: Request) {
-        let bytes = borsh::object_length(&request).expect("a request has a length");
+        let bytes = memory_bytes(&request, borsh::object_length(&request).expect("a request has a length"));
         self.submit(Vec::from_iter(self.fit(request)), bytes).await;
     }
 
@@ -206,8 +217,11 @@ impl OpenSession {
         Some(Input::Request(session, request))
     }
 
-    async fn submit(&self, mut inputs: Vec<Input>, encoded_bytes: usize) {
-        let room = self.driver.inbox.room(Source::Client, encoded_bytes + size_of_val(&inputs[..])).await;
+    async fn submit(&self, mut inputs: Vec<Input>, bytes: usize) {
+        let bytes = bytes + size_of_val(&inputs[..]);
+        let charge = self.outlet.account.hold(bytes);
+        let room = self.driver.inbox.room(Source::Client, bytes).await;
+        charge.release();
         self.driver.inbox.push_all(room, &mut inputs);
         self.driver.drive();
     }

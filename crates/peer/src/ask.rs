@@ -103,6 +103,6 @@ pub fn request_bytes(request: &Request) -> usize {
         + match (&write.signers, write.payload()) {
             (Signers::Key(..), Some(payload)) => payload.len(),
             (_, Some(payload)) if !rule("core.signatures_take_room") => payload.len(),
-            _ => write.encoded_len(),
+            _ => write.memory_bytes(),
         }
 }

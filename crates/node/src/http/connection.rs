@@ -5,21 +5,23 @@ use crate::driver::Driver;
 use axum::Router;
 use bytes::Bytes;
 use futures::TryFutureExt;
-use hyper::Request;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::service::{Service, service_fn};
+use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::io::InspectReader;
 
 /// How long a connection may take over its handshake, or wait to send a request's headers.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const HEADER_BYTES: usize = 64 << 10;
 
-/// Bodies are charged to the caller's account. An answer that is streamed is left to its handler, which gets the account.
+/// Headers and bodies are charged to the caller's account. An answer that is streamed is left to its handler, which gets the account.
 pub async fn converse(
     driver: &Driver,
     account: Arc<Account>,
@@ -27,12 +29,22 @@ pub async fn converse(
     router: Router,
 ) {
     let router = TowerToHyperService::new(router);
-    let caller = account.clone();
+    // The charge for what has come of the next request's headers, while those are awaited.
+    let head = Arc::new(Mutex::new(Some((0, account.hold(0)))));
+    let (caller, reading) = (account.clone(), head.clone());
+    let stream = InspectReader::new(stream, move |read: &[u8]| {
+        if let Some((bytes, charge)) = &mut *reading.lock() {
+            *bytes = HEADER_BYTES.min(*bytes + read.len());
+            charge.grow_to(*bytes);
+        }
+    });
     let service = service_fn(move |request: Request<Incoming>| {
+        head.lock().take();
         let mut request = request.map(|body| Tracked { body, account: caller.clone() });
         request.extensions_mut().insert(caller.clone());
-        let account = caller.clone();
-        router.call(request).map_ok(|answer| {
+        let (account, head) = (caller.clone(), head.clone());
+        router.call(request).map_ok(move |answer| {
+            *head.lock() = (answer.status() != StatusCode::SWITCHING_PROTOCOLS).then(|| (0, account.hold(0)));
             answer.map(|body| match body.size_hint().exact() {
                 Some(_) => axum::body::Body::new(Tracked { body, account }),
                 None => body,

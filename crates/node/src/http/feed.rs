@@ -2,13 +2,15 @@
 
 use super::Api;
 use super::local::{Local, compute_page};
+use super::replays::Shown;
 use crate::budget::Account;
 use bytes::Bytes;
 use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
 use keelway_log::Eras;
-use keelway_protocol::{Answer, Command, Cursor, Doubt, Event, Lineage, Question, Read, ReadError, Start};
+use keelway_protocol::{Command, Cursor, Doubt, Event, Lineage, Read, ReadError, Start};
 use std::io::Write;
 use std::sync::Arc;
+use tokio::time::{Instant, timeout_at};
 
 /// Entries of up to this size in all are turned into JSON in place.
 const SMALL_BYTES: usize = 32 << 10;
@@ -77,7 +79,7 @@ impl Feed {
         form: Form,
         limit: u64,
     ) -> Result<Self, ReadError> {
-        let local = Local::start_for(account.clone(), api, Command::Read(read.clone()));
+        let local = Local::start(api, account.clone(), Command::Read(read.clone()));
         let (before, last, last_seq, page_bytes, ready, end) = Default::default();
         let mut feed = Self {
             local,
@@ -106,7 +108,7 @@ impl Feed {
             _ if feed.is_ahead => head.certificate.statement.era(),
             Start::After(given) => given.era,
             _ if cursor.era == 0 || cursor.seq == 0 => 0,
-            _ => Box::pin(look_up_era(api, read, cursor.seq, cursor.era)).await?,
+            _ => Box::pin(look_up_era(api, &feed.account, read, cursor.seq, cursor.era)).await?,
         };
         feed.before = EventId(cursor.seq, era, cursor.lineage);
         feed.last = feed.before;
@@ -185,17 +187,25 @@ impl Feed {
 }
 
 /// The era in which entry `seq` was written, for a read that has started after it in `present`.
-async fn look_up_era(api: &Api, read: Read, seq: Seq, present: Era) -> Result<Era, ReadError> {
+async fn look_up_era(
+    api: &Api,
+    account: &Arc<Account>,
+    read: Read,
+    seq: Seq,
+    present: Era,
+) -> Result<Era, ReadError> {
     let timeout = read.timeout.expect("every read over HTTP has one");
-    let turn = tokio::time::timeout(timeout, api.replays.acquire()).await;
-    let _turn = turn.map_err(|_| ReadError::Timeout(Doubt::Busy))?;
-    match Local::ask(api, read.ns, read.access, Question::Policy, timeout).await? {
-        Answer::Policy(policy) if policy.head.certificate.statement.era() == present => {
-            Ok(Lineage::of(&Eras::of(&policy.entries), seq).written_in())
-        }
-        // Another recovery has come between the two answers.
-        _ => Err(ReadError::Timeout(Doubt::Unavailable)),
+    let (deadline, busy) = (Instant::now() + timeout, |_| ReadError::Timeout(Doubt::Busy));
+    let mut first = timeout_at(deadline, api.replays.line_up(read.ns)).await.map_err(busy)?;
+    if !first.shown.as_ref().is_some_and(|shown| shown.era == present && shown.size >= seq) {
+        let _place = timeout_at(deadline, first.place()).await.map_err(busy)?;
+        let (policy, _charge) = Local::policy(api, account, read.ns, read.access, timeout).await?;
+        let (era, size) = (policy.head.certificate.statement.era(), policy.head.item.size);
+        *first.shown = Some(Shown { eras: Eras::of(&policy.entries), era, size });
     }
+    // Another recovery may have come between the two answers.
+    let shown = first.shown.as_ref().filter(|shown| shown.era == present);
+    Ok(Lineage::of(&shown.ok_or(ReadError::Timeout(Doubt::Unavailable))?.eras, seq).written_in())
 }
 
 impl Form {

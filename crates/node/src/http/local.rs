@@ -5,10 +5,10 @@
 //! no page before the node's budget has room for all that can be made of it.
 
 use super::Api;
-use crate::budget::{Account, Hold};
+use crate::budget::{Account, Common, Hold};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::{Decline, NotYet, NsId, wire::Reply};
+use keelway_format::{Decline, NotYet, NsId, PolicyPage, wire::Reply};
 use keelway_protocol::{
     Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
     ReadError, Tuning, Written,
@@ -41,15 +41,13 @@ pub struct Local {
     room: Option<Hold>,
     /// The size of those that have come ahead of their turn.
     early_bytes: usize,
+    /// The charge for the policy entries that the client has gathered since its last event.
+    history: Option<Common>,
 }
 
 impl Local {
-    /// For a request whose answer is small, and so needs no more than an account of its own.
-    pub fn start(api: &Api, command: Command) -> Self {
-        Self::start_for(api.driver.sessions.budget.open_account(), api, command)
-    }
-
-    pub fn start_for(account: Arc<Account>, api: &Api, command: Command) -> Self {
+    /// `account` is that of the caller's connection.
+    pub fn start(api: &Api, account: Arc<Account>, command: Command) -> Self {
         let outage_limit =
             if let Command::Read(read) = &command { read.timeout.filter(|_| read.follow) } else { None };
         let tuning = Tuning {
@@ -74,6 +72,7 @@ impl Local {
             account,
             room: None,
             early_bytes: 0,
+            history: None,
         };
         local.command(command);
         local
@@ -81,15 +80,35 @@ impl Local {
 
     pub async fn ask(
         api: &Api,
+        account: &Arc<Account>,
         ns: NsId,
         access: Access,
         question: Question,
         timeout: Duration,
     ) -> Result<Answer, ReadError> {
-        let mut local = Self::start(api, Command::Ask { ns, access, question, timeout });
+        Self::start(api, account.clone(), Command::Ask { ns, access, question, timeout }).answer().await
+    }
+
+    /// All of a policy's entries, with a charge that covers their replay too.
+    pub async fn policy(
+        api: &Api,
+        account: &Arc<Account>,
+        ns: NsId,
+        access: Access,
+        timeout: Duration,
+    ) -> Result<(PolicyPage, Option<Common>), ReadError> {
+        let ask = Command::Ask { ns, access, question: Question::Policy, timeout };
+        let mut local = Self::start(api, account.clone(), ask);
+        let Answer::Policy(page) = local.answer().await? else { unreachable!("the policy was asked for") };
+        Ok((page, local.history.take()))
+    }
+
+    async fn answer(&mut self) -> Result<Answer, ReadError> {
         loop {
-            if let Event::Answered(_, answer) = local.next_event().await {
-                return answer;
+            match self.next_event().await {
+                Event::Answered(_, answer) => return answer,
+                Event::Ended(_, Err(error)) => return Err(error),
+                _ => {}
             }
         }
     }
@@ -124,7 +143,10 @@ impl Local {
                 self.outputs = outputs.into();
             }
             match self.outputs.pop_front()? {
-                Output::Event(event) => return Some(event),
+                Output::Event(event) => {
+                    self.history.take_if(|_| matches!(event, Event::Started(..) | Event::Entries(..)));
+                    return Some(event);
+                }
                 Output::Connect(conn, _) => {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
                     self.session = Some((conn, open(self.driver.clone(), self.account.clone())));
@@ -173,6 +195,14 @@ impl Local {
                 if self.outage_limit.is_some_and(|limit| now.elapsed - since >= limit) {
                     let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Unavailable)));
                     self.outputs.push_back(Output::Event(ended));
+                }
+            }
+            Input::Reply(_, Reply::Policy { page, .. }) => {
+                let encoded = borsh::object_length(page).expect("a page has a length");
+                let history = self.history.get_or_insert_with(|| self.account.budget().common(0));
+                if !history.try_grow(2 * (encoded + size_of_val(&page.entries[..]))) {
+                    let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Busy)));
+                    return self.outputs.push_back(Output::Event(ended));
                 }
             }
             Input::Reply(_, Reply::Page { .. } | Reply::Live(_)) => self.unavailable_since = None,

@@ -3,8 +3,10 @@
 use super::extract::{Namespace, Params, Span, access};
 use super::local::Local;
 use super::{Api, Problem};
+use crate::budget::Account;
 use crate::seats::Seats;
 use crate::stopping::Notice;
+use axum::Extension;
 use axum::{Json, extract::State, http::HeaderMap};
 use keelway_core::Children;
 use keelway_format::{Head, NodeInfo, Prefix, wire};
@@ -101,13 +103,15 @@ pub async fn stopping(State(api): State<Arc<Api>>, Params(notice): Params<Notice
 
 pub async fn namespace(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Namespace(ns): Namespace,
     Params(asking): Params<Asking>,
 ) -> Result<Json<Value>, Problem> {
-    let location = match Local::ask(&api, ns, Access::Public, Question::Locate, asking.timeout.0).await? {
-        Answer::Location(location) if location.size > 0 => location,
-        _ => return Err(ReadError::NotFound.into()),
-    };
+    let location =
+        match Local::ask(&api, &account, ns, Access::Public, Question::Locate, asking.timeout.0).await? {
+            Answer::Location(location) if location.size > 0 => location,
+            _ => return Err(ReadError::NotFound.into()),
+        };
     let leader = location.members.iter().find(|member| member.key == location.leader);
     Ok(Json(json!({
         "ns": ns,
@@ -120,11 +124,14 @@ pub async fn namespace(
 
 pub async fn head(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Namespace(ns): Namespace,
     Params(Asking { token, timeout }): Params<Asking>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, Problem> {
-    match Local::ask(&api, ns, access(token.as_deref(), &headers)?, Question::Head, timeout.0).await? {
+    match Local::ask(&api, &account, ns, access(token.as_deref(), &headers)?, Question::Head, timeout.0)
+        .await?
+    {
         Answer::Head(head) if head.item.size > 0 => {
             let (Head { size, root, policy_hash, time, .. }, committee) =
                 (head.item, head.certificate.statement.committee);

@@ -14,6 +14,7 @@ mod origins;
 mod overflow;
 mod policy;
 mod problem;
+mod replays;
 mod rights;
 mod server;
 mod socket;
@@ -41,7 +42,6 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
 use tower_http::set_header::SetResponseHeaderLayer;
 
 const OPENAPI: &str = include_str!("openapi.json");
@@ -56,7 +56,7 @@ pub struct Api {
     /// Whether the callers are the node's operator, for whom it asks in its own name.
     is_admin: bool,
     glance: Mutex<Option<(Arc<Glance>, Instant)>>,
-    replays: Arc<Semaphore>,
+    replays: replays::Replays,
     stopping: Stopping,
 }
 
@@ -69,14 +69,13 @@ pub struct Glance {
 
 impl Api {
     fn new(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Self {
-        let replays = Arc::new(Semaphore::new(policy::REPLAYS_AT_ONCE));
         Self {
             driver,
             trust,
             node,
             is_admin: false,
             glance: Mutex::new(None),
-            replays,
+            replays: Default::default(),
             stopping: Stopping::default(),
         }
     }

@@ -6,13 +6,14 @@
 use super::extract::{Params, Span};
 use super::local::{Local, compute};
 use super::{Api, Problem};
+use crate::budget::Account;
 use crate::driver::Driver;
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use keelway_format::{NsId, PublicKey, Seq};
-use keelway_log::{MayWrite, PolicyTrail};
-use keelway_protocol::{Access, Answer, Question, ReadError, Trust};
+use keelway_log::MayWrite;
+use keelway_protocol::{Access, Trust};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -34,18 +35,15 @@ pub fn may_write<S>(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> Metho
 
 async fn answer(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Params(Asking { ns, key, at, timeout }): Params<Asking>,
 ) -> Result<Json<Value>, Problem> {
-    let Answer::Policy(page) = Local::ask(&api, ns, Access::Public, Question::Policy, timeout.0).await?
-    else {
-        unreachable!("a policy was asked for")
-    };
-    let directory = api.trust.directory().expect("it has just verified a page");
+    let (page, charge) = Local::policy(&api, &account, ns, Access::Public, timeout.0).await?;
     let next = page.head.item.size + 1;
     let at = at.unwrap_or(next);
     let replay = move || {
-        let mut trail = PolicyTrail::new(directory.network(), ns);
-        trail.add(&page, &directory).map(|_| trail.may_write_at(&key, at)).map_err(ReadError::BadPolicy)
+        let _charge = charge;
+        super::policy::replay(&api, page).map(|trail| trail.may_write_at(&key, at))
     };
     let Some(answer) = compute(false, replay).await? else {
         let why = format!("the policy so far governs entries 2 to {next}");

@@ -3,12 +3,14 @@
 use super::extract::{Namespace, Params, Span};
 use super::local::Local;
 use super::{Api, Problem};
-use axum::body::{Body, to_bytes};
+use crate::budget::{Account, Hold};
+use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::TryStreamExt;
 use keelway_format::{Write, decode, limits};
-use keelway_protocol::{Command, Event, Outcome};
+use keelway_protocol::{Command, Doubt, Event, Outcome, Written};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -35,12 +37,13 @@ struct Wrapped {
 
 pub async fn post(
     State(api): State<Arc<Api>>,
+    Extension(account): Extension<Arc<Account>>,
     Namespace(ns): Namespace,
     Params(writing): Params<Writing>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<Value>), Problem> {
-    let write = receive(&headers, body).await?;
+    let write = receive(&headers, body, account.hold(0)).await?;
     if write.body.ns != ns {
         return Err(Problem::bad_request(format!(
             "the write is signed for namespace {}: post it there",
@@ -51,11 +54,15 @@ pub async fn post(
     let ticket = writing.ticket.map(|text| text.parse()).transpose();
     let ticket =
         ticket.map_err(|_| Problem::bad_request("that is not a ticket: pass it whole, as it was printed"))?;
-    let mut local = Local::start(&api, Command::Submit { write, timeout: writing.timeout.0 });
+    // With an account of its own, a write that must give up its room still has a connection to be answered on.
+    let waiting = account.budget().open_account();
+    let _charge = waiting.hold(write.memory_bytes());
+    let mut local = Local::start(&api, account, Command::Submit { write, timeout: writing.timeout.0 });
     ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
     let written = loop {
-        if let Event::Written(_, written) = local.next_event().await {
-            break written;
+        tokio::select! {
+            event = local.next_event() => if let Event::Written(_, written) = event { break written },
+            () = waiting.dropped() => break Written::bare(Outcome::Unknown(Doubt::Busy)),
         }
     };
     let failed = |outcome, Problem { status, body }| (outcome, status, body);
@@ -81,15 +88,29 @@ pub async fn post(
     Ok((status, Json(answer)))
 }
 
-async fn receive(headers: &HeaderMap, body: Body) -> Result<Write, Problem> {
+/// Copies a body into one buffer, since each chunk that is kept keeps a whole buffer of the connection's.
+async fn collect(body: Body, charge: &mut Hold) -> Result<Vec<u8>, Problem> {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(chunk) = chunks.try_next().await.map_err(Problem::bad_request)? {
+        if bytes.len() + chunk.len() > BODY_BYTES {
+            let why = "the body is too large";
+            return Err(Problem::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "too_large",
+                why,
+                "keep a payload within 1 MiB",
+            ));
+        }
+        bytes.extend_from_slice(&chunk);
+        charge.grow_to(bytes.capacity());
+    }
+    Ok(bytes)
+}
+
+async fn receive(headers: &HeaderMap, body: Body, mut charge: Hold) -> Result<Write, Problem> {
     let slow =
         |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the body took too long", "send it again");
-    let large =
-        |why| Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why, "keep a payload within 1 MiB");
-    let mut bytes = tokio::time::timeout(BODY_PATIENCE, to_bytes(body, BODY_BYTES))
-        .await
-        .map_err(slow)?
-        .map_err(large)?;
+    let mut bytes = tokio::time::timeout(BODY_PATIENCE, collect(body, &mut charge)).await.map_err(slow)??;
     let not_a_write = |why: &dyn std::fmt::Display| {
         let hint = "post an encoded, signed write. `keelway proxy` signs plain payloads for you";
         Problem::new(
@@ -101,7 +122,25 @@ async fn receive(headers: &HeaderMap, body: Body) -> Result<Write, Problem> {
     };
     if super::extract::is_json(headers) {
         let Wrapped { write_b64 } = serde_json::from_slice(&bytes).map_err(|why| not_a_write(&why))?;
-        bytes = STANDARD.decode(write_b64).map_err(|why| not_a_write(&why))?.into();
+        bytes = STANDARD.decode(write_b64).map_err(|why| not_a_write(&why))?;
     }
     decode(&bytes).map_err(|why| not_a_write(&why))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::budget::{Budget, keeping};
+
+    #[tokio::test]
+    async fn no_chunk_of_a_body_is_kept_and_all_of_it_is_charged() {
+        let (budget, buffer) = (Arc::new(Budget::default()), Arc::new(()));
+        let chunks = (0..1000).map(move |_| {
+            assert_eq!(Arc::strong_count(&buffer), 1);
+            std::io::Result::Ok(keeping("x".into(), buffer.clone()))
+        });
+        let mut charge = budget.open_account().hold(0);
+        let bytes = collect(Body::from_stream(futures::stream::iter(chunks)), &mut charge).await;
+        assert!(bytes.is_ok_and(|bytes| bytes == [b'x'; 1000]) && budget.bytes() >= 1000);
+    }
 }

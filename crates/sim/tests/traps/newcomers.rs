@@ -259,3 +259,20 @@ fn every_node_that_reaches_the_rosters_committee_hears_of_a_new_entry_within_a_r
         expect(stage.status(node).is_some_and(|status| status.roster_size >= seq), "it has the entry")
     });
 }
+
+#[test]
+fn a_retired_node_keeps_a_client_that_only_looks_up_the_roster() {
+    holds(|| {
+        use keelway_format::wire::{Query, Request};
+        let mut stage = retired_while_off()?;
+        stage.start(D);
+        stage.run_for(ms(5_000))?;
+        let requests = |stage: &Stage| stage.status(D).map_or(0, |status| status.counters.requests);
+        for (ns, taken) in [(stage.roster.ns, 1), (stage.app.ns, 0)] {
+            let before = requests(&stage);
+            stage.request(D, Request::Query { tag: 1, ns, token: None, query: Query::Locate });
+            expect(requests(&stage) - before == taken, "only the look-up of the roster is taken")?;
+        }
+        Ok(())
+    });
+}
