@@ -16,6 +16,7 @@ use crate::{Context, Output};
 use keelway_format::{Era, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, ToMember};
+use keelway_roster::Site;
 use keelway_roster::placement::{salt, scramble};
 use rand::seq::IteratorRandom;
 use std::collections::BTreeSet;
@@ -146,7 +147,7 @@ impl Route {
     }
 
     fn rank(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
-        let site = |node| cx.nodes.get(&node).map(|info| &info.site);
+        let site = |node| cx.nodes.get(&node).map(|info| Site(&info.site));
         Rank {
             is_avoided: self.avoided.contains(&node),
             distance: u8::from(node != me) + u8::from(site(node) != site(me)),

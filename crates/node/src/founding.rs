@@ -8,6 +8,7 @@ use keelway_format::{
     Change, Directory, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, Operator, Owners, Prefix,
     Role, decode,
 };
+use keelway_roster::Site;
 use std::collections::BTreeSet;
 use std::{fs, path::Path, sync::Arc};
 
@@ -75,7 +76,7 @@ pub fn lay_out(nodes: &[NodeInfo], members: usize) -> Vec<(Prefix, Vec<u32>)> {
             let cost = |&at: &usize| {
                 let others = || chosen.iter().map(|other| &nodes[*other]);
                 let colleagues = others().filter(|other| other.operator == nodes[at].operator).count();
-                let neighbours = others().filter(|other| other.site == nodes[at].site).count();
+                let neighbours = others().filter(|other| Site(&other.site) == Site(&nodes[at].site)).count();
                 let past_minority = (neighbours + 1).saturating_sub(members / 2);
                 (colleagues, past_minority, seats[at], neighbours, scramble(committee, at))
             };

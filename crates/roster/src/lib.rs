@@ -12,8 +12,10 @@ pub mod placement;
 mod record;
 mod recoveries;
 pub mod shares;
+mod site;
 
 pub use admissions::Admissions;
 pub use fold::{Folded, Ignored, Listing, Roster};
 pub use record::{Record, Standing, admission, dismissal};
 pub use recoveries::Recoveries;
+pub use site::Site;

@@ -5,6 +5,7 @@
 //! swapped only for a strict gain, so committees come to rest. One that must go stays until there is
 //! a node to take its seat, so a committee never shrinks by accident.
 
+use crate::Site;
 use keelway_format::{NodeInfo, NsId, Prefix, PublicKey};
 
 /// Rounding the committees up to a power of two gives a node up to twice as many.
@@ -54,8 +55,9 @@ impl Flaws {
         for (at, node) in members.clone().enumerate() {
             let before = || members.clone().take(at);
             flaws.colleagues += before().filter(|other| other.operator == node.operator).count();
-            flaws.outside += usize::from(!sites.is_empty() && !sites.contains(&node.site));
-            let at_site = 1 + before().filter(|other| other.site == node.site).count();
+            flaws.outside +=
+                usize::from(!sites.is_empty() && !sites.iter().any(|site| Site(site) == Site(&node.site)));
+            let at_site = 1 + before().filter(|other| Site(&other.site) == Site(&node.site)).count();
             flaws.past_minority += at_site.saturating_sub(size / 2);
         }
         flaws
@@ -198,9 +200,9 @@ impl<'a> Draft<'a> {
         // Only a node's operator and site matter here, so the best of each such group stands for it.
         let mut groups: Vec<Seat> = self.candidates.iter().copied().filter(|one| !one.reluctant).collect();
         groups.sort_by_key(|one| {
-            (one.node.operator, &one.node.site, one.load, scramble(self.wishes.salt, one.node.key))
+            (one.node.operator, Site(&one.node.site), one.load, scramble(self.wishes.salt, one.node.key))
         });
-        groups.dedup_by_key(|one| (one.node.operator, &one.node.site));
+        groups.dedup_by_key(|one| (one.node.operator, Site(&one.node.site)));
         let mut tries = MOST_TRIES;
         _ = (2..=MOST_SWAPS).any(|swaps| self.swap_until_under(flaws, &groups, swaps, &mut tries));
     }

@@ -136,3 +136,16 @@ fn two_members_are_swapped_together_where_neither_swap_gains_alone() {
     assert_eq!(replan(&nodes, &[0; 5], &[0, 1, 2], &[], wishes), Some(vec![4, 3, 2]));
     assert_eq!(replan(&nodes, &[0; 5], &[3, 4, 2], &[], wishes), None);
 }
+
+#[test]
+fn a_site_is_one_however_it_is_spelt() {
+    let mut nodes = nodes((0..4).map(|at| (at, 0)));
+    nodes
+        .iter_mut()
+        .zip(["zürich", " ZÜRICH", "ams", "lon"])
+        .for_each(|(node, site)| node.site = site.into());
+    let wishes = Wishes { spread: true, ..size(3) };
+    assert_eq!(replan(&nodes, &[0; 4], &[0, 1, 2], &[], wishes), Some(vec![3, 1, 2]));
+    let wishes = Wishes { sites: &["LON".into()], spread: true, ..size(1) };
+    assert_eq!(replan(&nodes, &[0; 4], &[0], &[], wishes), Some(vec![3]));
+}

@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use keelway_client::{Changes, ReadError};
 use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Seq, Setting, Time, limits};
+use keelway_roster::Site;
 use keelway_roster::Standing;
 use serde_json::json;
 use std::sync::Arc;
@@ -181,7 +182,7 @@ impl Settings {
         );
         for site in sites {
             ensure!(
-                nodes.clone().any(|node| node.info.site == *site),
+                nodes.clone().any(|node| Site(&node.info.site) == Site(site)),
                 wrong(format!("no node is at the site {site:?}"))
             );
         }

@@ -11,6 +11,7 @@ use axum::{Json, extract::State, http::HeaderMap};
 use keelway_core::Children;
 use keelway_format::{Head, NodeInfo, Prefix, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
+use keelway_roster::Site;
 use rand::seq::SliceRandom;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -64,7 +65,7 @@ pub async fn nodes(
     Params(Sample { limit, site }): Params<Sample>,
 ) -> Json<Value> {
     let mut nodes = api.driver.peers.nodes();
-    nodes.retain(|node| site.as_ref().is_none_or(|site| node.site == *site));
+    nodes.retain(|node| site.as_ref().is_none_or(|site| Site(&node.site) == Site(site)));
     nodes.shuffle(&mut rand::rng());
     let glance = api.glance();
     let describe = |node: &Arc<NodeInfo>| json!({ "retired": glance.retired.contains(&node.key), "name": node.name, "key": node.key, "operator": node.operator, "site": node.site, "url": node.url });

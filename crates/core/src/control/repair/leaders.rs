@@ -9,6 +9,7 @@ use crate::lead::Lead;
 use crate::replica::Replica;
 use keelway_format::Member;
 use keelway_marks::{mark, rule};
+use keelway_roster::Site;
 
 /// A disk is slow if its flushes take this many times as long as another member's, and this much longer.
 const SLOW_FACTOR: u32 = 4;
@@ -20,7 +21,7 @@ const UNEVEN: &str = "this node leads more than its share";
 struct Heir<'a> {
     member: Member,
     report: &'a Report,
-    site: &'a str,
+    site: Site<'a>,
     has_slow_disk: bool,
 }
 
@@ -57,7 +58,7 @@ fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
             host.now.elapsed,
         )?;
         let is_ready = *member == replica.seat.member || replica.raft.is_caught_up(*member);
-        let heir = Heir { member: *member, report, site: &listing.info.site, has_slow_disk: false };
+        let heir = Heir { member: *member, report, site: Site(&listing.info.site), has_slow_disk: false };
         (is_ready && !report.declines && !host.control.reports.is_silent(&member.node, host)).then_some(heir)
     };
     let mut heirs: Vec<Heir> = replica.raft.config().voters.iter().filter_map(fit).collect();
@@ -99,16 +100,17 @@ fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member,
     // A busy leader measures distances, and picks its site by those.
     let is_busy = lead.is_busy(now);
     let writers = lead.care.writers.as_ref().filter(|_| !is_busy);
-    if let Some((site, since)) = writers.filter(|(site, _)| site != own.site)
-        && heirs.iter().any(|heir| heir.site == site)
+    if let Some((site, since)) = writers.filter(|(site, _)| Site(site) != own.site)
+        && heirs.iter().any(|heir| heir.site == Site(site))
     {
         return best(
-            &|heir| heir.site == site && now >= *since + repair.lasting,
+            &|heir| heir.site == Site(site) && now >= *since + repair.lasting,
             "its writers are at another site",
         );
     }
-    let is_no_farther =
-        |heir: &Heir| heir.site == own.site || (!is_busy && writers.is_none_or(|(site, _)| site != own.site));
+    let is_no_farther = |heir: &Heir| {
+        heir.site == own.site || (!is_busy && writers.is_none_or(|(site, _)| Site(site) != own.site))
+    };
     let is_lighter = |heir: &Heir| {
         heir.report.leads(replica.committee).saturating_add(LEADS_GAP) <= own.report.leads(replica.committee)
     };

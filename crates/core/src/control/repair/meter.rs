@@ -8,6 +8,7 @@ use crate::replica::Replica;
 use crate::strain::Flights;
 use keelway_format::{DiskId, Member, NsId, Placement, Prefix, PublicKey};
 use keelway_raft::Index;
+use keelway_roster::Site;
 use rand::RngExt;
 use std::time::Duration;
 
@@ -222,11 +223,12 @@ impl Care {
         self.certified = [0, self.certified[0]];
         self.reluctance = host.random.random();
         let gateways = std::mem::take(&mut self.gateways);
-        let sites = || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| &node.site);
+        let sites =
+            || gateways.iter().filter_map(|gateway| host.nodes.get(gateway)).map(|node| Site(&node.site));
         let most =
             sites().find(|site| 4 * sites().filter(|other| other == site).count() > 3 * GATEWAY_SAMPLES);
-        if self.writers.as_ref().map(|(site, _)| site) != most {
-            self.writers = most.map(|site| (site.clone(), now));
+        if self.writers.as_ref().map(|(site, _)| Site(site)) != most {
+            self.writers = most.map(|site| (site.0.into(), now));
         }
     }
 

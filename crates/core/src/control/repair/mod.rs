@@ -29,6 +29,7 @@ use crate::replica::Replica;
 use crate::roster::Errands;
 use keelway_format::{Member, Prefix, PublicKey};
 use keelway_marks::rule;
+use keelway_roster::Site;
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
 use rand::RngExt;
@@ -106,7 +107,7 @@ impl Census {
             known.into_iter().chain(unknown).filter(|node| !host.control.reports.is_silent(node, host))
         {
             let info = &host.control.folded.roster.nodes[node].info;
-            let stands_for_group = has_room(&mut sites, &info.site, SHORTLIST_GROUPS)
+            let stands_for_group = has_room(&mut sites, Site(&info.site), SHORTLIST_GROUPS)
                 | has_room(&mut operators, info.operator, SHORTLIST_GROUPS);
             shortlist.extend((stands_for_group || shortlist.len() < SHORTLIST).then_some(*node));
         }

@@ -5,8 +5,9 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
 use crate::{CommandError, Event};
-use keelway_format::{DiskId, Member, Placement, Prefix, PublicKey};
+use keelway_format::{DiskId, Member, Placement, Prefix, PublicKey, era_of, first_generation};
 use keelway_marks::{mark, rule};
+use keelway_roster::Site;
 use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
 use std::time::Duration;
@@ -69,7 +70,7 @@ impl Review<'_> {
             crowder.inspect(|_| host.control.meter.relieved());
             return true;
         }
-        let moves = (replica.raft.config().generation / 2).min(ROOM_DOUBLINGS);
+        let moves = moves_in_era(replica.raft.config().generation).min(ROOM_DOUBLINGS);
         let needs_room =
             crowder.is_some() && host.control.meter.crowder(repair.lasting * (1 << moves)).is_some();
         let scale = match is_shared(committee) {
@@ -216,7 +217,9 @@ impl Review<'_> {
         };
         let seats: Vec<Seat> = members.iter().map(seat).collect::<Option<_>>()?;
 
-        let preferred = |node: &&PublicKey| asked.sites.contains(&roster.nodes[*node].info.site);
+        let preferred = |node: &&PublicKey| {
+            asked.sites.iter().any(|site| Site(site) == Site(&roster.nodes[*node].info.site))
+        };
         let by_site = self.census.by_shares.iter().filter(|_| !asked.sites.is_empty()).filter(preferred);
         let on_new_disk =
             members.iter().filter(|member| must_go(member).is_some()).map(|member| &member.node);
@@ -351,6 +354,11 @@ impl Review<'_> {
     }
 }
 
+/// A move takes two generations.
+fn moves_in_era(generation: u64) -> u64 {
+    (generation - first_generation(era_of(generation))) / 2
+}
+
 /// Whether the member does not help just now, as far as this leader has heard.
 fn is_absent(member: &Member, replica: &Replica, host: &Host) -> bool {
     let has_reported = host.control.reports.latest(&member.node).is_some()
@@ -388,4 +396,14 @@ pub(super) fn is_calm(lead: &Lead, replica: &Replica, host: &Host) -> bool {
         && lead.care.writes_per_s(repair) < repair.busy_writes_per_s
         && !replica.is_moving()
         && replica.raft.config().voters.iter().all(answers)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recovery_counts_as_no_move() {
+        assert_eq!([0, 4, first_generation(1), first_generation(2) + 2].map(moves_in_era), [0, 2, 0, 1]);
+    }
 }

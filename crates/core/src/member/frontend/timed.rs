@@ -8,13 +8,14 @@ use keelway_format::Member;
 use keelway_format::wire::Request;
 use keelway_marks::{mark, rule};
 use keelway_peer::Forwarded;
+use keelway_roster::Site;
 use rand::Rng;
 
 /// Asks as many other members as make a majority with this one and the leader. Those in either's site add no distance.
 /// A follower in the leader's site leaves it to the leader, whose own question is as quick.
 pub(super) fn ask_for_readings(bundle: &mut Forward, to_leader: Envelope, host: &mut Host) {
     let Envelope { committee, from: me, to: leader, .. } = to_leader;
-    let site = |member: &Member| host.nodes.get(&member.node).map(|info| &info.site);
+    let site = |member: &Member| host.nodes.get(&member.node).map(|info| Site(&info.site));
     let is_timed = |one: &Forwarded| match &one.request {
         Request::Write { write, .. } => {
             ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some()

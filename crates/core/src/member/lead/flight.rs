@@ -12,6 +12,7 @@ use keelway_format::{Certificate, Certified, Charter, Member, PublicKey, Time, l
 use keelway_marks::rule;
 use keelway_peer::{Asker, Throttle};
 use keelway_raft::Index;
+use keelway_roster::Site;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +58,8 @@ pub(super) struct Flight {
 
 fn shares_site(gateway: ShortKey, member: PublicKey, host: &Host) -> bool {
     let nodes = host.context().nodes;
-    let site = nodes.range(gateway.keys()).next().map(|(_, info)| &info.site);
-    site == nodes.get(&member).map(|info| &info.site)
+    let site = nodes.range(gateway.keys()).next().map(|(_, info)| Site(&info.site));
+    site == nodes.get(&member).map(|info| Site(&info.site))
 }
 
 impl Lead {

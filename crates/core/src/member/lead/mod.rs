@@ -39,6 +39,7 @@ use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Rete
 use keelway_marks::{mark, rule};
 use keelway_peer::Ask;
 use keelway_raft::{Index, Term};
+use keelway_roster::Site;
 use pacing::Pacing;
 use queue::Queues;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -226,7 +227,7 @@ impl Lead {
         }
         replica.measure_distances(host);
         // Within a site, round trips differ only by queues, and the leader's is the longest whoever leads.
-        let site = |member: Member| host.context().nodes.get(&member.node).map(|info| &info.site);
+        let site = |member: Member| host.context().nodes.get(&member.node).map(|info| Site(&info.site));
         let may_lead =
             |member| site(member) != site(me) && crate::repair::is_fit_to_lead(member, replica, host);
         if let Some(to) = self.distances.review(me, voters, may_lead, now) {
