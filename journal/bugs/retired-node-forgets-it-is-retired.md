@@ -11,4 +11,4 @@ A refusal now stands until that peer takes a link, so no timer is left. A node t
 
 CI then showed that `status` through a retired node failed if the node already knew its state. The client's own look-up of the roster got it dismissed, so that one request is now let be.
 
-The test is `a_node_that_learns_that_it_is_retired_sends_on_the_clients_that_wait_and_stays_unready`. It costs nothing.
+The tests are `a_node_that_learns_that_it_is_retired_sends_on_the_clients_that_wait_and_stays_unready` and `an_event_stream_on_a_retired_node_ends`. It costs nothing.

@@ -146,6 +146,19 @@ fn status_through_a_node_that_reaches_no_committee_blames_none() {
 }
 
 #[test]
+fn an_event_stream_on_a_retired_node_ends() {
+    let shell = Shell::with_network(4);
+    let (url, ns) =
+        (text(&shell.nodes()[0]["url"]), text(&shell.json(0, "keelway ns create lot --public")["ns"]));
+    let stream = format!("'{url}/v1/ns/{ns}/entries?from=1&timeout=10s' -H 'Accept: text/event-stream'");
+    shell.ok(&format!("curl -sN --noproxy '*' {stream} >events 2>&1 &"));
+    eventually(&shell, "grep '^data: ' events");
+    shell.ok("cp home/dev/keys/operator1.key home/keys; keelway node retire node1 --wait --key operator1");
+    eventually(&shell, &format!("curl -s --noproxy '*' {url}/readyz | grep not_ready"));
+    eventually(&shell, "grep '^event: problem' events");
+}
+
+#[test]
 fn a_dev_network_reopens_after_a_retirement() {
     let shell = Shell::with_network(4);
     shell.ok("cp home/dev/keys/operator4.key home/keys; keelway node retire node4 --wait --key operator4");
