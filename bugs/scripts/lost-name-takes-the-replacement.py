@@ -35,7 +35,7 @@ with Network(3, THREE, STILL) as net:
     given_up = [node["name"] for node in outcome[1]["answering_lost"]]
     (why := carry_out(net, "orders")) and setup_failed(why)
     kept = read_at(net, lost[0], seconds=20) or {}
-    members = max(len(seat["members"]) for seat in lost[0].status()["replicas"])
+    members = max(len(seat["members"]) for node in running(net) for seat in node.status()["replicas"])
 finish(
     bool(given_up) or len(stops) > 1 or kept != saved,
     f"the plan stopped {len(stops)} times and gave up these nodes that answer: {given_up}. "

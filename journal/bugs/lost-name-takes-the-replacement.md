@@ -1,7 +1,7 @@
 # A plan waits for a retired node by a name that `--lost` takes for its living replacement
 
 Scripts: `lost-name-takes-the-replacement`
-State: open
+State: fixed
 
 A model that tested the fixes to recovery found it. docs/operators.md lets a replacement take a retired node's name. docs/recovery.md says that naming the silent nodes with `--lost` cures "no answer from", and warns against naming a running node.
 
@@ -10,3 +10,5 @@ n3 is retired and switched off, and its replacement is called n3 too. That one i
 `Inquest::name` in crates/recover/src/plan/inquest.rs shows the retired node by its name alone, and `Inquest::find` prefers the node of that name that is not retired. The message does not show the key that would work.
 
 From reading, a plan demands no backup of a node that is named lost, so the survivor's latest writes are left out if nobody has made one. `--at` uses the same look-up. `repeated-retire-takes-the-replacement` has the same root.
+
+**The fix.** A name that several nodes have is refused, and the plan's messages give such a node's key. The test is `a_node_whose_name_was_taken_is_named_with_its_key`.

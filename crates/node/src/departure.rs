@@ -214,6 +214,15 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "fails: a folder that has not departed has no checksums"]
+    fn a_half_copy_of_an_earlier_releases_folder_does_not_arrive() {
+        let hosts = Hosts::new();
+        hosts.run(r#"sed -i 's/,"last_use":"Running"//' old/origin"#);
+        hosts.run("cp -a old new; echo saved >old/journal/01.segment");
+        assert_eq!(hosts.starts("new")[1], None);
+    }
+
+    #[test]
     fn so_must_its_archives_and_what_was_set_aside_be() {
         for folder in ["archive", "set-aside-1"] {
             let hosts = Hosts::new();

@@ -100,9 +100,13 @@ impl Inquest {
         }
     }
 
+    /// A name that several nodes have comes with the key.
     pub fn name(&self, keys: impl IntoIterator<Item = PublicKey>) -> Named {
-        let name =
-            |key: PublicKey| self.nodes.get(&key).map_or_else(|| key.to_string(), |node| node.name.clone());
+        let name = |key: PublicKey| match self.nodes.get(&key) {
+            Some(node) if self.find(&node.name).is_ok() => node.name.clone(),
+            Some(node) => format!("{} ({})", node.name, key.printed()),
+            None => key.to_string(),
+        };
         Named(keys.into_iter().map(|key| (key, name(key))).collect())
     }
 
@@ -174,4 +178,18 @@ fn place(node: &NodeInfo) -> (PublicKey, String) {
 fn stranger(key: PublicKey, url: &str) -> NodeInfo {
     let (disk, operator, site, address) = Default::default();
     NodeInfo { key, disk, name: key.to_string(), operator, site, address, url: url.into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_whose_name_was_taken_is_named_with_its_key() {
+        let [old, new] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let nodes = [old, new].map(|key| (key, NodeInfo { name: "n3".into(), ..stranger(key, "") })).into();
+        let (said_retired, surveys, tried) = Default::default();
+        let inquest = Inquest { nodes, retired: [old].into(), said_retired, surveys, tried };
+        assert_eq!(inquest.name([old]).to_string(), format!("n3 ({})", old.printed()));
+    }
 }

@@ -192,8 +192,8 @@ impl Run {
 
     /// Whether every committee comes to have a leader, with vouches if a disk is missing.
     fn all_are_led(&mut self) -> Result<bool, Failure> {
-        // A leader that has lost its majority takes a while to notice.
         self.take(Step::Write)?;
+        self.put_to_trial()?;
         self.await_leaders()?;
         if !self.stalled().is_empty() && self.vouch() {
             self.await_leaders()?;
@@ -202,6 +202,17 @@ impl Run {
             self.await_leaders()?;
         }
         Ok(self.stalled().is_empty())
+    }
+
+    /// Has each namespace's committee make a batch, as `status` does. An idle leader may not know that it has lost its
+    /// majority.
+    fn put_to_trial(&mut self) -> Verdict {
+        let user = self.world.user(&self.present(), false);
+        for app in self.owners.iter().map(|owner| owner.app.clone()).chain([self.world.roster.clone()]) {
+            _ = self.world.ask(user, &app, keelway_protocol::Question::Head, ms(5_000))?;
+        }
+        self.world.dismiss(user);
+        self.wait(ms(0))
     }
 
     fn await_leaders(&mut self) -> Verdict {
