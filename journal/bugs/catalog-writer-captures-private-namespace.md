@@ -5,7 +5,7 @@ State: fixed
 
 A model that tested apps found it. A seller listed the ID of the house's payroll, and read it after the house's next `app grant`. Every listing counted, whoever had signed it.
 
-A listing now counts for grants, bans and resumptions only if its signer owns or administers that namespace, or did so when it listed it. Two committees' clocks decide the latter, so bans also take the listing of any former owner or admin. A listed ID that does not exist is skipped too, where it used to fail every ban.
+A listing now counts for grants, bans and resumptions only if its signer owns or administers that namespace, or owned it when it listed it. Two committees' clocks decide the latter, so the ban that a caller names also takes the listing of any former owner or admin. A listed ID that does not exist is skipped too, where it used to fail every ban.
 
 Demanding that the namespace name its app would have dropped existing lots from bans. Trusting the catalog's owner would let it capture the namespaces of whoever else runs a grant. Readers still take every listing, since they read only with their own rights.
 

@@ -83,22 +83,18 @@ export class History {
   }
 
   /**
-   * What a listing shows, since any writer of a catalog can list any ID. If by the time stamps its signer had lost
-   * the namespace, bans still count, because two committees' clocks differ.
+   * The rank with which a listing speaks for this namespace, if at all. Any writer of a catalog can list any ID.
+   * A former owner or admin speaks with none, which still lets in a ban that the caller asks for.
    */
-  membership(
-    catalog: string,
-    { signer, time }: Pick<Entry, "signer" | "time">,
-  ): "full" | "bans_only" | "none" {
-    const governs = (then: History) => then.isOwner(signer) || then.rank(signer) === RANK.admin;
-    if (governs(this) || (this.app === catalog && this.appGiven.size === 0)) return "full";
-    if (!this.governors.has(signer)) return "none";
-    return governs(new History(this.entries.filter((entry) => entry.seq === 1 || entry.time <= time)))
-      ? "full"
-      : "bans_only";
+  voucher(catalog: string, { signer, time }: Pick<Entry, "signer" | "time">): number | undefined {
+    const then = () => new History(this.entries.filter((entry) => entry.seq === 1 || entry.time <= time));
+    if (this.isOwner(signer) || (this.governors.has(signer) && then().isOwner(signer))) return RANK.owner;
+    if (this.rank(signer) === RANK.admin || (this.app === catalog && this.appGiven.size === 0))
+      return RANK.admin;
+    return this.governors.has(signer) ? 0 : undefined;
   }
 
-  private rights(key: string): Given[] {
+  rights(key: string): Given[] {
     return this.revoked.has(key) ? [] : this.recorded.of(key).filter((given) => this.lasts(given));
   }
 

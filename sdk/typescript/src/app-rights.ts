@@ -54,18 +54,15 @@ export class Rights {
 
   /** Whether the catalog might take this revocation from `me`, though it would be no ban. */
   isBeyond(me: string, { keys, roles }: Asked): boolean {
-    const rank = this.catalog.rank(me);
-    return (
-      rank === RANK.inviter ||
-      (rank === RANK.admin && !roles && [...keys].some((key) => this.wasAdmin(key, Infinity)))
-    );
+    const ban = { seq: Infinity, trusted: 0, issuer: me, rank: this.catalog.rank(me) };
+    return ban.rank > 0 && !roles && [...keys].some((key) => !this.counts(key, ban));
   }
 
   /** What `me` must add to the catalog. */
   unrecorded(me: string, { keys, roles, grantsFall }: Asked): Change[] {
     if (!roles) {
-      const [trusted, isOwner] = [grantsFall ? 0 : Infinity, this.catalog.rank(me) === RANK.owner];
-      const lacks = (key: string) => this.bans(key, isOwner).every((ban) => trusted < ban.trusted);
+      const [trusted, rank] = [grantsFall ? 0 : Infinity, this.catalog.rank(me)];
+      const lacks = (key: string) => this.bans(key, rank).every((ban) => trusted < ban.trusted);
       return revocations(
         this.catalog,
         [...keys].filter(lacks).map((key) => [key, trusted]),
@@ -88,16 +85,17 @@ export class Rights {
    * The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
    * that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
    *
-   * After a revocation that makes grants fall, more may be missing.
+   * `me` acts with no higher rank than the listing's `voucher`. After a revocation that makes grants fall, more may
+   * be missing.
    */
-  missing(lot: History, me: string, asked: Asked): Change[] {
-    const [{ catalog }, rank] = [this, lot.rank(me)];
+  missing(lot: History, me: string, asked: Asked, voucher = RANK.owner): Change[] {
+    const [{ catalog }, rank] = [this, Math.min(lot.rank(me), voucher)];
     const mayBan = ([key]: Ban) =>
       rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
     const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
     for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
-      if (mayBan(ban) || asked.grantsFall) tighten(bans, ban);
+      if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
     const copies = rank === RANK.owner || (rank === RANK.admin && catalog.isOwner(me));
@@ -130,17 +128,16 @@ export class Rights {
     ];
   }
 
-  /**
-   * The catalog's revocations of a key that ban it. Whoever copies one lends it its own rank. So an inviter's is no
-   * ban, and an admin's is none for an admin of the app, or where `needsOwner`.
-   */
-  private bans(key: string | undefined, needsOwner = false): Revoked[] {
-    return this.catalog.revoked
-      .of(key)
-      .filter(
-        ({ rank, seq }) =>
-          rank === RANK.owner || (rank === RANK.admin && !needsOwner && !this.wasAdmin(key, seq)),
-      );
+  /** The catalog's revocations of a key that ban it, by signers of this rank or more. */
+  private bans(key: string | undefined, rank = 0): Revoked[] {
+    return this.catalog.revoked.of(key).filter((ban) => ban.rank >= rank && this.counts(key, ban));
+  }
+
+  /** Whoever copies a revocation lends it its own rank. So it is a ban only if its signer outranks the key in the app. */
+  private counts(key: string | undefined, { rank, seq, issuer }: Revoked): boolean {
+    const before = (key?: string) => this.catalog.appGiven.of(key).filter((given) => given.seq < seq);
+    if (rank >= RANK.admin) return rank === RANK.owner || !this.wasAdmin(key, seq);
+    return before(issuer).some(({ role }) => RANK[role] > 0) && before(key).length === 0;
   }
 
   /** Whether a key was an admin of the app just before the catalog's entry `at`. */
@@ -172,7 +169,10 @@ export class Rights {
       return lot.entries.findLast(({ time }) => time <= until)?.seq ?? 0;
     };
     for (const key of this.catalog.revoked.keys()) {
-      const bans = this.bans(key, lot.governors.has(key));
+      const isGuest = lot
+        .rights(key)
+        .every(({ issuer }) => this.bans(key).some((ban) => ban.issuer === issuer));
+      const bans = this.bans(key, lot.governors.has(key) ? RANK.owner : isGuest ? RANK.inviter : RANK.admin);
       if (bans.length > 0) ban(key, inLot(least(bans)));
     }
     for (const key of asked.roles ? [] : asked.keys) ban(key, asked.grantsFall ? 0 : Infinity);
@@ -194,7 +194,8 @@ export class Rights {
         given.issuer !== undefined &&
         (given.rank === RANK.owner || this.catalog.governors.has(given.issuer)) &&
         given.seq <= (falling.get(given.issuer) ?? Infinity) &&
-        lot.stands(key, given);
+        (lot.stands(key, given) ||
+          (lot.revoked.has(key) && given.seq <= least(lot.revoked.of(given.issuer))));
       const held = all.filter(
         (given) =>
           this.hasFallen(given) &&
@@ -203,7 +204,9 @@ export class Rights {
             .given(key, given.role)
             .some((copy) => isLastingCopy(copy) && this.isInTime(lot, given, copy, asked)),
       );
-      if (held.length > 0) yield [key, held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity];
+      const trusted = held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity;
+      if (held.length > 0 && lot.revoked.of(key).every((soFar) => trusted < soFar.trusted))
+        yield [key, trusted];
     }
   }
 

@@ -150,10 +150,9 @@ export class App {
     const foreign = new Set<string>();
     const apply = (listing: Listing) =>
       this.complete(listing.ns, (lot) => {
-        const membership = listing.signer === me ? "full" : lot.membership(this.catalog, listing);
-        if (membership === "full") return rights.missing(lot, me, asked);
-        if (membership === "bans_only" && !asked.roles)
-          return rights.missing(lot, me, asked).filter(({ kind }) => kind === "revoke");
+        const voucher = listing.signer === me ? RANK.owner : lot.voucher(this.catalog, listing);
+        if (voucher !== undefined && (asked.roles ?? []).every((role) => voucher > RANK[role]))
+          return rights.missing(lot, me, asked, voucher);
         foreign.add(listing.ns);
         return [];
       });

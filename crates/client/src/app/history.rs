@@ -49,6 +49,7 @@ pub(super) struct Revoked {
     pub seq: Seq,
     /// The key's grants at higher numbers fall.
     pub trusted: Seq,
+    pub issuer: Option<PublicKey>,
     pub rank: Rank,
 }
 
@@ -65,19 +66,6 @@ pub(super) struct History {
     pub names_app: bool,
     /// When a revocation last made grants fall.
     pub last_fall: Option<(Seq, Time)>,
-}
-
-fn governs(policy: &Policy, key: &PublicKey) -> bool {
-    policy.is_owner(key) || policy.has_role(key, Role::Admin)
-}
-
-/// What a listing shows of its namespace. Any writer of a catalog can list any ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Membership {
-    Full,
-    /// By the time stamps, its signer had lost the namespace by then. Two committees' clocks differ, so bans count.
-    BansOnly,
-    None,
 }
 
 impl History {
@@ -114,7 +102,7 @@ impl History {
                         };
                         last_fall = (trusted < Seq::MAX).then_some((seq, time)).or(last_fall);
                         keys.iter().for_each(|key| {
-                            revoked.entry(*key).or_default().push(Revoked { seq, trusted, rank })
+                            revoked.entry(*key).or_default().push(Revoked { seq, trusted, issuer, rank })
                         });
                     }
                     _ => note(&mut given, change.granted_keys(), change.roles()),
@@ -161,6 +149,12 @@ impl History {
         self.revocations(key).find(|one| one.trusted < Seq::MAX).map(|one| one.seq)
     }
 
+    /// Whether the key is revoked, while no revocation of the issuer has made this grant fall.
+    pub fn outlasts_holder(&self, key: &PublicKey, given: &Given) -> bool {
+        let mut of_issuer = given.issuer.iter().flat_map(|issuer| self.revocations(issuer));
+        self.revoked.contains_key(key) && of_issuer.all(|one| given.seq <= one.trusted)
+    }
+
     pub fn stands(&self, key: &PublicKey, given: &Given) -> bool {
         let mut rights = self.policy.rights(key);
         rights.any(|right| {
@@ -168,22 +162,22 @@ impl History {
         })
     }
 
-    pub fn membership(&self, catalog: NsId, Listing { signer, time, .. }: &Listing) -> Membership {
-        let governed_then = || {
+    /// The rank with which a listing speaks for this namespace, if at all. Any writer of a catalog can list any ID.
+    /// A former owner or admin speaks with none, which still lets in a ban that the caller asks for.
+    pub fn voucher(&self, catalog: NsId, Listing { signer, time, .. }: &Listing) -> Option<Rank> {
+        let owned_then = || {
             let mut then = None;
             for entry in &self.entries[..self.until(*time).len().max(1)] {
                 Policy::fold(&mut then, &entry.write, entry.seq);
             }
-            then.is_some_and(|then| governs(&then, signer))
+            then.is_some_and(|then| then.is_owner(signer))
         };
-        if governs(&self.policy, signer) || self.policy.app() == Some(catalog) {
-            Membership::Full
-        } else if !self.governors.contains(signer) {
-            Membership::None
-        } else if governed_then() {
-            Membership::Full
+        if self.policy.is_owner(signer) || (self.governors.contains(signer) && owned_then()) {
+            Some(Rank::Owner)
+        } else if self.policy.has_role(signer, Role::Admin) || self.policy.app() == Some(catalog) {
+            Some(Rank::Admin)
         } else {
-            Membership::BansOnly
+            self.governors.contains(signer).then_some(Rank::None)
         }
     }
 }

@@ -43,6 +43,12 @@ impl AppChange {
         self.keys.iter().flat_map(|key| self.roles.iter().flatten().map(move |role| (key, *role)))
     }
 
+    /// Whether a listing that speaks with this rank lets it in.
+    pub(super) fn is_within(&self, voucher: Rank) -> bool {
+        self.is_revocation()
+            || (voucher > Rank::None && self.roles.iter().flatten().all(|role| voucher > Rank::from(*role)))
+    }
+
     /// Whether this is a ban that a namespace has.
     pub(super) fn holds_in(&self, lot: &History) -> bool {
         let holds = |key| lot.revocations(key).any(|one| !self.grants_fall || one.trusted == 0);
@@ -68,13 +74,21 @@ impl Rights {
         self.catalog.app_given.get(key).into_iter().flatten()
     }
 
-    /// The catalog's revocations of a key that ban it. Whoever copies one lends it its own rank. So an inviter's is no
-    /// ban, and an admin's is none for an admin of the app, or where `needs_owner`.
-    fn bans(&self, key: &PublicKey, needs_owner: bool) -> impl Iterator<Item = &Revoked> {
-        self.catalog.revocations(key).filter(move |ban| {
-            ban.rank == Rank::Owner
-                || (ban.rank == Rank::Admin && !needs_owner && !self.was_admin(key, ban.seq))
-        })
+    /// The catalog's revocations of a key that ban it, by signers of this rank or more.
+    fn bans(&self, key: &PublicKey, least: Rank) -> impl Iterator<Item = &Revoked> {
+        self.catalog.revocations(key).filter(move |ban| ban.rank >= least && self.counts(key, ban))
+    }
+
+    /// Whoever copies a revocation lends it its own rank. So it is a ban only if its signer outranks the key in the app.
+    fn counts(&self, key: &PublicKey, ban: &Revoked) -> bool {
+        let had = |key: &PublicKey, least| {
+            self.all_given(key).any(|given| given.role >= least && given.seq < ban.seq)
+        };
+        match ban.rank {
+            Rank::Owner => true,
+            Rank::Admin => !self.was_admin(key, ban.seq),
+            _ => ban.issuer.is_some_and(|issuer| had(&issuer, Role::Inviter)) && !had(key, Role::Reader),
+        }
     }
 
     /// Whether a key was an admin of the app just before the catalog's entry `at`.
@@ -89,18 +103,20 @@ impl Rights {
 
     /// Whether the catalog might take this revocation from `me`, though it would be no ban.
     pub fn is_beyond(&self, me: &PublicKey, asked: &AppChange) -> bool {
-        let rank = self.catalog.rank(me);
-        rank == Rank::Inviter
-            || (rank == Rank::Admin && asked.banned().any(|key| self.was_admin(key, Seq::MAX)))
+        let ban = Revoked { seq: Seq::MAX, trusted: 0, issuer: Some(*me), rank: self.catalog.rank(me) };
+        ban.rank > Rank::None && asked.banned().any(|key| !self.counts(key, &ban))
     }
 
     /// If a key is banned, the catalog's last entry whose grants by that key stand.
-    fn trusted(&self, key: &PublicKey, needs_owner: bool) -> Option<Seq> {
-        self.bans(key, needs_owner).map(|ban| ban.trusted).min()
+    fn trusted(&self, key: &PublicKey, least: Rank) -> Option<Seq> {
+        self.bans(key, least).map(|ban| ban.trusted).min()
     }
 
     fn has_fallen(&self, given: &Given) -> bool {
-        given.issuer.and_then(|issuer| self.trusted(&issuer, false)).is_some_and(|until| until < given.seq)
+        given
+            .issuer
+            .and_then(|issuer| self.trusted(&issuer, Rank::None))
+            .is_some_and(|until| until < given.seq)
     }
 
     /// An owner makes itself an inviter only so that its invitations count, which ends with its ownership.
@@ -113,18 +129,16 @@ impl Rights {
 
     /// The ban of the first key that a grant names in vain.
     pub fn bars(&self, asked: &AppChange) -> Option<Seq> {
-        asked.granted().find_map(|(key, _)| self.bans(key, false).next()).map(|ban| ban.seq)
+        asked.granted().find_map(|(key, _)| self.bans(key, Rank::None).next()).map(|ban| ban.seq)
     }
 
     /// What `me` must add to the catalog.
     pub fn unrecorded(&self, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
         let Some(roles) = &asked.roles else {
             let trusted = if asked.grants_fall { 0 } else { Seq::MAX };
-            let is_owner = self.catalog.rank(me) == Rank::Owner;
-            let keys = asked
-                .keys
-                .iter()
-                .filter(|key| self.trusted(key, is_owner).is_none_or(|so_far| trusted < so_far));
+            let rank = self.catalog.rank(me);
+            let keys =
+                asked.keys.iter().filter(|key| self.trusted(key, rank).is_none_or(|so_far| trusted < so_far));
             return revocations(&self.catalog, keys.map(|key| (*key, trusted)));
         };
         let lacks =
@@ -154,15 +168,16 @@ impl Rights {
 
     /// What a namespace lacks that `me` has just listed.
     pub fn missing_to_join(&self, lot: &History, me: &PublicKey, has_raced: bool) -> Vec<Change> {
-        self.missing(lot, me, &AppChange { has_raced, ..self.oversight(lot, me) })
+        self.missing(lot, me, &AppChange { has_raced, ..self.oversight(lot, me) }, Rank::Owner)
     }
 
     /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
     /// that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
     ///
-    /// After a revocation that makes grants fall, more may be missing.
-    pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
-        let rank = lot.rank(me);
+    /// `me` acts with no higher rank than the listing's `voucher`. After a revocation that makes grants fall, more may
+    /// be missing.
+    pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange, voucher: Rank) -> Vec<Change> {
+        let rank = lot.rank(me).min(voucher);
         let may_ban = |key: &PublicKey| match rank {
             Rank::Owner => !lot.policy.is_owner(key),
             _ => rank == Rank::Admin && !lot.governors.contains(key),
@@ -174,7 +189,7 @@ impl Rights {
         let falling = BTreeMap::from_iter(bans.clone().into_iter().filter(|(key, _)| may_ban(key)));
         for (key, trusted) in self
             .fallen_copies(lot, &falling, asked.has_raced)
-            .filter(|(key, _)| may_ban(key) || asked.grants_fall)
+            .filter(|(key, _)| may_ban(key) || (asked.grants_fall && voucher == Rank::Owner))
         {
             bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
         }
@@ -197,8 +212,9 @@ impl Rights {
             let lasts = |given: &Given| {
                 given.issuer.is_none_or(|issuer| issuer == *me || lot.policy.is_owner(&issuer))
             };
-            let is_barred =
-                barred.contains(key) || lot.revoked.contains_key(key) || self.trusted(key, false).is_some();
+            let is_barred = barred.contains(key)
+                || lot.revoked.contains_key(key)
+                || self.trusted(key, Rank::None).is_some();
             if !is_barred && !lot.given(key, role).any(|given| lasts(given) && lot.stands(key, given)) {
                 roles.entry(*key).or_default().insert(role);
             }
@@ -216,7 +232,13 @@ impl Rights {
     /// Each key with the namespace's last entry whose grants by it may stand. Time stamps join the two logs' numbers.
     fn missing_bans(&self, lot: &History, asked: &AppChange) -> BTreeMap<PublicKey, Seq> {
         let of_app = self.catalog.revoked.keys().filter_map(|key| {
-            Some(match self.trusted(key, lot.governors.contains(key))? {
+            let has_banned = |issuer| self.bans(key, Rank::None).any(|ban| ban.issuer == issuer);
+            let least = match lot.governors.contains(key) {
+                true => Rank::Owner,
+                false if lot.policy.rights(key).all(|right| has_banned(right.issuer)) => Rank::Inviter,
+                false => Rank::Admin,
+            };
+            Some(match self.trusted(key, least)? {
                 Seq::MAX => (key, FOR_EVER),
                 seq => (key, self.catalog.entry(seq).map_or(Time(0), |entry| entry.time)),
             })
@@ -252,7 +274,7 @@ impl Rights {
                     let may_have_copied =
                         |issuer| given.rank == Rank::Owner || self.catalog.governors.contains(&issuer);
                     given.issuer.is_some_and(|issuer| may_have_copied(issuer) && !will_fall(issuer))
-                        && lot.stands(key, given)
+                        && (lot.stands(key, given) || lot.outlasts_holder(key, given))
                 };
                 let has_copy = |original: &&Given| {
                     let mut grants = lot.given(key, original.role);
@@ -263,7 +285,8 @@ impl Rights {
                 let fallen =
                     self.all_given(key).filter(|given| self.has_fallen(given) && !is_covered(given.role));
                 let held = fallen.filter(has_copy).map(|given| given.role).max()?;
-                Some((*key, if held >= Role::Inviter { 0 } else { Seq::MAX }))
+                let trusted = if held >= Role::Inviter { 0 } else { Seq::MAX };
+                lot.revocations(key).all(|so_far| trusted < so_far.trusted).then_some((*key, trusted))
             },
         )
     }
@@ -273,7 +296,7 @@ impl Rights {
     fn is_in_time(&self, lot: &History, original: &Given, given: &Given, has_raced: bool) -> bool {
         let is_in_time = || {
             let issuer = original.issuer?;
-            let fell_at = self.bans(&issuer, false).find(|ban| ban.trusted < original.seq)?.seq;
+            let fell_at = self.bans(&issuer, Rank::None).find(|ban| ban.trusted < original.seq)?.seq;
             let (from, to) = (self.catalog.entry(original.seq)?.time, self.catalog.entry(fell_at)?.time);
             let time = lot.entry(given.seq)?.time;
             let is_new = !has_raced && lot.felled_at(&issuer).is_some_and(|at| at < given.seq);
@@ -285,7 +308,7 @@ impl Rights {
     /// A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
     /// hold if the app's own ban of the copier makes it fall.
     fn has_had(&self, lot: &History, me: &PublicKey, key: &PublicKey, role: Role) -> bool {
-        let is_trusted = |issuer| self.trusted(&issuer, false).is_none_or(|until| until == Seq::MAX);
+        let is_trusted = |issuer| self.trusted(&issuer, Rank::None).is_none_or(|until| until == Seq::MAX);
         lot.given(key, role).any(|given| {
             (given.rank == Rank::Owner || given.issuer == Some(*me)) && given.issuer.is_none_or(is_trusted)
         })

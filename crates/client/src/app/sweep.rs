@@ -1,6 +1,6 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
-use super::history::{History, Membership};
+use super::history::{History, Rank};
 use super::rights::{AppChange, Rights};
 use super::{App, AppError, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
@@ -262,23 +262,22 @@ impl Sweep<'_> {
             read => read?,
         };
         let anothers = listing.filter(|listing| listing.signer != me);
-        let membership = anothers.map_or(Membership::Full, |listing| lot.membership(app.catalog, listing));
+        let voucher = anothers.map_or(Some(Rank::Owner), |listing| lot.voucher(app.catalog, listing));
         if lot.policy.deleted_at().is_some() {
             return nothing(Swept::Skipped(Skip::Deleted));
         }
-        if membership == Membership::None || (membership == Membership::BansOnly && !asked.is_revocation()) {
+        let Some(voucher) = voucher.filter(|voucher| asked.is_within(*voucher)) else {
             return nothing(if asked.holds_in(&lot) {
                 Swept::Settled
             } else {
                 Swept::Skipped(Skip::Foreign)
             });
-        }
+        };
         let mut changes = if listing.is_some() {
-            rights.missing(&lot, &me, asked)
+            rights.missing(&lot, &me, asked, voucher)
         } else {
             rights.missing_to_join(&lot, &me, asked.has_raced)
         };
-        changes.retain(|change| membership == Membership::Full || matches!(change, Change::Revoke { .. }));
         let takes_guests = Change::set([Setting::App(Some(app.catalog))]);
         if changes.contains(&takes_guests)
             && app.is_catalog(&lot).await.map_err(|error| AppError::Read(ns, error))?

@@ -1,6 +1,6 @@
 //! Random lives of an app on paper, against a plain model. A few are also `vectors/apps.json`.
 
-use super::history::{History, Membership};
+use super::history::{History, Rank};
 use super::{AppChange, Listing, Rights};
 use keelway_format::*;
 use keelway_log::{Decision, Known, Log, Policy};
@@ -111,7 +111,7 @@ impl World {
 
     fn complete(&mut self, at: usize, me: u8, asked: Option<&AppChange>) -> Option<()> {
         let missing = |world: &Self| match asked {
-            Some(asked) => world.rights().missing(&world.history(at), &key(me), asked),
+            Some(asked) => world.rights().missing(&world.history(at), &key(me), asked, Rank::Owner),
             None => world.rights().missing_to_join(&world.history(at), &key(me), false),
         };
         let changes = missing(self);
@@ -136,8 +136,8 @@ impl World {
     fn sweep(&mut self, me: u8, asked: &AppChange) -> Vec<usize> {
         let mut done = Vec::new();
         for (at, listing) in self.listings.clone() {
-            let membership = self.history(at).membership(self.spaces[CATALOG].log.ns(), &listing);
-            assert_eq!(membership, if at == VAULT { Membership::None } else { Membership::Full });
+            let voucher = self.history(at).voucher(self.spaces[CATALOG].log.ns(), &listing);
+            assert_eq!(voucher, (at != VAULT).then_some(Rank::Owner));
             if at != VAULT {
                 let is_done = self.complete(at, me, Some(asked)).is_some();
                 let names_owner = asked.keys.contains(&key(self.spaces[at].owner));
@@ -302,7 +302,7 @@ fn no_block_stops_the_ban_of_those_keys_that_a_lot_has_granted() {
     world.writes_left = 1;
     world.change(lot, SELLER, Change::grant([Role::Reader], vec![key(200)])).unwrap();
     let asked = AppChange::revoke(&[198, 199, 200].map(key), false);
-    let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked).remove(0);
+    let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked, Rank::Owner).remove(0);
     assert!(world.policy(lot).takes_rights_away(&Action::change(first)));
 }
 

@@ -208,3 +208,46 @@ fn a_writer_neither_makes_a_lot_a_catalog_nor_needs_a_say_in_a_catalogs_policy()
     assert!(writes(&shell, "lot", "guest --invitation invitation"));
     shell.ok("keelway ns create shop --app house; keelway ns create vase --app shop --key seller");
 }
+
+#[test]
+fn an_admins_listing_does_no_more_than_that_admin_could() {
+    let shell = house("rogue friend clerk");
+    let payroll = shell.ok("keelway ns create payroll");
+    shell.ok(
+        "for ns in payroll house; do keelway grant $ns rogue --role admin; done; keelway grant payroll clerk",
+    );
+    shell.ok(&format!(r#"keelway write house '{{"ns":"{payroll}"}}' --key rogue"#));
+    shell.ok("keelway app grant house friend --role admin; keelway revoke payroll rogue --grants fall");
+    shell.ok(
+        "keelway revoke house clerk --ungranted --key rogue; keelway app revoke house rogue --grants fall",
+    );
+    assert_eq!(["friend", "clerk"].map(|key| writes(&shell, "payroll", key)), [false, true]);
+}
+
+#[test]
+fn an_inviter_of_the_catalog_and_the_app_bans_its_own_guest_from_later_lots() {
+    let shell = house("desk cheat bob");
+    shell.ok("keelway grant house desk --role inviter; keelway app grant house desk --role inviter");
+    shell.ok("keelway grant lot bob; keelway grant house cheat bob --key desk; keelway revoke house cheat bob --key desk");
+    shell.ok("keelway ns create later --app house --open; keelway ns create lot --app house");
+    assert!(!writes(&shell, "later", "cheat") && writes(&shell, "lot", "bob"));
+}
+
+#[test]
+fn a_fall_reaches_the_grants_of_a_key_that_was_banned_before() {
+    let shell = house("new thief friend");
+    shell.ok("keelway app grant house thief --role inviter; keelway ns rotate house new; keelway ns rotate lot new");
+    shell.ok("keelway ns create second --app house --key new; keelway grant second friend --key thief");
+    shell
+        .ok("keelway app revoke house thief --key new; keelway app revoke house dev --grants fall --key new");
+    assert!(!writes(&shell, "second", "friend"));
+}
+
+#[test]
+#[ignore = "open: sellers-catalog-takes-app-invitation"]
+fn an_apps_invitation_counts_in_no_catalog_that_only_sellers_have_filled() {
+    let shell = house("seller guest");
+    shell.ok("keelway ns create shop --app house; keelway grant shop seller --role writer,reader");
+    shell.ok("keelway ns create vase --app shop --key seller; keelway invite --app house guest >invitation");
+    assert!(!writes(&shell, "shop", "guest --invitation invitation"));
+}

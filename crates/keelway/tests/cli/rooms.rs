@@ -103,3 +103,21 @@ fn a_ban_that_races_creations_misses_none() {
               until [ -n \"$(keelway app list shop)\" ]; do :; done; keelway app revoke shop cheat; wait $creating");
     shell.ok("for n in $(seq 40); do (! keelway write lot-$n bid --key cheat 2>&1) | grep revoked; done");
 }
+
+#[test]
+#[ignore = "open: fifth-grant-records-nothing"]
+fn a_fifth_issuers_grant_outlasts_the_other_four() {
+    let shell = Shell::with_network(3);
+    shell.ok("for key in a b c d bob; do keelway key new $key; done; keelway ns create lot");
+    shell.ok("keelway grant lot a b c d --role inviter; for key in a b c d dev; do keelway grant lot bob --key $key; done");
+    shell.ok("keelway revoke lot a b c d --grants fall; keelway write lot bid --key bob");
+}
+
+#[test]
+#[ignore = "open: restart-renews-rates"]
+fn a_restart_gives_a_key_no_further_amount() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --per-key 1/day; keelway write lot bid");
+    shell.ok("for _ in 1 2 3; do keelway dev stop; keelway dev --detach; keelway read lot; done");
+    assert_eq!(shell.json(5, "keelway write lot again")["reason"], "over_rate");
+}
