@@ -38,12 +38,14 @@ export class Budget {
 /** One reader's part of the budget. */
 export class Share {
   private asks = 0;
+  /** How many may be open. The link's speed is not known at first, so it starts small and grows with each answer. */
+  private window = 2;
   private heldBytes = 0;
 
   constructor(readonly budget: Budget) {}
 
   get mayAsk(): boolean {
-    return this.asks === 0 || this.budget.mayAsk;
+    return this.asks === 0 || (this.asks < this.window && this.budget.mayAsk);
   }
 
   /** Whether to keep a live page. One that is dropped is read later. */
@@ -60,6 +62,7 @@ export class Share {
       if (!isReserved) return;
       isReserved = false;
       this.asks--;
+      this.window++;
       this.budget.askedBytes -= bytes;
     };
   }
