@@ -1,6 +1,6 @@
 //! What a group's log adds up to: who holds which shares, and each namespace's place.
 //!
-//! It depends only on the entries and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
+//! It depends only on the entries and their times, so every worker gets the same answer. `Record` has the rules.
 
 use super::{Claim, Shares, record::Record};
 use crate::app_reader::Resumed;

@@ -9,11 +9,13 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
-/// The payload of a group's entry. Any other payload is passed over.
+/// The payload of a group's entry, as JSON in ASCII with no escapes. Any other payload is passed over.
+/// Before each entry, a worker whose lease has ended by that entry's time is dropped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case")]
 pub(super) enum Record {
     /// Stores those of the starts that the group lacks. `sizes` has, by namespace, the last entry from before the group.
+    /// Until any worker is dropped, a start may pass trimmed entries up to there.
     Begin {
         #[serde(deserialize_with = "printed_places")]
         places: Vec<Cursor>,
@@ -22,7 +24,8 @@ pub(super) enum Record {
         #[serde(default, deserialize_with = "printed_places")]
         forget: Vec<Cursor>,
     },
-    /// Ends the worker's last claim. It gets those of the shares that nobody else holds.
+    /// Ends the worker's last claim. It gets those of the shares that nobody else holds. The fence is the entry's number,
+    /// plus 2^40 times the era of the last `Resume`.
     Claim {
         worker: String,
         lease_ms: u32,
@@ -30,7 +33,8 @@ pub(super) enum Record {
         #[serde(default)]
         own_places: bool,
     },
-    /// Renews the lease and saves places, if the claim still stands. It is `done` if nobody need wait for its shares.
+    /// Renews the lease and saves the places in its shares, if the claim still stands. It is `done` if nobody need wait
+    /// for the shares that it is due to keep.
     Save {
         worker: String,
         fence: u64,
@@ -38,18 +42,20 @@ pub(super) enum Record {
         places: Vec<Cursor>,
         done: bool,
         /// The entry after which its reads began, if they end. Workers that have joined since must still wait.
+        /// With 0, `done` holds only while the claim stands.
         #[serde(default)]
         as_of: Seq,
     },
     Leave {
         worker: String,
     },
-    /// Sets places, and ends every claim.
+    /// Sets places, ends every claim and voids every `done`.
     Seek {
         #[serde(deserialize_with = "printed_places")]
         places: Vec<Cursor>,
     },
-    /// One of the `parts` that together are the ledger after entry `at`.
+    /// One of the `parts` that together are the ledger after entry `at`. A worker writes them when the log has grown
+    /// long, and then trims up to there.
     Snapshot {
         at: Seq,
         part: usize,
@@ -107,4 +113,32 @@ fn printed_places<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Curs
             .then_some(cursor)
     };
     Ok(Vec::<String>::deserialize(deserializer)?.iter().filter_map(printed).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::ledger::Ledger, *};
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn a_damaged_record_is_passed_over_or_reads_back_the_same() {
+        let cases: Vec<Value> =
+            serde_json::from_str(include_str!("../../../../vectors/groups.json")).unwrap();
+        let entries = cases.iter().flat_map(|case| case["entries"].as_array().unwrap());
+        let payloads = Vec::from_iter(entries.filter_map(|entry| entry["payload"].as_str()));
+        let pieces = ["", "0", "9007199254740991", "e400", ".", "-", "\"", "[", "}", ",", ":", "@", "~", "é"];
+        let (mut dice, mut ledger, mut taken) = (StdRng::seed_from_u64(0), Ledger::default(), 0);
+        for seq in 1..30_000 {
+            let mut payload = payloads[dice.random_range(0..payloads.len())].as_bytes().to_vec();
+            let at = dice.random_range(0..=payload.len());
+            let end = payload.len().min(at + dice.random_range(0..3));
+            payload.splice(at..end, pieces[dice.random_range(0..pieces.len())].bytes());
+            if let Some(record) = Record::parse(&payload) {
+                assert_eq!(Record::parse(&serde_json::to_vec(&record).unwrap()), Some(record.clone()));
+                ledger.take(seq, keelway_format::Time(seq), Some(record));
+                taken += 1;
+            }
+        }
+        assert!(taken > 1000, "{taken}");
+    }
 }

@@ -1,6 +1,6 @@
 /**
  * What a group's log adds up to: who holds which shares, and each namespace's place. It depends only on the entries
- * and their times, so every worker gets the same answer. `docs/groups.md` has the rules.
+ * and their times, so every worker gets the same answer. Rust's `group/record.rs` has the rules.
  */
 
 import type { Resumed } from "../app-starts.js";
