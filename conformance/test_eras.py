@@ -1,12 +1,16 @@
 """Clients that outlive a recovery: every disk is lost, and the steward decrees a new era from a backup."""
 
 import json
+import signal
+import subprocess
+import threading
 from http.client import HTTPConnection, HTTPResponse
 from urllib.parse import urlsplit
 
 import pytest
 
-from rig import ALICE, OWNER, Client, Connect, Json, Network, fate, numbered
+from gateways import Liar
+from rig import ALICE, BINARY, OWNER, Client, Connect, Json, Network, fate, numbered
 
 
 def payloads(taken: Json) -> list[bytes]:
@@ -191,3 +195,29 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
     assert first_event("3@1~0.1~1.3")[1] == "id: 4@1~0.1~1.3"
     assert first_event("3@1")[1] == "id: 4@1"
     assert first_event("3")[:2] == ["id: 3", "event: problem"]
+
+
+def test_an_export_that_spans_a_recovery_blames_nobody(network: Network) -> None:
+    ns = str(network.cli("ns", "create", "lot")[0]["ns"])
+    backup, once = network.back_up(ns), threading.Lock()
+    network.cli("grant", ns, ALICE.public)
+    asks_for_policy = b"\x02" + (1).to_bytes(8, "little")
+
+    def recover_first(message: bytes) -> None:
+        if message.endswith(asks_for_policy) and once.acquire(blocking=False):
+            export.send_signal(signal.SIGSTOP)
+            try:
+                network.recover(backup)
+            finally:
+                export.send_signal(signal.SIGCONT)
+
+    flags = [
+        "--home",
+        str(network.home),
+        "--node",
+        Liar(network.urls[0], answer=recover_first).url,
+        "--timeout",
+        "5m",
+    ]
+    export = subprocess.Popen([BINARY, "export", ns, "--out", network.home / "export", *flags])
+    assert export.wait() == 4

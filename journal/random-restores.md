@@ -30,7 +30,7 @@ Two different writes at one number fail the seed, and so does a final log that i
 |---|---|
 | A loop over a committee's generations started at 0, and era 1 starts at 2^32. Every node hung after its first decree | Fixed |
 | A client called an honest node a liar when an answer of the replaced era was on its way | It leaves the node, and reports `Replaced` |
-| The same, where the client lacks that answer's charter. The node then shows only the new era's chain, which can be empty and so names no era | Open, and excused by the judge. The client logs a lie, and asks another node |
+| The same, where the client lacks that answer's charter. The node then shows only the new era's chain, which can be empty and so names no era | [Fixed](bugs/judge-excused-false-liars.md) |
 | [A former member read a shorter roster for ever](bugs/shorter-roster-is-read-for-ever.md) | Fixed. The judge now demands an idle network |
 | [A parent's stale tail held a child's namespace](bugs/stale-tail-holds-childs-namespace.md) | Fixed |
 

@@ -7,7 +7,8 @@ use rustls::crypto::{self, CryptoProvider};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 use tokio_websockets::Connector;
 
 /// The DER that comes before an Ed25519 public key (RFC 8410).
@@ -15,11 +16,20 @@ pub const PUBLIC_KEY_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| crypto::aws_lc_rs::default_provider().into());
-static SYSTEM_ROOTS: LazyLock<RootCertStore> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    roots
-});
+
+/// The authorities that the host trusts. They are read again now and then, since a client may run for years.
+fn system_roots() -> Arc<RootCertStore> {
+    const FRESH_FOR: Duration = Duration::from_secs(10);
+    static LAST: Mutex<Option<(Arc<RootCertStore>, Instant)>> = Mutex::new(None);
+    let read = || {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        (roots.into(), Instant::now())
+    };
+    let mut last = LAST.lock().expect("no panic");
+    last.take_if(|(_, read_at)| read_at.elapsed() > FRESH_FOR);
+    last.get_or_insert_with(read).0.clone()
+}
 
 /// The judge of one handshake. A certificate counts even where a key is expected, so that URLs keep working
 /// when their node is given one.
@@ -64,7 +74,7 @@ impl ServerCertVerifier for Identity {
         let shown = shown.strip_prefix(PUBLIC_KEY_DER).and_then(|key| key.try_into().ok()).map(PublicKey);
         if shown.is_none() || shown != self.expected {
             let algorithms = PROVIDER.signature_verification_algorithms.all;
-            verify_server_cert_signed_by_trust_anchor(&certificate, &SYSTEM_ROOTS, chain, now, algorithms)
+            verify_server_cert_signed_by_trust_anchor(&certificate, &system_roots(), chain, now, algorithms)
                 .and_then(|()| verify_server_name(&certificate, name))
                 .inspect_err(|_| _ = shown.map(|key| self.refused.set(key)))?;
         }

@@ -1,9 +1,10 @@
 //! Files for a dispute: receipts that show their time, and exports. [`audit::verify`] checks them offline.
 
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Directory, Hash, NsId, Seq, next_policy_hash};
+use keelway_format::{Directory, Hash, NsId, Retention, Seq, next_policy_hash};
+use keelway_log::Log;
 use keelway_log::audit::{self, Dating, ExportWriter};
-use keelway_protocol::{Access, Answer, Question, Read, ReadError, Written};
+use keelway_protocol::{Access, Answer, Question, Read, ReadError, Start, Written};
 use std::io;
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +110,9 @@ impl Client {
         };
         let mut policy = self.policy(ns, access).await?;
         if let Some(reader) = &reader {
+            if reader.head().certificate.statement.era() != policy.head.certificate.statement.era() {
+                return Err(ExportError::Unsettled(audit::RECOVERED_MEANWHILE.into()));
+            }
             policy.head = reader.head().clone();
             policy.entries.retain(|entry| entry.seq <= policy.head.item.size);
         }
@@ -120,8 +124,7 @@ impl Client {
         let writer = if hash != head.item.policy_hash {
             return Err(ExportError::TwoPolicies);
         } else if from.is_none() && to.is_none() {
-            let log =
-                keelway_log::Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
+            let log = Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
             if !log.policy().ok_or(ReadError::NotFound)?.may_start_at(first) {
                 return Err(ExportError::Unsettled(
                     "the node names a floor that the policy does not show: use another node".into(),
@@ -137,13 +140,22 @@ impl Client {
     }
 
     /// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from
-    /// before it had found the floor.
+    /// before it had found the floor, which may lack the trim that explains it. A retention explains any floor, and
+    /// only that start keeps up with one.
     async fn open_at_floor(&self, read: Read) -> Result<Option<Reader>, ExportError> {
         /// Each is lost only to a trim that lands within its one round trip.
         const TRIES: usize = 64;
         let mut first = 1;
-        for _ in 0..TRIES {
-            match self.read(read.clone().from(first)).await {
+        for tries in 0..TRIES {
+            let is_ageing = tries == 2 && {
+                let entries = self.policy(read.ns, read.access.clone()).await?.entries;
+                let log = Log::restore(self.network(), read.ns, Default::default(), entries);
+                log.policy().is_some_and(|policy| policy.retention() != Retention::default())
+            };
+            match self
+                .read(read.clone().start(if is_ageing { Start::Earliest } else { Start::At(first) }))
+                .await
+            {
                 Err(ReadError::Trimmed { floor }) if floor > first => first = floor,
                 Err(ReadError::Deleted { .. }) => return Ok(None),
                 opened => return Ok(Some(opened?)),

@@ -183,6 +183,20 @@ impl Context {
         Some(format!("{why}{}", if is_dev { ". `keelway dev --detach` starts the dev network" } else { "" }))
     }
 
+    /// Says why no node is in use, once for each outage that lasts. A follow would otherwise wait in silence.
+    pub async fn tell_of_outages(self: Arc<Self>) {
+        const LASTING_S: u32 = 10;
+        let mut seconds = 0u32;
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let trouble = self.trouble().await;
+            seconds = if trouble.is_some() { seconds.saturating_add(1) } else { 0 };
+            if let Some(trouble) = trouble.filter(|_| seconds == LASTING_S) {
+                crate::print::note(format_args!("not connected, and still trying: {trouble}"));
+            }
+        }
+    }
+
     /// Keeps what a command has learnt: the network's first policy, its decrees, and evidence of a fork.
     pub fn finish(&self, result: Result<Exit>) -> Result<Exit> {
         if let Some(directory) = self.client.get().and_then(|client| client.trust().directory()) {

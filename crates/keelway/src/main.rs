@@ -70,6 +70,7 @@ fn with_context(
     let context = std::sync::Arc::new(context);
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    runtime.spawn(context.clone().tell_of_outages());
     let result = runtime.block_on(work(&context, &mut out));
     if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
         && let Some(trouble) = runtime.block_on(context.trouble())

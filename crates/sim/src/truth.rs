@@ -172,9 +172,10 @@ impl World {
         };
         let Some(asked) = self.truth.queries.get(&(session, *tag)) else { return };
         let ns = asked.ns;
-        // A decline names no era. That is certain only if its session had reached the last one that is signed.
-        let era = era.or((asked.era == self.truth.signed_era(&Prefix::whole(ns))).then_some(asked.era));
-        let known = era.and_then(|era| asked.floors.get(&era)).copied().unwrap_or(0);
+        // A decline names no era. It is of one from that which its session had reached to the last that is signed.
+        let eras = era.map_or(asked.era..=self.truth.signed_era(&Prefix::whole(ns)), |era| era..=era);
+        let era = Some(*eras.start()).filter(|first| first == eras.end());
+        let known = eras.map(|era| asked.floors.get(&era).copied().unwrap_or(0)).min().unwrap_or(0);
         if lowest < known {
             return self.fail(Failure::FloorFell { ns, from: known, to: lowest });
         }

@@ -7,7 +7,7 @@ use crate::trace::say;
 use crate::world::{Event, Failure, World, url_of};
 use keelway_check::{Ask, ClientId, ReaderId};
 use keelway_format::wire::{Reply, Request, Tag};
-use keelway_format::{Certified, Entry, Era, Head, NsId, Prefix, Seq, Time, decode, encode, era_of};
+use keelway_format::{Certified, Entry, Era, Head, NsId, Prefix, Seq, Time, decode, encode};
 use keelway_protocol::{
     self as protocol, Access, Answer, Client, Command, Config, Conn, Fault, Id, Input, Now, Outcome, Output,
     Question, ReadError, Start, Trust, Written,
@@ -58,13 +58,6 @@ pub struct Calls {
     pub readings: BTreeMap<Id, Reading>,
     /// The open calls of the stewards' tools, each with how it has ended.
     pub(crate) tools: BTreeMap<Socket, Option<Option<Reply>>>,
-}
-
-/// The committee and generation in the message of a `ProofError::UnknownCharter`, which a client reports as text.
-fn unknown_charter(why: &str) -> Option<(Prefix, u64)> {
-    let (_, named) = why.strip_suffix(" is not known yet")?.rsplit_once("generation ")?;
-    let (generation, committee) = named.split_once(" of committee ")?;
-    Some((committee.parse().ok()?, generation.parse().ok()?))
 }
 
 impl World {
@@ -260,11 +253,6 @@ impl World {
     fn tell_user(&mut self, user: usize, event: protocol::Event) {
         match event {
             protocol::Event::Connected { url, .. } => say!(self, Story, "u{user} is at {url}"),
-            // A node shows no chain for a committee that a decree has replaced since it answered.
-            protocol::Event::Disconnected { why: Fault::Lied(why), .. }
-                if unknown_charter(&why).is_some_and(|(committee, generation)| {
-                    era_of(generation) < self.truth.signed_era(&committee)
-                }) => {}
             protocol::Event::Disconnected { why: Fault::Lied(why), .. } if !self.users[user].was_lied_to => {
                 self.fail(Failure::Lied { user, why });
             }
@@ -324,8 +312,10 @@ impl World {
         match error {
             ReadError::NotFound => self.told(id, 0),
             ReadError::Fork(_) if self.users[user].is_shown_forks => {}
-            ReadError::Diverged { recovery: Some(recovery), .. }
-                if self.truth.signed_era(&Prefix::whole(recovery.cursor.ns)) > 0 => {}
+            ReadError::Diverged { at, recovery: Some(recovery) }
+                if recovery.cursor.seq < *at
+                    && self.truth.decrees.contains(&recovery.decree)
+                    && recovery.decree.replaces(&Prefix::whole(recovery.cursor.ns)) => {}
             ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::Behind { .. } => {
                 self.fail(Failure::Forked { user, why: error.to_string() });
             }

@@ -62,6 +62,8 @@ export interface OpenWrite {
   wasSentInTurn?: boolean;
   /** Whether nothing but this lane keeps it in order, as with a write of 0.4.0 that follows a name. */
   waitsForTurn?: boolean;
+  /** Whether it goes out only to learn if its ID is saved, and so does not wait for its predecessor. */
+  onlyAsks?: boolean;
   /** Present if it failed, and may need its spare when it is submitted again. */
   turn?: Turn;
   /** Its outcome, if it was saved and waits to be reported after the writes before it. */

@@ -60,7 +60,7 @@ export class Parts {
   async submit(given: Uint8Array, timeoutMs: number, left?: Kept): Promise<Written> {
     if (this.writes.isClosed) throw closedError();
     const whole = new Uint8Array(given);
-    const kept = left ?? this.outbox?.keep(this.link.tag(), 0, whole);
+    const kept = left ?? this.outbox?.reclaim(whole) ?? this.outbox?.keep(this.link.tag(), 0, whole);
     await kept?.stored;
     return this.settle(await this.send(whole, timeoutMs), kept);
   }
@@ -114,6 +114,7 @@ export class Parts {
   }
 
   private settle(written: Written, kept: Kept | undefined): Written {
+    if (kept) this.outbox?.told(written.outcome, written.write!, kept);
     if (kept && written.outcome !== "unknown") this.outbox?.drop([kept]);
     return written;
   }

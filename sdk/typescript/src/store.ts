@@ -2,6 +2,10 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { settledBy } from "./clock.js";
+import { decode, type Hash } from "./format/codec.js";
+import { Write } from "./format/types.js";
+import { printId, signedAs, split } from "./format/write.js";
+import type { Outcome } from "./outcome.js";
 
 /** Bytes under names. `keelway/browser` and `keelway/node` each have one. */
 export interface Store {
@@ -60,10 +64,19 @@ const LATE_MS = 1000;
 /** How many of those are allowed for. In a hidden tab they never end. */
 const PAUSES = 3;
 
+/** The identity of a write, or of a change of several entries, and the hash of this signing. */
+function identify(bytes: Uint8Array): [string, Hash] {
+  const last = split(bytes).at(-1)!;
+  const { ns, id, signers } = decode(Write, last);
+  return [`${ns} ${printId(id)} ${signers.kind === "key" ? signers.key : ""}`, signedAs(last).hash];
+}
+
 /** Signed writes whose fate nobody has been told. Sending them again is always safe. */
 export class Outbox {
   private storedAt = -Infinity;
   private readonly prefix: string;
+  /** The places of the writes that ended `unknown` in this run, by identity and signing. */
+  private readonly unknown = new Map<string, [Hash, Kept][]>();
   /** Sorts after earlier runs, and differs from another tab's. */
   private readonly run = `${Date.now()}-${bytesToHex(crypto.getRandomValues(new Uint8Array(8)))}`;
 
@@ -78,6 +91,28 @@ export class Outbox {
   keep(order: number, lane: number, write: Uint8Array): Kept {
     const name = `${this.prefix}${this.run}-${String(order).padStart(16, "0")}_${lane}`;
     return { name, stored: this.set(name, write) };
+  }
+
+  /** Takes note of an outcome. Once a write is saved, the copies that its earlier tries left go too. */
+  told(outcome: Outcome["outcome"], write: Uint8Array, kept: Kept): void {
+    if (outcome !== "unknown" && (outcome !== "saved" || this.unknown.size === 0)) return;
+    const [identity, hash] = identify(write);
+    const tries = this.unknown.get(identity) ?? [];
+    if (outcome === "unknown") return void this.unknown.set(identity, [...tries, [hash, kept]]);
+    this.unknown.delete(identity);
+    this.drop(tries.map(([, kept]) => kept));
+  }
+
+  /** Puts bytes that are tried again in the place that their last try left, if it did. */
+  reclaim(write: Uint8Array): Kept | undefined {
+    if (this.unknown.size === 0) return undefined;
+    const [identity, hash] = identify(write);
+    const tries = this.unknown.get(identity) ?? [];
+    const at = tries.findIndex(([other]) => other === hash);
+    if (at < 0) return undefined;
+    const { name, stored } = tries.splice(at, 1)[0]![1];
+    if (tries.length === 0) this.unknown.delete(identity);
+    return { name, stored: stored.catch(() => this.set(name, write)) };
   }
 
   /** Puts a write that was signed again in its first copy's place, so that a crash finds one of the two. */

@@ -59,6 +59,7 @@ export interface Recovery {
   kept?: Kept;
   lane?: Lane | undefined;
   spare?: OpenWrite["spare"];
+  onlyAsks?: boolean;
 }
 
 export const closedError = (): Error => new Error("the client is closed: connect again");
@@ -277,7 +278,7 @@ export class Writes {
       case "not_yet": {
         const { why } = decline;
         // A signing that is missing although its ID is saved was a repeat, and only a spare can pass that.
-        const isStranded = write.wasSentInTurn && !write.spare;
+        const isStranded = write.onlyAsks ?? (write.wasSentInTurn && !write.spare);
         write.wasEarly = why.kind === "predecessor_missing" && (write.before ?? write.spare) !== undefined;
         if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
           return this.retry(write, write.doubt);
@@ -328,17 +329,22 @@ export class Writes {
 
   /**
    * The outcome of a write that must not land, if something is saved under its ID, or `unknown` if that may be so.
-   * Only its signer can ask.
+   * Without its signer, its own bytes ask, if they cannot pass their predecessor.
    */
   private async sendIfTaken(
     bytes: Uint8Array,
     signer: Turn["key"],
     giveUpAt: number,
   ): Promise<Written | undefined> {
-    const { ns, id, signers } = decode(Write, bytes);
+    const { ns, id, order, signers } = decode(Write, bytes);
     const isOwn = signers.kind === "key" && signers.key === this.ownKey?.public;
     const key = signer ?? (isOwn ? this.ownKey : undefined);
-    if (!key) return undefined;
+    if (!key) {
+      const after = predecessorOf(order);
+      if (!after || (after.signing === null && after.id.kind === "named")) return undefined;
+      const answer = await this.sendBy(bytes, giveUpAt, undefined, { onlyAsks: true });
+      return isTaken(answer) || answer.outcome === "unknown" ? answer : undefined;
+    }
     const ask = async () => this.sendBy(await signQuestion(ns, id, key), giveUpAt);
     const answer = (await settledBy(ask(), giveUpAt)) ?? LATE;
     if (isTaken(answer)) return this.sendBy(bytes, giveUpAt);
@@ -362,7 +368,14 @@ export class Writes {
     const signed = signedAs(bytes);
     const lane = left?.lane ?? this.lane();
     return this.admit({ ns, lane, draft: undefined, outbox }, bytes.length, timeoutMs, (write) => {
-      Object.assign(write, { id, signed, kept: left?.kept, spare: left?.spare, hasLeft: true });
+      Object.assign(write, {
+        id,
+        signed,
+        kept: left?.kept ?? outbox?.reclaim(bytes),
+        spare: left?.spare,
+        onlyAsks: left?.onlyAsks,
+        hasLeft: true,
+      });
       if (!this.hasRoomFor(write)) return;
       const [before, after] = [lane.last, predecessorOf(order)];
       lane.last = write;
@@ -612,6 +625,7 @@ export class Writes {
     const { outbox, launched } = write;
     const resolve = () => {
       const { id, signed, hasLeft, isAbandoned, turn } = write;
+      if (signed && write.kept) outbox?.told(outcome.outcome, signed.bytes, write.kept);
       if (turn && signed) this.turns.set(signed.bytes, turn);
       // Bytes that were refused only because they never left must not leave now.
       const isShown = hasLeft || isAbandoned || (signed && outcome.outcome !== "refused");

@@ -401,3 +401,29 @@ test("a trickle does not widen the window", async () => {
   }
   assert.equal(open, 13);
 });
+
+test("a client without the key finds a saved name behind a refused write too", async (t) => {
+  const store = memoryStore();
+  const { near, bus, ns } = await cutOff(t, { store });
+  const writer = bus.writer(ns, { lifetimeMs: 120_000 });
+  await Promise.all(["a", "b", "c"].map((id) => writer.write(id, { id })));
+  saved(await near.write(ns, "other", { id: "a" }));
+  saved(await near.write(ns, "c", { id: "c" }));
+  const { recovered } = await client(t, { store, key: undefined });
+  const told = await Promise.all(recovered.map(({ written }) => written.then(fate)));
+  assert.deepEqual(told, ["conflict", "predecessor_missing", 3]);
+  assert.deepEqual(await texts(near.read(ns)), ["other", "c"]);
+});
+
+test("retries leave no copy of a saved write in the outbox", async (t) => {
+  const store = memoryStore();
+  const { link, bus, ns } = await cutOff(t, { store });
+  const send = (lifetimeMs: number) => bus.write(ns, "bid", { id: "order", lifetimeMs });
+  const [{ write }] = await Promise.all([send(120_000), send(130_000)]);
+  await bus.submit(write!);
+  assert.equal((await store.names()).length, 2);
+  link.isDown = false;
+  saved(await bus.submit(write!, patient));
+  await bus.head(ns, patient);
+  assert.deepEqual(await store.names(), []);
+});

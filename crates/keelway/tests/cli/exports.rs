@@ -63,3 +63,19 @@ fn a_range_and_a_receipt_show_their_times_offline() {
     shell.fails(2, "keelway read --export mine", "not an export");
     shell.fails(2, "keelway read --export part --home elsewhere", "--network");
 }
+
+#[test]
+fn an_export_catches_a_retentions_floor_that_has_risen_at_each_new_read() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --max-age 1h; seq 200 | keelway write lot --lines");
+    let outrun_new_reads = |request: &Request| {
+        if let Request::Query { query: Query::Read { from, limit: 1.. }, .. } = request {
+            shell.ok(&format!("keelway ns trim lot --below {}", from + 1));
+        }
+        None
+    };
+    relayed(&shell, outrun_new_reads, |flags| {
+        shell.json(0, &format!("keelway export lot --out file {flags}"))
+    });
+    assert!(shell.json(0, "keelway verify file")["last_seq"].as_u64() > Some(200));
+}

@@ -40,3 +40,9 @@ fn the_list_of_origins_covers_the_websocket_and_posts() {
     assert_eq!(status("theirs", &format!("-d x {url}/v1/ns/{}/writes", "0".repeat(64))), "403");
     assert_eq!(status("theirs", &format!("{url}/console/main.js")), "200");
 }
+
+#[test]
+fn a_follow_tells_of_an_outage_and_takes_up_an_authority_that_the_host_has_come_to_trust() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/authorities.sh");
+    Shell::offline().ok(&format!("unshare --map-root-user --net sh -c 'ip link set lo up && bash {script}'"));
+}

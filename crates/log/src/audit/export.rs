@@ -6,6 +6,9 @@ use keelway_format::{
 };
 use std::{io, ops::RangeInclusive, sync::Arc};
 
+/// Why an export cannot go on.
+pub const RECOVERED_MEANWHILE: &str = "the namespace was recovered during the export: start it again";
+
 /// A write's receipt as a file. With the write in it, the file also shows who wrote what.
 pub fn receipt_file(directory: &Directory, receipt: &Certified<Receipt>, write: Option<&Write>) -> Vec<u8> {
     small_file(directory, &[&receipt.certificate], &[receipt_record(receipt, write)])
@@ -142,7 +145,7 @@ impl<W: io::Write> ExportWriter<W> {
     /// Adds the answer to [`ExportWriter::query`]. `directory` must know the page's signers.
     pub fn page(&mut self, page: &Arc<Page>, directory: &Directory) -> io::Result<()> {
         if page.head.certificate.statement.era() != self.era {
-            return Err(io::Error::other("the namespace was recovered during the export: start it again"));
+            return Err(io::Error::other(RECOVERED_MEANWHILE));
         } else if page.first() != self.next || page.last() > self.size {
             let (first, last, next, size) = (page.first(), page.last(), self.next, self.size);
             return Err(io::Error::other(format!(

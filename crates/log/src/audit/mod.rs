@@ -12,7 +12,7 @@ mod json;
 mod verify;
 
 pub use copy::{CopyAudit, CopyError, Mark, Signed};
-pub use export::{Dating, ExportWriter, dated_receipt_file, receipt_file};
+pub use export::{Dating, ExportWriter, RECOVERED_MEANWHILE, dated_receipt_file, receipt_file};
 pub use file::{MAGIC, Record, VERSION};
 pub use fork::{Conflict, Evidence, Fork, History};
 pub use verify::{AuditError, Checked, Chunk, Progress, Report, Stamp, Summary, pages, verify};

@@ -63,7 +63,10 @@ impl Follower {
             }
             Some(Err(ReadError::Diverged { recovery: Some(recovery), .. })) => {
                 mark("sim.reader_diverges");
-                self.log.retain(|seq, _| *seq <= recovery.cursor.seq);
+                let undone = self.log.split_off(&(recovery.cursor.seq + 1));
+                if let Some((seq, write)) = undone.range(2..).next() {
+                    ledger.undo(ns, recovery.cursor.era, *seq, *write)?;
+                }
                 self.enter_era(recovery.cursor.era, ledger)?;
                 Start::After(recovery.cursor)
             }

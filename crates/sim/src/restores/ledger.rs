@@ -25,6 +25,8 @@ struct Sent {
 #[derive(Default)]
 pub struct Ledger {
     logs: BTreeMap<(NsId, Era), BTreeMap<Seq, Hash>>,
+    /// The first entry that each reader was told an era lacks.
+    undone: BTreeSet<(NsId, Era, Seq, Hash)>,
     /// The highest era that the stewards have signed for.
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
@@ -137,7 +139,21 @@ impl Ledger {
         self.enter(ns, era, seq, write.hash())
     }
 
+    pub fn undo(&mut self, ns: NsId, era: Era, seq: Seq, write: Hash) -> Verdict {
+        self.undone.insert((ns, era, seq, write));
+        let known = self.logs.get(&(ns, era)).and_then(|log| log.get(&seq)).copied();
+        known.map_or(Ok(()), |known| self.enter(ns, era, seq, known))
+    }
+
     pub fn enter(&mut self, ns: NsId, era: Era, seq: Seq, write: Hash) -> Verdict {
+        if self.undone.contains(&(ns, era, seq, write)) {
+            return Err(Failure::Misnumbered {
+                ns,
+                era,
+                seq,
+                how: "remains, though a reader was told to undo it",
+            });
+        }
         let is_same = *self.logs.entry((ns, era)).or_default().entry(seq).or_insert(write) == write;
         if is_same {
             Ok(())
