@@ -1,6 +1,7 @@
 """Watching a close through trims, outages and recoveries."""
 
 import time
+from datetime import datetime
 
 from rig import ALICE, Connect, Network, fate
 
@@ -40,3 +41,18 @@ def test_a_frozen_lot_is_neither_open_nor_closed_and_a_watch_of_lost_entries_div
     while (state := guest.call("watch", ns, ALICE)) != {"closed": True}:
         assert state == {"closed": False}
     assert client.call("watch", loses)["error"] == "diverged"
+
+
+def test_a_first_extension_counts_from_the_data_before_it(network: Network, connect: Connect) -> None:
+    client, close_at, day = connect(), after(3600), 86_400_000
+    for name, has_bid, extend_ms in ("late", True, day), ("short", True, 1000), ("empty", False, day):
+        ns = client.create(name)
+        client.call("close_at", ns, time=close_at)
+        if has_bid:
+            client.write(ns, b"bid")
+        owed = network.log(ns)[-1]["time"] + extend_ms if name == "late" else close_at
+        for _ in range(2):
+            assert fate(client.call("set", ns, settings={"extend_ms": extend_ms}, id="extend")) == 3 + has_bid
+        [state] = network.cli("ns", "closing", ns)
+        assert round(datetime.fromisoformat(state["closes_at"]).timestamp() * 1000) == owed
+        assert len(network.log(ns)) == 3 + has_bid + (name == "late")

@@ -59,7 +59,11 @@ class Adapter:
         return outcome(self.client.grant(ns, keys, roles, **options))
 
     def set(self, ns: str, settings: Json, **options: Any) -> Json:
-        for in_ms, in_seconds in (("close_at", "close_at"), ("max_age_ms", "max_age")):
+        for in_ms, in_seconds in (
+            ("close_at", "close_at"),
+            ("max_age_ms", "max_age"),
+            ("extend_ms", "extend"),
+        ):
             if in_ms in settings:
                 ms = settings.pop(in_ms)
                 settings[in_seconds] = ms and ms / 1000

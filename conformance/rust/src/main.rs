@@ -254,6 +254,7 @@ fn setting((name, value): (String, Value)) -> Result<Setting> {
         "open" => Setting::Open(from_value(value)?),
         "close_at" => Setting::CloseAt(value.as_u64().map(Time)),
         "recovery" => Setting::Recovery(from_value(value)?),
+        "extend_ms" => Setting::Extend(from_value(value)?),
         "max_age_ms" => Setting::MaxAge(from_value(value)?),
         "max_bytes" => Setting::MaxBytes(from_value(value)?),
         "own_committee" => Setting::OwnCommittee(from_value(value)?),

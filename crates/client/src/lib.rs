@@ -32,6 +32,7 @@ mod closing;
 pub mod dial;
 mod driver;
 mod eras;
+mod extension;
 mod group;
 mod identity;
 mod line;

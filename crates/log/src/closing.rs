@@ -33,6 +33,8 @@ pub struct ClosingBounds {
     /// The last data entry, if its time counts and is not known.
     unread: Option<Seq>,
     last: Seq,
+    /// The last data entry, if it came before the first extension, and the latest time that it can have.
+    uncounted: Option<(Seq, Time)>,
     /// A time that the log has reached with no later entry.
     now: Time,
     /// The era in which the log was last resumed, and that of its committee.
@@ -61,7 +63,10 @@ impl ClosingBounds {
         self.skip_to(entry.seq.saturating_sub(1), entry.time);
         self.earliest.see(entry);
         self.latest.see(entry);
-        self.unread.take_if(|_| matches!(entry.write.body.action, Action::Data { .. }));
+        if let Action::Data { .. } = entry.write.body.action {
+            (self.unread, self.uncounted) =
+                (None, (!self.latest.heeds_data()).then_some((entry.seq, entry.time)));
+        }
         self.last = entry.seq;
         self.resumed = self.resumed.max(entry.write.resumed_era().unwrap_or(0));
         for change in entry.write.body.action.changes() {
@@ -88,6 +93,7 @@ impl ClosingBounds {
             self.earliest.see_data(self.now);
             self.latest.see_data(time);
             (self.unread, self.last) = (self.latest.heeds_data().then_some(last), last);
+            self.uncounted = (!self.latest.heeds_data()).then_some((last, time));
         }
         self.now = self.now.max(time);
     }
@@ -116,6 +122,18 @@ impl ClosingBounds {
             self.latest.see_data(aged.min(self.now));
         }
         self.see_head(later, era);
+    }
+
+    /// The last data entry, if it came before the first extension, and the latest time that it can have. A committee
+    /// does not count such data.
+    pub fn uncounted(&self) -> Option<(Seq, Time)> {
+        self.uncounted
+    }
+
+    /// The `close_at` that gives uncounted data of this time its extension, if the namespace is open and lacks that.
+    pub fn owed_for(&self, time: Time) -> Option<Time> {
+        let owed = time.plus_ms(self.latest.extend_ms?);
+        (self.latest.close_at? < owed && self.state().closed == Some(false)).then_some(owed)
     }
 
     pub fn state(&self) -> ClosingState {

@@ -6,11 +6,12 @@ import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
+import { countEarlierData } from "./extension.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
-import { changeFor, grantOf, type Settings } from "./format/settings.js";
+import { changeFor, grantOf, type Settings, settingsOf } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
@@ -245,7 +246,13 @@ export class Client {
   /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
   change(ns: string, change: Change, options: WriteOptions = {}): Promise<Written> {
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
-    return this.send(ns, { kind: "change", change: structuredClone(change) }, options);
+    const writing = this.send(ns, { kind: "change", change: structuredClone(change) }, options);
+    if (!settingsOf(change).extendMs) return writing;
+    const [key, timeoutMs] = [this.signer(options), this.timeout(options)];
+    const target = { session: this.session, ns: this.id(ns), access: { key: [key].flat()[0] }, timeoutMs };
+    const move = (time: number, expectSeq: number) =>
+      this.change(ns, { kind: "close_at", time }, { key, timeoutMs, expectSeq });
+    return writing.then((written) => countEarlierData(written, target, move));
   }
 
   /** Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is. */

@@ -28,6 +28,8 @@ const dataAt = (time: number) => ({ kind: "data", time, settings: {} }) as const
 export class Bounds {
   /** The last data entry, if its time counts and is not known. */
   unread: number | undefined;
+  /** The last data entry, if it came before the first extension, and the latest time that it can have. */
+  uncounted: { seq: number; time: number } | undefined;
   /** A time that the log has reached with no later entry. */
   now = 0;
   private readonly earliest = new Closing();
@@ -54,7 +56,11 @@ export class Bounds {
     this.earliest.see(entry);
     this.latest.see(entry);
     this.lastSeq = entry.seq;
-    if (entry.kind === "data") return void (this.unread = undefined);
+    if (entry.kind === "data") {
+      this.unread = undefined;
+      this.uncounted = this.latest.heedsData ? undefined : { seq: entry.seq, time: entry.time };
+      return;
+    }
     this.resumed = Math.max(this.resumed, resumedEra(entry));
     this.isDeleted ||= entry.kind === "delete";
     Object.assign(this.settings, entry.settings);
@@ -89,6 +95,13 @@ export class Bounds {
     this.seeHead(later, era);
   }
 
+  /** The `closeAt` that gives uncounted data of this time its extension, if the namespace is open and lacks that. */
+  owedFor(time: number): number | undefined {
+    const { closeAt, extendMs } = this.settings;
+    const isOwed = extendMs && (closeAt ?? Infinity) < time + extendMs && this.state.closed === false;
+    return isOwed ? Math.min(time + extendMs, Number.MAX_SAFE_INTEGER) : undefined;
+  }
+
   get state(): ClosingState {
     const { earliest, latest, now, lastSeq } = this;
     if (this.resumed < this.era && !this.isDeleted) return { closesAt: null, closed: null, lastSeq };
@@ -110,6 +123,7 @@ export class Bounds {
       this.earliest.see(dataAt(this.now));
       this.latest.see(dataAt(time));
       [this.unread, this.lastSeq] = [this.latest.heedsData ? lastSeq : undefined, lastSeq];
+      this.uncounted = this.latest.heedsData ? undefined : { seq: lastSeq, time };
     }
     this.now = Math.max(this.now, time);
   }

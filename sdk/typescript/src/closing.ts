@@ -18,18 +18,21 @@ const ASK_AFTER_MS = { least: 20, most: 5_000 };
 /** The pause after a question that got no head. */
 const RETRY_MS = 500;
 
-interface Target {
+export interface Target {
   session: Session;
   ns: string;
   access: Access;
   timeoutMs: number;
 }
 
-const hasCode = (error: unknown, ...codes: ReadError["code"][]): boolean =>
+export const hasCode = (error: unknown, ...codes: ReadError["code"][]): boolean =>
   error instanceof ReadError && codes.includes(error.code);
 
-const ask = ({ session, ns, access, timeoutMs }: Target, from: number, limit: number): Promise<OpenPage> =>
-  session.queries.ask(ns, { kind: "read", from, limit }, access, timeoutMs);
+export const ask = (
+  { session, ns, access, timeoutMs }: Target,
+  from: number,
+  limit: number,
+): Promise<OpenPage> => session.queries.ask(ns, { kind: "read", from, limit }, access, timeoutMs);
 
 class Watch {
   private follow: { reader: Reader; batches: AsyncGenerator<Entry[], void> } | undefined;

@@ -114,8 +114,7 @@ pub struct Settings {
     /// Refuse data from this time: a wait such as 90s, a time such as 2030-01-05T18:00:00Z, or none
     #[arg(long, value_name = "WHEN")]
     close_at: Option<OrNone<When>>,
-    /// Stay open past --close-at until this long after the last data, such as 2m, or none. Data from before
-    /// the first --extend does not count
+    /// Stay open past --close-at until this long after the last data, such as 2m, or none
     #[arg(long, value_name = "WAIT")]
     extend: Option<OrNone<values::Age>>,
     /// Refuse data from this time, however the closing time is extended, or none
