@@ -73,7 +73,9 @@ def test_an_idle_writer_and_an_old_number_do_not_pass_a_loss(network: Network, c
     network.recover(backup)
     assert resume(connect(), ns) == 2
 
-    assert fate(idle.write(ns, b"after the lost one", expect_seq=3)) == "not_yet: other_era"
+    for _ in range(2):
+        assert fate(idle.write(ns, b"after the lost one", expect_seq=3)) == "not_yet: other_era"
+    assert len(idle.read(ns)) == 2
     assert fate(idle.write(ns, b"told", expect_seq=3)) == 3
     assert fate(connect().write(ns, b"fresh", expect_seq=4)) == 4
     client.call("append", ns, data=[b"past the loss"])

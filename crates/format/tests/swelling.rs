@@ -44,3 +44,16 @@ fn the_lists_of_a_recoverys_calls_are_bounded() {
         assert!(bytes.len() < limits::MESSAGE_BYTES && decode::<Step>(&bytes).is_err());
     }
 }
+
+#[test]
+fn a_write_with_any_one_byte_changed_is_refused_or_encodes_the_same() {
+    let mut write =
+        creation(vec![Change::Set(vec![Setting::Open(true), Setting::Sites(vec!["north".into()])])]);
+    write.body.order = Order::in_era(1, Some(write.body.id));
+    let sound = encode(&write);
+    for (at, byte) in (0..sound.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+        let mut bytes = sound.clone();
+        bytes[at] = byte;
+        assert!(decode::<Write>(&bytes).ok().is_none_or(|write| encode(&write) == bytes));
+    }
+}

@@ -95,7 +95,8 @@ impl Writes {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
         let (ns, mut drafted) = (draft.ns, Drafted::new(draft, link.lived()));
         if drafted.era.is_none() && !self.awaiting_era.contains_key(&ns) {
-            match view.era(ns) {
+            // A takeover is for the present era, which its signers may have no right to read.
+            match view.era(ns).filter(|_| drafted.draft.action.last_named(drafted.draft.expect_seq) > 0) {
                 None => self.ask_for_era(link, ns, timeout / 2),
                 seen => drafted.era = seen,
             }
@@ -250,11 +251,8 @@ impl Writes {
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
             Decline::NotYet(why) => {
-                match why {
-                    NotYet::DeadlineTooFar { now } => slow_clock(link, write.body.ns, now),
-                    // The caller has been told, so its next call is meant for the new era.
-                    NotYet::OtherEra { .. } => self.ask_for_era(link, write.body.ns, ERA_WITHIN),
-                    _ => {}
+                if let NotYet::DeadlineTooFar { now } = why {
+                    slow_clock(link, write.body.ns, now);
                 }
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }

@@ -37,10 +37,11 @@ export class Parts {
     const id = printId(parseId(name, 0));
     const order = this.link.tag();
     const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
-    const era = needsEra(first) ? this.writes.eras.of(ns, timeoutMs) : 0;
+    const present = needsEra(first) ? this.writes.eras.of(ns, timeoutMs) : 0;
+    let era = typeof present === "number" ? present : this.link.directory.era(ns);
     let kept: Kept | undefined;
     const prepare = async () => {
-      const whole = await this.sign(ns, changes, id, terms, await era);
+      const whole = await this.sign(ns, changes, id, terms, era);
       kept = kept ? this.outbox?.replace(kept, whole) : this.outbox?.keep(order, 0, whole);
       await kept?.stored;
       return whole;
@@ -48,6 +49,10 @@ export class Parts {
     for (let resignings = RESIGNINGS; ; resignings--) {
       const whole = await settledBy(prepare(), performance.now() + timeoutMs);
       if (!whole) return { ...UNKNOWN, id };
+      if (era !== (await present)) {
+        era = await present;
+        continue;
+      }
       const written = await this.send(whole, timeoutMs);
       const isEarly = this.writes.isYoung(ns, terms);
       if (written.outcome === "refused" && written.reason === "expired" && isEarly && resignings > 0)

@@ -16,12 +16,11 @@ export class SigningEras {
   ) {}
 
   /** If no answer comes, it is the latest that is known. An era that is too old only holds a write back. */
-  of(ns: string, timeoutMs: number): number | Promise<number> {
-    const seen = this.view.era(ns);
+  of(ns: string, timeoutMs: number, isTakeover = false): number | Promise<number> {
+    // A takeover is for the present era, which its signers may have no right to read.
+    const seen = isTakeover ? undefined : this.view.era(ns);
     if (seen !== undefined && !this.asking.has(ns)) return seen;
     const known = () => this.queries.link.directory.era(ns);
-    // With no node, the write must reach the outbox at once.
-    if (!this.queries.link.isUp) return known();
     return settledBy(this.ask(ns), performance.now() + timeoutMs / 2).then(known);
   }
 

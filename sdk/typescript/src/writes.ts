@@ -145,7 +145,8 @@ export class Writes {
       // It may have been saved while the time was still recent.
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
-    if (needsEra(draft) && !this.isClosed) draft.era = this.eras.of(ns, timeoutMs);
+    if (needsEra(draft) && !this.isClosed)
+      draft.era = this.eras.of(ns, timeoutMs, action.kind === "change" && action.change.kind === "recover");
     const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
     if (draft.id === undefined) return writing;
     return writing.then((written) =>
@@ -283,8 +284,6 @@ export class Writes {
         if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
           return this.retry(write, write.doubt);
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
-        // The caller is told, so its next call is meant for the new era.
-        if (why.kind === "other_era") void this.eras.ask(write.ns);
         return this.finish(write, notYet(why));
       }
       case "busy":
@@ -499,7 +498,13 @@ export class Writes {
         : undefined;
       const signIn = (era: number) =>
         signWith(nonce === undefined ? inEra(era, after?.id) : { kind: "signing", nonce, after });
-      const stored = this.launch(write, typeof era === "number" ? signIn(era) : era.then(signIn), action);
+      // It is stored at once, for the era that is known, and sent only when the node has named the present one.
+      const known = typeof era === "number" ? era : this.link.directory.era(ns);
+      const settle =
+        typeof era === "number"
+          ? undefined
+          : async () => ((await era) === known ? undefined : signIn(await era));
+      const stored = this.launch(write, signIn(known), action, settle);
       if (!write.outbox) return;
       write.allStored = (before?.allStored ?? Promise.resolve(true)).then((isStored) => isStored && stored);
       if (followsSigning) write.launched = this.keepSpare(write);
@@ -528,8 +533,13 @@ export class Writes {
     await write.kept.stored;
   }
 
-  /** Sends a write once it is signed and in the outbox, and resolves to whether it got there. */
-  private launch(write: OpenWrite, signing: Promise<Signed>, action: Write["action"]): Promise<boolean> {
+  /** Sends a write once it is signed and in the outbox, and resolves to whether it got there. `settle` may first replace it. */
+  private launch(
+    write: OpenWrite,
+    signing: Promise<Signed>,
+    action: Write["action"],
+    settle?: () => Promise<Signed | undefined>,
+  ): Promise<boolean> {
     const { tag } = write;
     let isKept = false;
     const keepAndSend = async (signed: Signed) => {
@@ -546,6 +556,12 @@ export class Writes {
         isKept = true;
       }
       if (!this.open.has(tag)) return;
+      if (settle)
+        return void this.launch(
+          write,
+          settle().then((other) => other ?? signed),
+          action,
+        );
       write.isReady = true;
       if (action.kind === "data") write.brake = "free";
       lane.flush();

@@ -87,3 +87,16 @@ test("a stored write that was cut short is reported, and holds up no other", asy
   );
   assert.equal(next.recovered[0]!.ns, ns);
 });
+
+test("a write that names a number is stored before its node has named the era", async (t) => {
+  let stored = () => {};
+  const isStored = new Promise<void>((go) => (stored = go));
+  const store = { ...memoryStore(), set: () => Promise.resolve(stored()) };
+  const order: string[] = [];
+  const request = (request: Request) =>
+    request.kind === "query" && request.query.kind === "decree" ? [] : (order.push(request.kind), [request]);
+  const { bus, ns, left } = await behind(t, { request }, { store });
+  void bus.write(ns, "bid", { expectSeq: 2 });
+  await isStored;
+  assert.deepEqual([left, order.includes("write")], [[], false]);
+});

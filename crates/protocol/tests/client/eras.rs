@@ -355,6 +355,8 @@ fn a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace() {
         let trim = Draft::new(world.ns, &world.owner, Action::change(Change::Trim { floor: 10 }));
         if has_seen {
             assert_eq!(draft(&mut world, trim.clone()).outcome, Outcome::NotYet(NotYet::OtherEra { era: 1 }));
+            assert!(draft(&mut world, trim.clone()).saved().is_err());
+            world.read(world.all());
         }
         let written = draft(&mut world, trim);
         assert_eq!((written.outcome, written.write.unwrap().body.order.era()), (Outcome::Saved(10), 1));
