@@ -3,7 +3,7 @@
 use crate::client::Client;
 use keelway_format::{Action, Change, Entry, Era, NsId, Refusal, SecretKey};
 use keelway_log::Eras;
-use keelway_protocol::{Access, Command, Draft, Outcome, ReadError, Written};
+use keelway_protocol::{Access, Command, Draft, Outcome, Question, ReadError, Written};
 
 impl Client {
     /// A handle on the same connection with another [`crate::Options::accept_era`].
@@ -26,6 +26,11 @@ impl Client {
     ) -> Result<Option<Written>, ReadError> {
         let (era, is_due) = self.resumable(ns, owner.into(), open).await?;
         Ok(if is_due { Some(self.change(ns, owner, Change::Resume { era, open }).await) } else { None })
+    }
+
+    /// Learns the decree that a namespace is under, if there is one. That needs no right to read it.
+    pub async fn learn_era(&self, ns: NsId) -> Result<(), ReadError> {
+        self.ask(ns, Access::Public, Question::AnyHead).await.map(drop)
     }
 
     /// The era that a namespace is in, and whether it lacks a `Resume` for that era which is as `open` as asked.

@@ -8,9 +8,10 @@ use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_client::Outcome;
 use keelway_format::{
-    Action, Author, Body, Change, Era, Hashed, NsId, Order, Owners, PublicKey, Seq, Time, Write, WriteId,
-    decode, encode,
+    Action, Author, Body, Change, Era, Hashed, NotYet, NsId, Order, Owners, PublicKey, Seq, Time, Write,
+    WriteId, decode, encode,
 };
 use serde_json::json;
 use std::path::{Path, PathBuf};
@@ -225,6 +226,16 @@ impl Submit {
             }
             let write = saved.unwrap_or_else(|| body.with_shares(shares));
             let written = client.submit(write.clone()).await;
+            if let Outcome::NotYet(NotYet::Frozen { era }) = written.outcome
+                && matches!(write.body.action.changes(), [Change::Recover(_)])
+                && write.body.order.era() < era
+            {
+                // The home folder keeps the decree, so its next proposal names that era.
+                client.learn_era(write.body.ns).await?;
+                print::note(format_args!(
+                    "This takeover was not proposed for era {era}: propose it again here."
+                ));
+            }
             let mut report = Report::new(&written, None, None).without_flag();
             report.ns = Some(write.body.ns);
             // Only the last entry's ID speaks for the whole.
