@@ -21,6 +21,8 @@ const RETRY_LISTED: Duration = Duration::from_secs(300);
 /// How often a node asks where a `join` node is: while it is not ready or has just started, and at other times.
 const ASK_ADDRESSES: Duration = Duration::from_secs(2);
 const ASK_ADDRESSES_LATER: Duration = Duration::from_secs(30);
+/// How long a node that starts waits for those answers before a dial may fail.
+const FIRST_ANSWERS: Duration = Duration::from_secs(2);
 const JUST_STARTED: Duration = Duration::from_secs(120);
 
 /// Reads the network file, after fetching it if it is missing and the settings say from where.
@@ -69,12 +71,15 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
     }
     let http = Http::new(PATIENCE).trusting(trust).reading_at_most(4 << 10);
     let began = tokio::time::Instant::now();
+    let ask = async |url: &String| {
+        let answer = http.get(url, "/v1/network").await;
+        answer.map(|Whereabouts { node, peer_address }| driver.peers.hint(node, peer_address)).is_ok()
+    };
+    _ = tokio::time::timeout(FIRST_ANSWERS, futures::future::join_all(urls.iter().map(ask))).await;
+    driver.peers.first_hints_are_in();
     let follow = async |url: &String| loop {
-        if let Ok(Whereabouts { node, peer_address }) = http.get(url, "/v1/network").await {
-            driver.peers.hint(node, peer_address);
-            if driver.is_ready() {
-                break;
-            }
+        if ask(url).await && driver.is_ready() {
+            break;
         }
         let is_urgent = began.elapsed() < JUST_STARTED || !driver.is_ready();
         tokio::time::sleep(if is_urgent { ASK_ADDRESSES } else { ASK_ADDRESSES_LATER }).await;

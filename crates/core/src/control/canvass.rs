@@ -15,10 +15,12 @@ use keelway_roster::placement::{salt, scramble};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// The answers that end a round, and the most peers in one turn. Each peer that is asked costs a link.
+/// The answers that end a round. Each peer that is asked costs a link.
 const ENOUGH: usize = 16;
 /// The first round gives up on silent peers after so many turns. A node that stalls meanwhile loses only one.
 const FIRST_TURNS: u32 = 3;
+/// It waits longer for a decree that a peer has named, but that peer may be lying.
+const RUMOUR_TURNS: u32 = 30;
 /// The most eras of one peer's that the first round waits for.
 const ERAS_AWAITED: usize = 64;
 
@@ -34,6 +36,8 @@ pub(crate) struct Canvass {
     awaited: BTreeMap<PublicKey, bool>,
     /// How many could not be reached in this turn.
     failures: usize,
+    /// The first round's last turn in which a peer was asked.
+    asked_in: u32,
     /// The decrees that peers have named during the first round.
     rumoured: BTreeSet<Era>,
 }
@@ -73,7 +77,10 @@ impl Host {
             self.take_later_turn();
         } else if !rule("core.starts_ask_for_decrees") || self.take_first_turn() {
             let (due, turns) = (self.now.elapsed + self.tuning.repair.review_every, self.out.me.0[0].into());
-            self.control.canvass = Canvass { has_made_first_round: true, due, turns, ..Canvass::default() };
+            let Canvass { awaited, failures, .. } = &self.control.canvass;
+            let failures = failures + awaited.len();
+            self.control.canvass =
+                Canvass { has_made_first_round: true, due, turns, failures, ..Canvass::default() };
             committees.visit(|_| true);
         }
     }
@@ -100,18 +107,26 @@ impl Host {
         }
         let canvass = &mut self.control.canvass;
         let is_due = canvass.due <= now;
-        if is_due && canvass.turns == FIRST_TURNS {
+        let lacks_decree = canvass.rumoured.iter().any(|era| self.directory.decree(*era).is_none());
+        let last_turn = if lacks_decree { RUMOUR_TURNS } else { FIRST_TURNS.max(canvass.asked_in + 2) };
+        if is_due && canvass.turns >= last_turn {
             mark("core.start_gives_up_on_silent_peers");
             return true;
         } else if is_due {
             (canvass.turns, canvass.due) = (canvass.turns + 1, now + self.tuning.listen / FIRST_TURNS);
         }
-        if is_due || canvass.awaited.is_empty() {
-            peers.extend(canvass.next(ENOUGH.saturating_sub(canvass.answers)));
+        let wanted = match ENOUGH.saturating_sub(canvass.answers) {
+            1.. if canvass.turns >= FIRST_TURNS && rule("core.starts_ask_everybody") => usize::MAX,
+            lacking => lacking,
+        };
+        if (is_due && canvass.turns <= FIRST_TURNS) || canvass.awaited.is_empty() {
+            peers.extend(canvass.next(wanted));
+        }
+        if !peers.is_empty() {
+            canvass.asked_in = canvass.turns;
         }
         self.await_news(peers);
-        let Canvass { awaited, rumoured, .. } = &self.control.canvass;
-        awaited.is_empty() && rumoured.iter().all(|era| self.directory.decree(*era).is_some())
+        self.control.canvass.awaited.is_empty() && !lacks_decree
     }
 
     fn take_later_turn(&mut self) {
@@ -122,11 +137,12 @@ impl Host {
         (canvass.turns, canvass.due) = (canvass.turns.wrapping_add(1), now + self.tuning.repair.review_every);
         let turn = canvass.turns as usize;
         let unheard = std::mem::take(&mut canvass.awaited).len() + std::mem::take(&mut canvass.failures);
-        if canvass.unasked.is_empty() || canvass.answers >= ENOUGH {
+        let count = 1 + 2 * unheard;
+        if canvass.unasked.is_empty() || canvass.answers >= ENOUGH || count >= self.nodes.len() {
             self.begin_round();
         }
         if rule("core.peers_are_asked_in_turn") {
-            let peers = self.control.canvass.next(ENOUGH.min(1 + 2 * unheard));
+            let peers = self.control.canvass.next(count);
             self.await_news(peers);
             // A node that some peer refuses goes by the word of them all.
             let wanted = if self.is_refused_by_any() { ENOUGH } else { 1 };

@@ -15,7 +15,7 @@ pub struct Introduction {
     pub(crate) shared: Vec<Reach>,
     /// Those of all the sender's decrees.
     pub(crate) eras: Vec<Era>,
-    /// Those that name the receiver as lost, which may know no other node that holds them.
+    /// The latest of them. The receiver may know no other node that holds them.
     pub(crate) decrees: Vec<Arc<DecreeProof>>,
 }
 

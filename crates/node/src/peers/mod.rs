@@ -27,6 +27,8 @@ use crate::{Config, tcp};
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::{Either, select, select_ok};
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
 use parking_lot::{Mutex, RwLock};
@@ -36,7 +38,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use std::time::{Duration, Instant};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 /// The wait before a dial doubles, between these, with each link in a row that ends early.
@@ -72,7 +74,7 @@ pub struct Peers {
     /// This node's address by its own settings, which the roster may not have yet.
     pub advertised: Option<String>,
     /// What the `join` nodes say of their own addresses. A wrong one costs a dial, since the handshake checks the key.
-    hints: RwLock<HashMap<PublicKey, String>>,
+    hints: watch::Sender<Hints>,
     /// Those that a restore has taken from the roster. They are tried likewise.
     pub lost_addresses: RwLock<HashMap<PublicKey, String>>,
     /// Who may talk as a peer, and where to dial them.
@@ -80,6 +82,13 @@ pub struct Peers {
     table: Mutex<Table>,
     /// When the log last named a node of another version.
     mismatch_logged_at: Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Hints {
+    addresses: HashMap<PublicKey, String>,
+    /// Whether the `join` nodes are being asked for the first time.
+    are_coming: bool,
 }
 
 #[derive(Default)]
@@ -144,7 +153,7 @@ impl Peers {
             tls: tls::Tls::new(key, network)?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
-            hints: RwLock::default(),
+            hints: watch::Sender::new(Hints { are_coming: !config.join.is_empty(), ..Hints::default() }),
             lost_addresses: RwLock::default(),
             book: RwLock::default(),
             table: Mutex::default(),
@@ -197,22 +206,37 @@ impl Peers {
     /// Has `node` dialled at `address` as well as at the address in the roster.
     pub fn hint(&self, node: PublicKey, address: String) {
         if self.node(node).is_some() {
-            self.hints.write().insert(node, address);
+            self.hints.send_modify(|hints| _ = hints.addresses.insert(node, address));
         }
+    }
+
+    /// Until this is called no dial fails, so a node that starts gives up on no peer that has only moved.
+    pub fn first_hints_are_in(&self) {
+        self.hints.send_modify(|hints| hints.are_coming = false);
     }
 
     /// The first of the node's addresses at which it proves its key.
     async fn connect(&self, node: &NodeInfo) -> Result<tls::Stream> {
-        let hints = [&self.hints, &self.lost_addresses].map(|hints| hints.read().get(&node.key).cloned());
-        let addresses: BTreeSet<String> = hints.into_iter().flatten().chain([node.address.clone()]).collect();
+        let lost = self.lost_addresses.read().get(&node.key).cloned();
+        let addresses: BTreeSet<String> = lost.into_iter().chain([node.address.clone()]).collect();
         // Something else may accept connections at one of a name's addresses, so a turn is kept only if it works.
         let turn = self.table.lock().turns.insert(node.key, rand::random::<u16>().into()).unwrap_or(0);
         let attempt = async |address: String| {
             let stream = tcp::connect_in_turn(&address, self.dial_from, turn).await;
             self.tls.connect(stream.with_context(|| address.clone())?, node.key).await.context(address)
         };
-        let attempts = addresses.into_iter().map(|address| Box::pin(attempt(address)));
-        let stream = futures::future::select_ok(attempts).await?.0;
+        let listed = select_ok(addresses.iter().map(|address| attempt(address.clone()).boxed()));
+        let hinted = async {
+            let mut hints = self.hints.subscribe();
+            let is_settled = |hints: &Hints| !hints.are_coming || hints.addresses.contains_key(&node.key);
+            let hint = hints.wait_for(is_settled).await.ok()?.addresses.get(&node.key).cloned();
+            attempt(hint.filter(|hint| !addresses.contains(hint))?).await.ok()
+        };
+        let stream = match select(listed, std::pin::pin!(hinted)).await {
+            Either::Left((Ok((stream, _)), _)) | Either::Right((Some(stream), _)) => stream,
+            Either::Left((Err(error), hinted)) => hinted.await.ok_or(error)?,
+            Either::Right((None, listed)) => listed.await?.0,
+        };
         self.table.lock().turns.insert(node.key, turn);
         Ok(stream)
     }

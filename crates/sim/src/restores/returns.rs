@@ -33,6 +33,8 @@ impl Run {
         self.world.mend();
         let others = Vec::from_iter((0..NODES).filter(|node| *node != reached && !away.contains(node)));
         self.world.cut(&away, &others);
+        // A stray delay on a slow link can take ten seconds, for which that node is out of reach.
+        let stray = std::mem::take(&mut self.world.plan.stray);
         for node in &away {
             self.world.slow_down(reached, *node, self.dice.up_to(ms(300)));
             self.world.start(*node);
@@ -44,6 +46,7 @@ impl Run {
             writes.push((app.ns, self.ledger.send(&mut self.world, user, Some(via), draft)));
         }
         self.world.run_until(PATIENCE, |world| !self.ledger.is_waiting(world))?;
+        self.world.plan.stray = stray;
         for (ns, id) in writes {
             if let Some(Written { outcome: Outcome::Saved(seq), receipt: Some(receipt), .. }) =
                 self.world.written(id)

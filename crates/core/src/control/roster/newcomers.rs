@@ -83,7 +83,7 @@ impl Host {
         let named = shared[first..].iter().take(SHARED_NAMED).filter(|one| **one != rosters);
         let shared = [&rosters].into_iter().chain(named).map(|one| self.directory.reach(one)).collect();
         let eras = self.directory.decrees().map(|known| known.decree.era).collect();
-        let decrees = self.decrees_within(DECREE_BYTES, |decree| decree.lost.contains(&to));
+        let decrees = self.decrees_within(DECREE_BYTES, |_| true);
         Some(Introduction {
             info: self.nodes.get(&self.out.me)?.clone(),
             committee,
@@ -154,7 +154,12 @@ impl Host {
         if info.key != from || !rule("core.newcomers_introduce_themselves") {
             return;
         }
-        if !decrees.is_empty() && self.control.folded.newcomers.questions.take(QUESTIONS, self.now.elapsed) {
+        let is_news = |proof: &Arc<DecreeProof>| {
+            Decree::of(&proof.write).is_some_and(|one| self.directory.decree(one.era).is_none())
+        };
+        if decrees.iter().any(is_news)
+            && self.control.folded.newcomers.questions.take(QUESTIONS, self.now.elapsed)
+        {
             decrees.iter().for_each(|proof| self.hear_decree(proof));
         }
         self.learn(&chain);

@@ -29,8 +29,8 @@ impl Stage {
 }
 
 /// They reach one informed node, over a slow link, and are written to as they start.
-fn restart_beside_one_informed_node(are_retired: bool) -> Verdict {
-    let mut stage = staged(two_committees(10), right())?;
+fn restart_beside_one_informed_node(nodes: usize, are_retired: bool) -> Verdict {
+    let mut stage = staged(two_committees(nodes), right())?;
     let backups = stage.backups(&[A])?;
     stage.lose(&GONE)?;
     let informed = stage.replace_the_gone(backups)?;
@@ -51,12 +51,12 @@ fn restart_beside_one_informed_node(are_retired: bool) -> Verdict {
 
 #[test]
 fn a_lost_majority_that_restarts_asks_before_it_saves() {
-    needs("core.starts_ask_for_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(false));
+    needs("core.starts_ask_for_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(10, false));
 }
 
 #[test]
 fn a_lost_majority_that_was_retired_gets_the_decree_with_its_refusal() {
-    needs("core.strangers_are_told_of_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(true));
+    needs("core.strangers_are_told_of_decrees", OLD_ERA_SAVES, || restart_beside_one_informed_node(10, true));
 }
 
 #[test]
@@ -73,6 +73,34 @@ fn a_lost_majority_that_ran_on_stops_within_a_review_of_reaching_any_informed_no
         stage.let_the_gone_reach(stranger);
         let review = stage.plan.tuning.repair.review_every;
         stage.run_for(review + ms(500))?;
+        stage.expect_no_old_era()
+    });
+}
+
+#[test]
+fn a_node_that_hears_too_few_peers_asks_them_all_before_it_signs() {
+    needs("core.starts_ask_everybody", "all are asked", || {
+        let mut stage = Stage::with(Plan::calm(70, &[&GONE]))?;
+        stage.isolate(&GONE);
+        stage.take_letters();
+        GONE.into_iter().for_each(|node| stage.restart(node));
+        stage.bid(A, "among themselves")?;
+        let asked = stage.take_letters().into_iter().filter(|one| (one.from, one.kind) == (A, "HowAreYou"));
+        expect(std::collections::BTreeSet::from_iter(asked.map(|one| one.to)).len() == 69, "all are asked")
+    });
+    holds(|| restart_beside_one_informed_node(70, true));
+}
+
+#[test]
+fn a_node_that_has_heard_of_a_decree_waits_for_it_though_it_is_slow_to_come() {
+    holds(|| {
+        let mut stage = staged(two_committees(10), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        let informed = stage.replace_the_gone(backups)?;
+        stage.let_the_gone_reach(informed);
+        stage.hosts[informed].withholds = vec!["Decree"];
+        GONE.into_iter().for_each(|node| stage.start(node));
         stage.expect_no_old_era()
     });
 }
