@@ -41,6 +41,8 @@ pub enum Output {
     Reply(Session, Reply),
     /// Close this session, so that its client tries another node.
     Dismiss(Session),
+    /// Send this node, which is no peer, the [introduction](crate::Node::introduction), and bring back any rebuff.
+    Introduce(Box<NodeInfo>),
     Peer(PublicKey, PeerMessage),
     Job(Job),
     /// The whole address book: the nodes that may talk to this one as peers.

@@ -149,6 +149,14 @@ impl World {
                 say!(self, Messages, "n{node} dismisses s{}", session.0);
                 self.sever(Socket { connection: session.0, is_dialler: false }, self.plan.link_delay);
             }
+            Output::Introduce(info) => {
+                let is_reached =
+                    |to: &usize| self.is_running(*to) && !self.is_cut(node, *to) && !self.is_cut(*to, node);
+                self.node_with(info.key)
+                    .filter(is_reached)
+                    .into_iter()
+                    .for_each(|to| self.introduce(node, to));
+            }
             Output::Peer(key, message) => self.send_to_peer(node, key, &message),
             Output::Job(job) => {
                 let usual = match job.lane() {
@@ -253,15 +261,7 @@ impl World {
         let (key, link) = (self.key_of(peer), (peer, is_bulk, false));
         let Some(process) = &mut self.hosts[node].process else { return false };
         if !process.peers.contains(&key) {
-            let own = self.key_of(node);
-            if let Some(said) = self.hosts[peer].process.as_ref().and_then(|one| one.node.introduction(own)) {
-                let rebuff = self.hosts[node].process.as_mut().map(|one| one.node.rebuff(key, &said));
-                self.feed(node, Input::Stranger(key, Box::new(said)));
-                if let (Some(process), Some(rebuff)) = (&mut self.hosts[peer].process, rebuff) {
-                    process.node.hear_rebuff(own, &rebuff);
-                    self.wake(peer, Duration::ZERO);
-                }
-            }
+            self.introduce(peer, node);
             return false;
         }
         if process.links.get(&link).is_some_and(|last| *last > socket) {
@@ -276,6 +276,19 @@ impl World {
             self.feed(node, Input::PeerDown(key));
         }
         true
+    }
+
+    fn introduce(&mut self, peer: usize, node: usize) {
+        let key = self.key_of(peer);
+        let own = self.key_of(node);
+        if let Some(said) = self.hosts[peer].process.as_ref().and_then(|one| one.node.introduction(own)) {
+            let rebuff = self.hosts[node].process.as_mut().map(|one| one.node.rebuff(key, &said));
+            self.feed(node, Input::Stranger(key, Box::new(said)));
+            if let (Some(process), Some(rebuff)) = (&mut self.hosts[peer].process, rebuff) {
+                process.node.hear_rebuff(own, &rebuff);
+                self.wake(peer, Duration::ZERO);
+            }
+        }
     }
 
     pub(crate) fn node_receives(&mut self, node: usize, from: Party, socket: Socket, bytes: &[u8]) {

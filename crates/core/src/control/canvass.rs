@@ -6,10 +6,11 @@
 //! A decree may have replaced a node's committees while it was off. So its first round is made at once, and it signs no
 //! batch until that is over. Later rounds take one turn in each review, and speed up where peers are silent.
 
+use crate::Output;
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::message::Message;
-use keelway_format::{Era, PublicKey};
+use keelway_format::{Decree, Era, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_roster::placement::{salt, scramble};
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,8 @@ pub(crate) struct Canvass {
     asked_in: u32,
     /// The decrees that peers have named during the first round.
     rumoured: BTreeSet<Era>,
+    /// The nodes that are no peers, and have answered an introduction, each with how many decrees this node then had.
+    pub introduced_to: BTreeSet<(usize, PublicKey)>,
 }
 
 impl Canvass {
@@ -151,7 +154,33 @@ impl Host {
         if rule("core.lost_nodes_are_called") {
             let lost = self.directory.decrees().flat_map(|known| known.decree.lost.iter().copied());
             in_turn(self.peers_among(lost), turn, ENOUGH).for_each(|node| self.tell_eras(node));
+            self.call_retired(turn);
         }
+    }
+
+    /// A retired node takes no link, so it gets the decree with an introduction. It may be gone for ever, so only the
+    /// roster's members and the decree's call it.
+    fn call_retired(&mut self, turn: usize) {
+        let (me, listings) = (self.out.me, &self.control.folded.roster.nodes);
+        let keeps_roster =
+            self.directory.owner(self.directory.network()).everyone().any(|one| one.node == me);
+        let is_heir = |decree: &Decree| {
+            decree.committees.iter().flat_map(|new| &new.members).any(|(one, _)| one.node == me)
+        };
+        let decrees = self.directory.decrees().map(|known| &known.decree);
+        let lost = decrees
+            .filter(|decree| !decree.lost.is_empty() && (keeps_roster || is_heir(decree)))
+            .flat_map(|decree| decree.lost.iter().copied());
+        let is_due = |node: &PublicKey| {
+            listings.contains_key(node)
+                && !self.is_peer(node)
+                && !self.control.canvass.introduced_to.contains(&(self.directory.decrees().count(), *node))
+                && *node != me
+        };
+        let due = Vec::from_iter(BTreeSet::from_iter(lost.filter(is_due)));
+        let calls =
+            in_turn(due, turn, ENOUGH).map(|node| Output::Introduce(Box::new(listings[&node].info.clone())));
+        self.out.outputs.extend(calls);
     }
 
     fn begin_round(&mut self) {

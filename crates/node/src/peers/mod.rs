@@ -16,7 +16,7 @@ mod twin;
 
 pub(crate) use tls::VERSION as PROTOCOL;
 
-pub use connection::serve;
+pub use connection::{call, serve};
 pub use twin::give_way_to_twin;
 
 use crate::driver::Driver;

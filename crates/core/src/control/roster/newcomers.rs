@@ -136,6 +136,9 @@ impl Host {
     }
 
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &Rebuff) {
+        if !self.is_peer(&from) {
+            self.control.canvass.introduced_to.insert((self.directory.decrees().count(), from));
+        }
         rebuff.decrees.iter().for_each(|proof| self.hear_decree(proof));
         self.learn(&rebuff.missed);
         if rebuff.is_retired {

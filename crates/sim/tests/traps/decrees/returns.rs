@@ -28,16 +28,23 @@ impl Stage {
     }
 }
 
+fn retire_the_gone(stage: &mut Stage) -> Verdict {
+    for node in GONE {
+        let (user, roster, key) = (stage.via(D), stage.roster.ns, stage.operator_keys[node].clone());
+        let record = Record::Standing(stage.key_of(node), Standing::Retired);
+        stage.save(user, roster, &key, record.action())?;
+    }
+    Ok(())
+}
+
 /// They reach one informed node, over a slow link, and are written to as they start.
 fn restart_beside_one_informed_node(nodes: usize, are_retired: bool) -> Verdict {
     let mut stage = staged(two_committees(nodes), right())?;
     let backups = stage.backups(&[A])?;
     stage.lose(&GONE)?;
     let informed = stage.replace_the_gone(backups)?;
-    for node in GONE.into_iter().filter(|_| are_retired) {
-        let (user, roster, key) = (stage.via(D), stage.roster.ns, stage.operator_keys[node].clone());
-        let record = Record::Standing(stage.key_of(node), Standing::Retired);
-        stage.save(user, roster, &key, record.action())?;
+    if are_retired {
+        retire_the_gone(&mut stage)?;
     }
     stage.run_for(ms(60_000))?;
     stage.let_the_gone_reach(informed);
@@ -101,6 +108,24 @@ fn a_node_that_has_heard_of_a_decree_waits_for_it_though_it_is_slow_to_come() {
         stage.let_the_gone_reach(informed);
         stage.hosts[informed].withholds = vec!["Decree"];
         GONE.into_iter().for_each(|node| stage.start(node));
+        stage.expect_no_old_era()
+    });
+}
+
+#[test]
+fn a_lost_majority_that_is_retired_and_finds_nobody_is_called() {
+    needs("core.lost_nodes_are_called", OLD_ERA_SAVES, || {
+        let mut stage = staged(two_committees(10), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        stage.replace_the_gone(backups)?;
+        retire_the_gone(&mut stage)?;
+        stage.run_for(ms(60_000))?;
+        for node in GONE {
+            stage.hosts[node].withholds = vec!["HowAreYou"];
+            stage.start(node);
+        }
+        stage.run_for(ms(11_000))?;
         stage.expect_no_old_era()
     });
 }
