@@ -13,7 +13,9 @@ There were three causes.
 
 Now a node that starts asks the roster's members and further peers until 16 have answered, and signs no batch until each one has answered or failed, or 3 s have passed. The wait is at the signature, since a leader that ran on may find its majority in a follower that has just started. Each review then asks one member of the roster's committee and one more peer in turn, and more where peers are silent. Every informed node calls the nodes that are named lost. A refusal carries the decrees that the caller lacks.
 
-Asking every node would be simpler, but a link never closes, so 1,200 nodes would come to hold 720,000. A group that is cut off with one informed node misses it only if each of its nodes first finds 16 others that answer.
+[Large networks](start-gives-up-before-informed-node.md), [new addresses](start-signs-before-join-answers.md) and [retirement](retired-lost-nodes-are-never-called.md) each needed more.
+
+Always asking every node would be simpler, but a link never closes, so 1,200 nodes would come to hold 720,000. A group that is cut off with one informed node misses it only if each of its nodes first finds 16 others that answer.
 
 The tests are `decrees::returns::`, and `every_node_that_reaches_the_rosters_committee_hears_of_a_new_entry_within_a_review`. Random restores now restart lost nodes behind a partial cut, and the model has the rules `StartsAsk` and `RefusalsCarryDecrees`.
 

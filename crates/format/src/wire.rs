@@ -81,8 +81,7 @@ pub enum Query {
     /// they are all held against a retention's age at the time of the first. Otherwise a log whose entries age out
     /// steadily could not be read from its floor, which would have aged out whenever it was asked for.
     ReadOn { from: Seq, limit: u32, read: u64 },
-    /// As `Read`, for entries that a follow of this connection has been told of and lacks. While that follow stands
-    /// granted to the same key, its grant is the judgement, and the page's head need only cover the page.
+    /// As `Read`, for entries that a follow has been told of and lacks. The page's head need only cover the page.
     Fill { from: Seq, limit: u32 },
 }
 

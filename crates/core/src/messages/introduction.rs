@@ -41,3 +41,32 @@ impl Introduction {
     /// The longest encoding. Anybody can send one.
     pub const MAX_BYTES: usize = 128 << 10;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{decode, encode};
+    use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+
+    /// Returns how many of the inputs decoded. They are mostly zeros, so that lengths and tags are often valid.
+    fn decode_noise<T: BorshSerialize + BorshDeserialize>() -> usize {
+        let mut random = ChaCha8Rng::from_seed([0; 32]);
+        let decodes = |_: &usize| {
+            let mut bytes = vec![0; 2048];
+            for _ in 0..random.random_range(1..12) {
+                bytes[random.random_range(0..300)] = random.random::<u8>() >> random.random_range(0..8);
+            }
+            let mut rest = &bytes[..];
+            let Ok(value) = T::deserialize(&mut rest) else { return false };
+            let used = &bytes[..bytes.len() - rest.len()];
+            assert!(encode(&value) == used && decode::<T>(&used[..used.len() - 1]).is_err());
+            true
+        };
+        (0..50_000).filter(decodes).count()
+    }
+
+    #[test]
+    fn noise_is_refused_or_encodes_to_itself() {
+        assert!(decode_noise::<Introduction>() > 1000 && decode_noise::<Rebuff>() > 1000);
+    }
+}

@@ -117,6 +117,7 @@ fn keeps_data_from_a_full_member(upset: impl Fn(&mut Stage)) -> Verdict {
 
 #[test]
 fn nor_does_a_new_leader() {
+    holds(|| keeps_data_from_a_full_member(|stage| stage.restart(A)));
     for rule in ["core.new_leaders_wait_for_room", "core.full_voters_warn"] {
         // A node that starts asks its peers how they are, which a leader that is only elected does not.
         needs_beside("core.starts_ask_for_decrees", rule, NO_DATA, || {
