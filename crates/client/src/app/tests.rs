@@ -314,7 +314,10 @@ fn vectors() {
         let logs = Vec::from_iter(spaces.iter().map(|space| Vec::from_iter(space.entries.iter().map(entry))));
         json!({"logs": logs, "cases": cases})
     };
-    let text = serde_json::to_string_pretty(&Vec::from_iter((7..12).map(life))).unwrap();
+    let mut lives = serde_json::Value::from_iter((7..12).map(life));
+    // The order of keys otherwise depends on which crates are built beside this one.
+    lives.sort_all_objects();
+    let text = serde_json::to_string_pretty(&lives).unwrap();
     expect_test::expect_file!["../../../../vectors/apps.json"].assert_eq(&(text + "\n"));
 }
 
