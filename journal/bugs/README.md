@@ -24,7 +24,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A payload that was deleted under 0.4.0 stays on the disks](old-deletion-is-never-erased.md) | `old-deletion-is-never-erased` |
 | [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation` |
-| [A member that was paused during a move erases the last copy as it wakes](paused-member-erases-last-copy.md) | `paused-member-erases-last-copy` |
 | [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
 | [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
 | [After an upgrade, clients of 0.5.0 time out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
@@ -34,12 +33,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A repeated `ns trim --id` drops the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
 | [A leader that has restarted gives a key another amount](restart-renews-rates.md) |  |
+| [About one random restore in 2,000 stalls or misleads](restores-that-still-fail.md) |  |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
 | [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
 | [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
 | [A caller with no key can make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
-| [Undoing `--new-disk` lets a folder that has lost flushes take a vouch](undone-new-disk-hides-lost-flushes.md) | `undone-new-disk-hides-lost-flushes` |
 | [A deleted payload stays on disk if a failover under 0.4.0 left a second copy](upgrade-keeps-deleted-payload.md) | `upgrade-keeps-deleted-payload` |
 
 ## Open after a failed attempt
@@ -365,6 +364,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An export that spanned a recovery accused an honest committee of certifying two policies](paused-export-accuses-committee.md) | `paused-export-accuses-committee` |
 | [A TypeScript follow timed out 30 s after its program had paused](paused-follow-times-out.md) | `paused-follow-times-out` |
 | [One paused host let a bid land after the close](paused-leader-late-bid.md) | `paused-leader-late-bid` |
+| [A member that was paused during a move erases the last copy as it wakes](paused-member-erases-last-copy.md) | `paused-member-erases-last-copy` |
 | [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
 | [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
@@ -436,7 +436,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-parent-forks-living-child` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-parent-forks-living-child` |
 | [A restored database forgets a lot whose listing was trimmed](restored-table-forgets-unlisted-lot.md) | `restored-table-forgets-unlisted-lot` |
-| [Random restores that still fail](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`ns resume --app` opened a lot that lacked the app's bans](resumed-lot-lacks-the-apps-ban.md) | `resumed-lot-lacks-the-apps-ban` |
@@ -565,6 +564,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node that knew an undone move made `ok-to-stop` say yes for a needed member](undone-move-fools-ok-to-stop.md) | `undone-move-fools-ok-to-stop` |
 | [Copies that held an undone move passed over the member that had kept its disk](undone-move-outvotes-survivor.md) |  |
 | [A newcomer that knew an undone move handed namespaces to a lost child](undone-move-seats-a-newcomer.md) |  |
+| [Undoing `--new-disk` lets a folder that has lost flushes take a vouch](undone-new-disk-hides-lost-flushes.md) | `undone-new-disk-hides-lost-flushes` |
 | [Undoing `--new-disk` leaves a node that takes its own data for a copy](undone-new-disk-is-a-copy.md) | `undone-new-disk-is-a-copy` |
 | [A repeated `ns create` put back a limit that had been lifted](unfinished-create-restores-lifted-retention.md) | `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention` |
 | [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
