@@ -16,6 +16,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A former steward can make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A link that has always been full is taken for distance](full-link-moves-the-lead-once.md) |  |
 | [After a trim, a full member's backup leaves out that whole namespace](full-members-backup-drops-namespace.md) | `full-members-backup-drops-namespace` |
+| [A gateway refunds a session more than it has charged](gateway-refunds-too-much.md) |  |
 | [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
@@ -33,7 +34,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A repeated `ns trim --id` drops the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
 | [A leader that has restarted gives a key another amount](restart-renews-rates.md) |  |
-| [About one random restore in 2,000 stalls or misleads](restores-that-still-fail.md) |  |
+| [About one random restore in 2,200 stalls, misleads or loses an entry](restores-that-still-fail.md) |  |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
 | [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
 | [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |

@@ -15,7 +15,17 @@ fn seeds() -> Range<u64> {
 #[test]
 #[ignore = "open: restores-that-still-fail"]
 fn restores_that_have_failed_pass() {
-    for seed in [420_004_413, 420_005_026, 420_008_035, 420_014_614, 420_026_300, 420_037_116] {
+    for seed in [
+        420_055_620,
+        420_076_287,
+        420_041_448,
+        420_004_413,
+        420_005_026,
+        420_008_035,
+        420_014_614,
+        420_026_300,
+        420_037_116,
+    ] {
         run_restores(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
 }
