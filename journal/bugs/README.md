@@ -16,7 +16,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A former steward can make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A link that has always been full is taken for distance](full-link-moves-the-lead-once.md) |  |
 | [After a trim, a full member's backup leaves out that whole namespace](full-members-backup-drops-namespace.md) | `full-members-backup-drops-namespace` |
-| [A gateway refunds a session more than it has charged](gateway-refunds-too-much.md) |  |
 | [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
@@ -228,6 +227,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node cuts finished flushes as torn, against its own note, and a truthful vouch then loses them](garbled-flushes-pass-for-torn.md) | `garbled-flushes-pass-for-torn` |
 | [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
+| [A gateway refunded a session more than it had charged](gateway-refunds-too-much.md) |  |
 | [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
 | [A group passes over the trimmed entries of a later lot without a word](group-skips-trimmed-new-lot.md) | `group-skips-trimmed-new-lot` |
 | [`--arrive` took a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |

@@ -1,8 +1,8 @@
-# A gateway refunds a session more than it has charged
+# A gateway refunded a session more than it had charged
 
 Scripts: none
-State: open
+State: fixed
 
-The simulator found it, in storms 420067197 and 420074971 on `4db40129`. A session's count of bytes goes below zero in `Sessions::refund`, which panics where overflow is checked. It came with the charging of abandoned requests, and has not been seen on real processes.
+The simulator found it in 2 of 100,000 storms, and CI then met it in its own sample. A session's count of bytes went below zero in `Sessions::refund`. It came with the charging of abandoned requests, and was never released.
 
-From reading, an abandoned request outlives its session, and is then refunded to a new session of the same number. In a release build the count would wrap, and that session would be answered `busy`. A cure would refund a session only for requests that it made. None has been tried.
+An abandoned request outlives its session, and was refunded to a later session of the same number. A session is now refunded only for requests that it made itself, which costs 16 bytes a session. The test is `a_gateway_refunds_only_what_it_has_charged`.

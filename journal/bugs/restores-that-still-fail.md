@@ -19,6 +19,6 @@ The simulator found these, with `--restores` on `4db40129`. Of the seeds from 42
 | `apply` was refused, since the committee had a leader | 26300, 30447, 44556, 71889, 79695 |
 | A namespace stayed frozen or unserved, or a node could not be added | 28409, 38464, 39773, 75306 |
 
-The check on undoing is new. A cursor with no lineage can still be told to keep nothing, which may be its cause.
+In storm 420095735 a client also calls an honest certificate false. The check on undoing is new. A cursor with no lineage can still be told to keep nothing, which may be its cause.
 
 The ignored test is `restores_that_have_failed_pass`. A change to the nodes can change a seed's story, so trace them on that commit.

@@ -28,9 +28,14 @@ fn no_fill_goes_below_a_floor_that_was_told() {
 }
 
 #[test]
-#[ignore = "open: gateway-refunds-too-much"]
 fn a_gateway_refunds_only_what_it_has_charged() {
     for seed in [420_067_197, 420_074_971] {
         run(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
+}
+
+#[test]
+#[ignore = "open: restores-that-still-fail"]
+fn no_client_calls_an_honest_certificate_false() {
+    run(420_095_735, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
