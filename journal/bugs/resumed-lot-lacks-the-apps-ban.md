@@ -1,6 +1,6 @@
 # `ns resume --app` opened a lot that lacked the app's bans
 
-Scripts: `resumed-lot-lacks-the-apps-ban`
+Scripts: none
 State: fixed
 
 A model that tested apps found it. The command sent only the `Resume`.

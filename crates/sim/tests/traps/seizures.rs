@@ -16,11 +16,11 @@ fn stage(nodes: usize) -> Result<Stage, Failure> {
     repair::stage(plan)
 }
 
-pub fn move_to(stage: &Stage, committee: Prefix, generation: u64, nodes: &[usize]) -> Move {
+fn move_to(stage: &Stage, committee: Prefix, generation: u64, nodes: &[usize]) -> Move {
     Move::new(stage.network(), committee, generation, nodes.iter().map(|node| stage.key_of(*node)))
 }
 
-pub fn order(
+fn order(
     stage: &mut Stage,
     committee: Prefix,
     nodes: &[usize],
