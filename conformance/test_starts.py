@@ -225,7 +225,7 @@ def age_out(network: Network, ns: str) -> None:
 def test_places_of_another_app_are_left_alone(network: Network, connect: Connect, in_group: bool) -> None:
     [lot], client = create_lots(network, 1), connect()
     house, shop, order = (client.create(name) for name in ("house", "shop", "order"))
-    places = [f"{house}:2:ahead", f"{lot}:0", f"{shop}:1:ahead", f"{order}:0"]
+    places = [f"{house}:2:listed", f"{lot}:0", f"{shop}:1:listed", f"{order}:0"]
     # A worker of 0.5.0 copied all that it was given.
     client.write(
         client.create(f"group/app/{house}/g"), json.dumps({"op": "seek", "places": places[3:]}).encode()
@@ -237,6 +237,37 @@ def test_places_of_another_app_are_left_alone(network: Network, connect: Connect
         else:
             client.call("read_app", house, resume="\n".join(places))
         assert batches(client)["entries"] == [f"{lot}:1"]
+
+
+@pytest.mark.parametrize("has_gaps", [False, True])
+def test_another_apps_places_do_not_make_a_first_run_owe_more(
+    network: Network, connect: Connect, has_gaps: bool
+) -> None:
+    [lot], client = create_lots(network, 1), connect()
+    network.cli("ns", "create", "order", "--app", "shop")
+    house, shop, kept = client.create("house"), client.create("shop"), trim(network, lot)
+    if has_gaps:
+        network.cli("ns", "trim", house, "--below", "2")
+    client.call("read_app", shop)
+    client.call("read_app", house, resume="\n".join(batches(client)["cursors"]))
+    taken = batches(client)
+    assert (taken["entries"], taken["failed"]) == ([f"{lot}:{kept}"], [])
+
+
+def test_a_start_past_a_lots_end_is_not_taken_for_another_apps_mark(
+    network: Network, connect: Connect
+) -> None:
+    [busy, quiet], client = create_lots(network, "busy", "quiet"), connect()
+    house = client.create("house")
+    client.call("read_app", house)
+    places = [*batches(client)["cursors"], f"{quiet}:2:ahead"]
+    network.cli("ns", "trim", house, "--below", "4")
+    owed = [bid(client, busy)]
+    for reached in [], [], [f"{quiet}:3"]:
+        client.call("read_app", house, resume="\n".join(places))
+        taken = batches(client)
+        assert (taken["entries"], taken["failed"]) == (sorted(owed + reached), [])
+        bid(client, quiet)
 
 
 def test_the_group_knows_the_lots_and_the_mark_that_a_table_lacks(network: Network, connect: Connect) -> None:

@@ -30,7 +30,7 @@ def relay(port, target, on_read):
             size, at = (chunk[1] & 127, 2) if chunk[1] & 127 < 126 else (int.from_bytes(chunk[2:4], "big"), 4)
             body = bytes(byte ^ chunk[at + i % 4] for i, byte in enumerate(chunk[at + 4 : at + 4 + size]))
             query = body[42 + 105 * body[41] :] if body[0] == 1 and len(body) > 42 else b""
-            if query[:1] == b"\0" and query[9:13] != bytes(4):
+            if query[:1] in (b"\0", b"\6", b"\7") and query[9:13] != bytes(4):
                 return True
             chunk = chunk[at + 4 + size :]
 

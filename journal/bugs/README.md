@@ -2,219 +2,329 @@
 
 Each file says who found a bug, how it showed, its cause, the fix, the test and the cost. The scripts are in [`bugs/`](../../bugs/README.md). A file whose bug is fixed also names any limit that is left.
 
-## Open for lack of time
+## Open
 
 | Bug | Scripts |
 |---|---|
-| [A first `--extend` ignores the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
-| [A plan that was never applied has a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
-| [A recovery drops a killed survivor's last batches, and archives none of them](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
-| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
-| [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
-| [`--arrive` serves any copy from before 0.5.0](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
-| [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
-| [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
-| [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) |  |
+| [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
+| [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
+| [A crash loses up to five seconds of certified heads](crash-loses-certified-heads.md) | `crash-loses-certified-heads` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [After root runs `node depart`, the node's own user cannot start the copy](departure-by-root-bars-arrival.md) | `departure-by-root-bars-arrival` |
+| [A fifth issuer's grant is saved, and records nothing](fifth-grant-records-nothing.md) |  |
+| [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
+| [A former steward can make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
+| [A link that has always been full is taken for distance](full-link-moves-the-lead-once.md) |  |
+| [After a trim, a full member's backup leaves out that whole namespace](full-members-backup-drops-namespace.md) | `full-members-backup-drops-namespace` |
+| [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
+| [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
+| [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
+| [Members whose folders were moved wait for ever for a dead node that holds no seat](moved-folders-wait-for-dead-node.md) | `moved-folders-wait-for-dead-node` |
+| [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
+| [A payload that was deleted under 0.4.0 stays on the disks](old-deletion-is-never-erased.md) | `old-deletion-is-never-erased` |
+| [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
+| [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation` |
+| [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
+| [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
+| [After an upgrade, clients of 0.5.0 time out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
+| [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
+| [A relay can read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
+| [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
+| [A repeated `ns trim --id` drops the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
+| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
+| [A leader that has restarted gives a key another amount](restart-renews-rates.md) |  |
+| [About one random restore in 2,200 stalls, misleads or loses an entry](restores-that-still-fail.md) |  |
+| [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
+| [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
+| [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
+| [A caller with no key can make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
+| [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
+| [A deleted payload stays on disk if a failover under 0.4.0 left a second copy](upgrade-keeps-deleted-payload.md) | `upgrade-keeps-deleted-payload` |
 
 ## Open after a failed attempt
 
 | Bug | Scripts |
 |---|---|
+| [A group whose workers have another key never trims its log](admin-workers-never-trim-group.md) | `admin-workers-never-trim-group` |
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
+| [A group is not told of a lot that a recovery lost and the app made again](lot-made-again-rewinds-group.md) | `lot-made-again-rewinds-group` |
+| [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
+| [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
+| [An app's guest can write to a listed catalog that only sellers have filled](sellers-catalog-takes-app-invitation.md) |  |
+
+## Fixed in part
+
+| Bug | Scripts |
+|---|---|
+| [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
+| [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 
 ## Fixed
 
 | Bug | Scripts |
 |---|---|
-| [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
-| [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
-| [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
-| [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
-| [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
-| [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
-| [A repeated `recover apply` says to plan again over its own half-loaded seed](repeated-apply-says-plan-again.md) | `repeated-apply-says-plan-again` |
-| [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
-| [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
-| [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
-| [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
-| [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
-| [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
-| [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
-| [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
-| [Two decrees could share an era](two-decrees-share-an-era.md) |  |
-| [A committee without a majority throttles the readers of others](dead-committee-throttles-readers.md) | `dead-committee-throttles-readers` |
-| [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
-| [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
-| [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
+| [A plan that was never applied had a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
-| [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
-| [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |
-| [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
-| [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
-| [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
-| [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
-| [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
-| [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
-| [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
-| [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
-| [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
+| [`Accept` and the WebSocket request were read more loosely than their standards say](accept-and-upgrade-unchecked.md) | `accept-and-upgrade-unchecked` |
+| [An admin's ban of a fallen admin missed later lots](admins-ban-of-fallen-admin-misses-later-lots.md) | `admins-ban-of-fallen-admin-misses-later-lots` |
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
+| [An admin's listing did more than that admin could](app-ban-makes-admin-of-vault.md) | `app-ban-makes-admin-of-vault`, `revoked-admin-draws-bans-into-vault` |
+| [An SDK's ban was silent about trimmed listings](app-ban-misses-trimmed-listing.md) | `app-ban-misses-trimmed-listing` |
+| [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
+| [An app's reader is not told what a recovery did to the catalog](app-cursor-misses-lost-namespace.md) | `app-cursor-misses-lost-namespace`, `app-cursor-skips-trim-after-recovery` |
+| [A follow of an app from `next` misses entries that are saved after the call](app-follow-from-next-starts-late.md) | `app-follow-from-next-starts-late` |
+| [An `app grant` revoked a key that had been granted anew](app-grant-revokes-regranted-key.md) | `app-grant-revokes-regranted-key` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
-| [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
-| [One reader's wait let others read what had aged out](respite-serves-aged-entries.md) | `respite-serves-aged-entries` |
-| [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
-| [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
-| [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
-| [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
-| [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
+| [A proxy's caller could keep an app's ban out of a lot for ever](app-rights-went-by-write-ids.md) | `proxy-writer-blocks-app-ban` |
+| [A recovery erases sound writes that a damaged survivor's backup and archive leave out](apply-erases-what-backup-skipped.md) | `apply-erases-what-backup-skipped` |
+| [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
+| [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
+| [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
+| [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
+| [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
+| [After a recovery, the example's auctioneer sold to a lost bid, or failed at its start](auctioneer-sells-to-lost-bid.md) | `auctioneer-sells-to-lost-bid`, `resumed-prices-stop-auctioneer` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
+| [A worker's own backlog makes it miss its lease, or exit](backlog-buries-workers-lease.md) | `backlog-buries-workers-lease` |
+| [A backlog stops a group for good if its webhook limits bodies to 1 MiB](backlog-is-too-large-for-webhook.md) | `backlog-is-too-large-for-webhook` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
+| [A backup opened a stopped folder as a node does](backup-migrates-old-folder.md) | `backup-migrates-old-folder`, `read-only-disk-gives-no-backup`, `backup-keeps-node-from-starting` |
+| [Commands took every path for a plain file](backup-replaces-its-link.md) | `backup-replaces-its-link`, `backup-to-pipe-hangs`, `piped-backup-is-called-unsound`, `stopped-backups-leave-hidden-copies` |
+| [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
+| [An app's bans missed the lots of other creators](blind-creator-opens-lot-to-banned-key.md) | `blind-creator-opens-lot-to-banned-key` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
+| [A block stopped an app's ban in every lot](block-stops-app-ban-in-every-lot.md) | `block-stops-app-ban-in-every-lot` |
 | [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A busy container took a lock whose holder was alive](busy-container-takes-live-lock.md) | `busy-container-takes-live-lock` |
+| [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
 | [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader` |
+| [After one cancelled wait, a Python watch's loop ended as if the lot had closed](cancelled-watch-ends-while-open.md) | `cancelled-watch-ends-while-open` |
+| [An inviter of the catalog banned the app's admin](catalog-inviter-bans-apps-admin.md) | `catalog-inviter-bans-apps-admin` |
+| [A catalog's writer drew the owner's private namespace into the app](catalog-writer-captures-private-namespace.md) | `catalog-writer-captures-private-namespace`, `catalog-writer-gains-vault` |
+| [A catalog's row in `keelway_places` makes every later trim fail](catalogs-row-fails-every-later-trim.md) | `catalogs-row-fails-every-later-trim` |
+| [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [A gateway that passed on entries kept a TypeScript client whose write it swallowed](chatty-gateway-keeps-typescript.md) | `chatty-gateway-keeps-typescript` |
 | [A living child was copied onto the entries of another history](child-copied-onto-lost-entries.md) |  |
 | [The cleaner filled the disk, or did not empty it](cleaner-fills-disk.md) | `cleaner-fills-disk`, `reserve-eaten-by-garbage`, `trims-starve-cleaner` |
+| [A new program that used the Rust client did not compile](client-crate-does-not-compile.md) |  |
+| [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
+| [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
+| [The console said untrue things in a stall, under a retention and after a change](console-misleads-in-a-stall.md) |  |
 | [The console called every committee healthy while one was dead](console-misses-dead-committee.md) | `console-misses-dead-committee`, `console-loses-dead-committee` |
 | [A container's own uptime made a right clock look as if it had jumped](container-uptime-looks-like-a-jump.md) | `container-uptime-looks-like-a-jump` |
 | [Containers that shared a folder erased each other's cursors](containers-undo-saves.md) |  |
 | [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
+| [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
+| [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
+| [A spare that crashed while it was copying stopped all later repairs](crashed-spare-never-repairs.md) | `crashed-spare-never-repairs` |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
 | [`fate` called the ID of an unfinished `ns create` saved](creation-id-says-saved.md) | `creation-id-says-saved`, `app-creation-id-says-saved`, `fate-misreads-named-id` |
+| [Ctrl-C in Python's `read_app` or `join` loses a batch](ctrl-c-drops-a-batch.md) | `ctrl-c-drops-a-batch` |
+| [Ctrl-C on `pipe --exec` kills the command in the middle of its batch](ctrl-c-kills-the-command.md) | `ctrl-c-kills-the-command` |
 | [A test of Ctrl-C waited for ever in a background job](ctrl-c-test-hangs.md) |  |
 | [A reader's cursor outlasted the entries that it had passed](cursor-outlasts-output.md) | `cursor-outlasts-output` |
+| [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
+| [`--arrive` passes a copy whose archive is cut, and the move then deletes the last copy](cut-archive-arrives.md) | `cut-archive-arrives` |
+| [A lot whose name ended in half an emoji was missed by bans](cut-emoji-hides-lot-from-bans.md) | `cut-emoji-hides-lot-from-bans` |
+| [An HTTP answer that was cut short paired its `next` with the `era` of entries that it did not send](cut-page-names-wrong-era.md) | `cut-page-names-wrong-era` |
 | [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
+| [A following `pipe` exits if PostgreSQL comes back before the nodes](database-back-first-ends-follower.md) | `database-back-first-ends-follower` |
+| [One restart of PostgreSQL ends every following worker](database-restart-ends-all-workers.md) | `database-restart-ends-all-workers` |
+| [A database that is restored under a running `pipe` lacks entries for good](database-rollback-leaves-gap.md) | `database-rollback-leaves-gap` |
+| [A committee without a majority throttles the readers of others](dead-committee-throttles-readers.md) | `dead-committee-throttles-readers` |
 | [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
+| [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
+| [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |
+| [After a recovery, a deleted lot was frozen for ever, and every read of its app failed](deleted-lot-stays-frozen.md) | `deleted-lot-stays-frozen` |
 | [`keelway dev` could not reopen a network with a retired node](dev-after-retire.md) | `dev-after-retire` |
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
 | [`node doctor` blamed a right clock in a tie](doctor-blames-right-clock.md) | `doctor-blames-right-clock`, `doctor-blames-both-right-clocks` |
+| [`node doctor` passes a node whose peer address leads to another port or node](doctor-passes-wrong-peer-address.md) | `doctor-passes-wrong-peer-address` |
+| [A group's lag stays above 0 for a lot that aged out before the group began](drained-group-lags-for-ever.md) | `drained-group-lags-for-ever` |
 | [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
+| [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
+| [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
+| [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
 | [A term was led twice when the restored members held nothing of the committee](empty-copies-make-no-leap.md) |  |
+| [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
 | [One member's backup revived a move that a restore had undone](empty-votes-revive-a-lost-move.md) |  |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
+| [TypeScript stored a write that names a number only after its node had named the era](era-question-delays-outbox.md) | `era-question-delays-outbox` |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
+| [`export` always failed on a busy namespace whose entries age out](export-never-catches-ageing-floor.md) | `export-never-catches-ageing-floor` |
 | [An export with its first bids cut out verified](export-without-its-first-bids-verifies.md) | `export-without-its-first-bids-verifies` |
+| [A trim past a group's failed first batch is not reported](failed-first-batch-is-lost-silently.md) | `failed-first-batch-is-lost-silently` |
+| [A follower that has left makes another worker exit 0 with a backlog](failed-follower-ends-other-worker.md) | `failed-follower-ends-other-worker` |
 | [A mark that could not be renewed hid a restore](failed-mark-hides-a-restore.md) |  |
 | [One failed sign-up ended the example auction](failed-sign-up-ends-auction.md) |  |
 | [A backup of 0.3.0 passed for the original after a first start that failed](failed-start-hides-old-backup.md) | `failed-start-hides-old-backup` |
+| [A change of node fails every page that was queued on a slow link](failover-fails-queued-pages.md) | `failover-fails-queued-pages` |
+| [An app's fall missed the grants of a key that was banned before](fall-misses-grants-of-banned-thief.md) | `fall-misses-grants-of-banned-thief` |
+| [A banned owner's app grants stood in other keys' lots](fallen-app-grants-stay-in-others-lots.md) | `fallen-app-grants-stay-in-others-lots` |
+| [A guest stayed free of its limits after the grant that lifted them had fallen](fallen-grant-still-lifts-guest-limits.md) | `fallen-grant-still-lifts-guest-limits` |
 | [The roster's list of operators disagreed with its policy](fallen-operator-stays.md) | `fallen-operator-stays`, `former-steward-retires-all-founders`, `fallen-founders-lose-seats`, `operator-bars-fallen-founder`, `trimmed-roster-freezes-fold` |
 | [An interrupted `fallocate` was taken for a failed disk](fallocate-interrupted.md) | `fallocate-interrupted` |
 | [Members that could elect nobody made a patient leader step down](false-rivals-end-patience.md) |  |
 | [Rows that were wrong under sound checksums caused overflows and loops](false-rows-panic.md) |  |
-| [Disks that turned up after a recovery revived the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
-| [A spare that crashed while it was copying stopped all later repairs](crashed-spare-never-repairs.md) | `crashed-spare-never-repairs` |
-| [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
-| [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
 | [A distant member never caught up with namespaces under a retention](far-member-never-catches-up.md) | `far-member-never-catches-up` |
 | [A very distant member trailed a hot namespace that has a retention](far-member-trails-trimmed-ids.md) | `far-member-trails-trimmed-ids` |
 | [Two distant members never elected a leader](far-members-never-elect.md) | `far-members-never-elect` |
 | [A time that had once been too fast let TypeScript revive a bid after a sleep](fast-time-hides-sleep.md) | `typescript-name-hides-sleep` |
 | [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
 | [`fate` denied a saved proposal to a key that had not signed it](fate-denies-others-proposal.md) | `fate-denies-second-signer` |
+| [`fate --signer` said "never" of a write that a frozen log may have lost](fate-expires-write-of-frozen-log.md) |  |
 | [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
 | [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write`, `fate-says-not-so-far-during-trim` |
+| [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) | `fills-outlast-rights` |
+| [A lot's first bidder could shut out the app's guests](first-bid-shuts-out-apps-guests.md) | `first-bid-shuts-out-apps-guests` |
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
+| [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
+| [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
+| [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
 | [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
 | [An open follow outlasted its token after the members were paused](follow-outlasts-token-after-pause.md) |  |
 | [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
+| [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
 | [Two founders could have names that differ only in case](founders-differ-in-case.md) | `founders-differ-in-case` |
+| [Every client called a frozen lot closed, and it later took bids](frozen-auction-is-proved-closed.md) | `frozen-auction-is-proved-closed` |
 | [A container that was frozen in the middle of a save erased another's cursor](frozen-container-undoes-save.md) | `frozen-container-undoes-save` |
+| [One frozen lot ended a whole `app grant`](frozen-lot-ends-app-grant.md) | `frozen-lot-ends-app-grant` |
+| [A guest's watch failed if its private lot was frozen at the closing time](frozen-lot-ends-the-watch.md) | `frozen-lot-ends-the-watch` |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
+| [A member whose disk filled under load kept deleted payloads](full-member-keeps-deleted-payloads.md) | `full-member-keeps-deleted-payloads` |
 | [A full member kept changes of policy that a restore had lost](full-member-keeps-lost-policy.md) |  |
 | [A member that was too full to follow kept a moved namespace for ever](full-member-keeps-moved-data.md) | `full-member-keeps-moved-data`, `small-disk-is-refilled-for-ever` |
+| [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A full member that had missed no data never caught up](full-member-stays-behind.md) |  |
 | [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |
+| [A node at its limit of connections failed `/livez`, and told TLS callers nothing](full-node-fails-probes.md) | `full-node-fails-probes` |
+| [A full ticket kept an app's ban out of its catalog](full-quota-stops-app-ban.md) | `full-quota-stops-app-ban` |
 | [Full disks kept operators from adding a node](full-roster-bars-new-disk.md) | `full-roster-bars-new-disk`, `full-disks-bar-the-cure` |
+| [A node cuts finished flushes as torn, against its own note, and a truthful vouch then loses them](garbled-flushes-pass-for-torn.md) | `garbled-flushes-pass-for-torn` |
+| [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
+| [A gateway refunded a session more than it had charged](gateway-refunds-too-much.md) |  |
+| [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
+| [A group passes over the trimmed entries of a later lot without a word](group-skips-trimmed-new-lot.md) | `group-skips-trimmed-new-lot` |
+| [`--arrive` took a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |
+| [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
 | [A member that half served was never left](half-serving-member-stays.md) |  |
 | [A reader that was revoked just after a handover missed the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
+| [An HTTP reader that waited for a later entry got `broken_promise` when it passed `era`](http-era-breaks-waiting.md) | `http-era-breaks-waiting` |
+| [Floods over HTTP escape the shares that hold on a socket](http-forger-is-not-slowed.md) | `http-forger-is-not-slowed`, `streams-after-recovery-shut-out-readers` |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
+| [One `--seek` makes Rust's and TypeScript's workers hold the same shares](huge-seek-splits-group.md) | `huge-seek-splits-group` |
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
+| [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
+| [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
+| [`operator remove NAME` removes another operator for ever if a local key has that name](key-name-removes-wrong-operator.md) | `key-name-removes-wrong-operator` |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [A member that was killed as it forgot a namespace kept a lost history's floor](kill-keeps-lost-floor.md) |  |
 | [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
+| [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
+| [The lag is 0 for a group that a recovery has stopped](lag-hides-lost-place.md) | `lag-hides-lost-place` |
 | [A lagging member shunned every leader of a log whose time had run ahead](lagging-member-shuns-fast-log.md) |  |
+| [One large grant made `--max-size` drop every bid](large-grant-drops-all-bids.md) | `large-grant-drops-all-bids` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
 | [TypeScript left a healthy node just after a large write had crossed a slow link](large-write-leaves-its-node.md) |  |
+| [An app's cursor file with no last line end gives a whole lot again](last-place-needs-its-line-end.md) | `last-place-needs-its-line-end` |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
+| [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
+| [A worker without `--follow` ends though lots from before its start are unread](late-worker-misses-new-lots.md) | `late-worker-misses-new-lots` |
 | [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
-| [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
-| [`--arrive` took a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |
+| [A former member still erases the last copy at its start, if it has left the parent committee too](leaving-parent-erases-last-copy.md) | `leaving-parent-erases-last-copy` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
 | [Nodes that never ran split the network's committees](listed-nodes-split-committees-for-ever.md) | `listed-nodes-split-committees-for-ever` |
 | [Keyless look-ups broke links between nodes](locate-breaks-links.md) | `locate-breaks-links` |
+| [Workers use up PostgreSQL's connections while a table is locked](locked-table-uses-up-connections.md) | `locked-table-uses-up-connections` |
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
+| [After a short outage a worker sleeps for a third of its lease](long-lease-sleeps-after-outage.md) | `long-lease-sleeps-after-outage` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
+| [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `staggered-backups-never-restore`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard` |
 | [A lost birth passed for that of a new child of the same name](lost-birth-passes-for-its-namesake.md) |  |
 | [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `gateway-keeps-lost-child` |
+| [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
 | [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-backup-brings-lost-child` |
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
+| [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
+| [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
+| [A lot that is down when a group begins hides a later trim](lot-down-at-start-hides-later-trim.md) | `lot-down-at-start-hides-later-trim` |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
+| [Thousands of lost committees did not fit in one decree](many-lost-committees-bar-recovery.md) | `many-lost-committees-bar-recovery` |
 | [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
 | [Many retentions made every retention late](many-retentions-run-late.md) | `many-retentions-run-late` |
 | [A member on a thin link never caught up, if its committees had different leaders](many-sources-restart-copies.md) | `many-sources-restart-copies` |
+| [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
+| [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
+| [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
+| [`--new-disk` refuses a founder whose journal is gone, and says that it never ran](missing-journal-bars-new-disk.md) | `missing-journal-bars-new-disk` |
 | [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
 | [`ns move` failed when a restarted node took the lead](move-fails-on-stale-admin-token.md) | `move-fails-on-stale-admin-token` |
 | [A move after a restore handed a namespace to a child that nobody held](move-hands-namespace-to-lost-child.md) |  |
 | [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
+| [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
 | [Named writes ended `unknown` before they were in TypeScript's outbox](named-writes-miss-outbox.md) | `named-writes-miss-outbox` |
+| [An app's guest could write to a catalog that the app listed](nested-catalog-takes-app-invitation.md) | `nested-catalog-takes-app-invitation` |
 | [A member at a new address never caught up](new-address-deadlocks-committee.md) | `new-address-deadlocks-committee` |
 | [A gateway that started first never learned the others' new addresses](new-addresses-strand-gateway.md) | `new-addresses-strand-gateway` |
+| [A running client never learned of a new certificate authority, and its follow said nothing](new-authority-strands-follow.md) | `new-authority-strands-follow` |
 | [A full node that got a larger disk did not get its seats back](new-disk-loses-seats-to-one-site.md) | `new-disk-loses-seats-to-one-site` |
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
+| [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
 | [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
+| [Each new leader gave every key its whole amount again](new-leader-renews-rates.md) |  |
+| [Loosening a rate locked a key out for hours](new-rate-locks-out-rested-key.md) | `new-rate-locks-out-rested-key` |
 | [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
 | [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
+| [A disk with no inodes left stopped the node, and `doctor` called it fine](no-inodes-looks-roomy.md) | `no-inodes-looks-roomy` |
 | [`node init` saved settings that it refused, and other commands did not read them](node-commands-and-their-settings.md) |  |
+| [Nodes went on by a lost roster that was recovered empty](nodes-keep-the-lost-roster.md) | `nodes-keep-the-lost-roster` |
+| [Nodes reuse numbers after a rollback that their restart notes prove](note-proves-rollback-in-vain.md) | `note-proves-rollback-in-vain` |
 | [`ns set --max-size` put back an age that had just been lifted](ns-set-restores-lifted-retention.md) | `ns-set-restores-lifted-retention`, `three-sets-restore-retention` |
 | [Three commands reported a sent change as never sent, or not at all](null-id-lands.md) | `null-id-lands`, `submit-ignores-first-signal` |
 | [A proposal with a later number put back a lifted age](numbered-proposal-restores-retention.md) | `numbered-proposal-restores-retention` |
@@ -222,45 +332,66 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
 | [A backup from before 0.4.0 that was written back in place passed for the original](old-backup-in-place-forks.md) | `old-backup-in-place-forks`, `old-backup-without-token-forks` |
+| [An old bad block costs a killed node's backup its last writes in every namespace](old-bad-block-drops-journal-tail.md) | `old-bad-block-drops-journal-tail` |
 | [What a leader had said before a restore let in a charter that the restore had undone](old-claim-lets-lost-charter-in.md) |  |
+| [A command that 0.4.0 had saved was refused when it was repeated](old-command-repeats-as-conflict.md) |  |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
 | [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
+| [A dropped plan and a later change of stewards barred every recovery](old-plan-and-rotation-bar-recovery.md) | `old-plan-and-rotation-bar-recovery` |
 | [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
 | [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
+| [Repeating an old trim after a recovery dropped writes that the new era saved](old-trim-drops-new-era.md) | `old-trim-drops-new-era` |
+| [One character that the database cannot hold stops the booking of every lot](one-character-stops-postgres-sink.md) | `one-character-stops-postgres-sink` |
 | [One gateway could end a client's follows as `diverged`](one-gateway-says-diverged.md) | `one-gateway-says-diverged` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
 | [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
 | [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
 | [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
+| [One operator could take a namespace for itself](operator-takes-namespace.md) | `operator-takes-namespace` |
 | [An ordered write was unknown, and the next one saved](ordered-saved-after-unknown.md) | `ordered-saved-after-unknown` |
+| [An idle ordered writer went on past writes that a recovery had lost](ordered-writer-passes-lost-writes.md) |  |
+| [Entries of `clients.origins` that could never match were taken in silence](origin-typo-shuts-out-page.md) | `origin-typo-shuts-out-page` |
 | [A read with only a token never timed out beside other reads](other-pages-hide-doubt.md) |  |
+| [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
+| [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
 | [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
+| [A moment over the quota ends every following worker of an app](passing-quota-ends-workers.md) | `passing-quota-ends-workers` |
 | [After repeated partial cuts, a failover took 12 s](patient-leader-delays-failover.md) |  |
 | [A paused TypeScript client made a spare dial for each slow answer](paused-client-dials-again.md) |  |
+| [An export that spanned a recovery accused an honest committee of certifying two policies](paused-export-accuses-committee.md) | `paused-export-accuses-committee` |
 | [A TypeScript follow timed out 30 s after its program had paused](paused-follow-times-out.md) | `paused-follow-times-out` |
 | [One paused host let a bid land after the close](paused-leader-late-bid.md) | `paused-leader-late-bid` |
+| [A member that was paused during a move erases the last copy as it wakes](paused-member-erases-last-copy.md) | `paused-member-erases-last-copy` |
 | [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
 | [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
-| [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
-| [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
-| [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
+| [A recovery ignored silent nodes that only the steward knew](plan-ignores-silent-later-nodes.md) | `plan-ignores-silent-later-nodes` |
+| [A recovery gave private payloads to a removed operator](plan-seats-removed-operator.md) | `plan-seats-removed-operator` |
+| [A recovery passed over a silent retired member that held the only copy](plan-skips-retired-members.md) | `plan-skips-retired-members` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
 | [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
+| [Behind pgbouncer, one pipe's rows go into another pipe's table](pooler-crosses-tables.md) | `pooler-crosses-tables` |
+| [`pipe` fails for a database user that may not create tables, though they exist](postgres-sink-demands-create.md) | `postgres-sink-demands-create` |
+| [`--seek` exits 0, but does not move a group that is booked in PostgreSQL](postgres-sink-ignores-seek.md) | `postgres-sink-ignores-seek` |
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
+| [The proxy ignored `Idempotency-Key` on batches and changes](proxy-ignores-idempotency-key.md) | `proxy-ignores-idempotency-key` |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
+| [A proxy's stream that cannot start answers 200, and never says why](proxy-stream-hides-why.md) | `proxy-stream-hides-why` |
 | [The proxy silently chose between two IDs for one write](proxy-takes-one-of-two-ids.md) |  |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
+| [Closing a Python client makes follows of apps and groups raise](python-close-fails-app-follow.md) | `python-close-fails-app-follow` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
+| [`False` or 0 as a limit dropped every bid](python-false-limit-drops-all-bids.md) | `python-false-limit-drops-all-bids` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
@@ -268,16 +399,34 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
+| [After a recovery, a crowding namespace waits 64 times `lasting` before it moves](recovered-crowder-waits-64-times.md) | `recovered-crowder-waits-64-times` |
+| [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
+| [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
+| [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
+| [A recovery revives a removed operator's ticket, and lifts the app's quota](recovery-revives-removed-operators-ticket.md) | `recovery-revives-removed-operators-ticket` |
+| [After a recovery a group gives new entries under numbers that it has already given](recovery-rewinds-group-silently.md) | `recovery-rewinds-group-silently` |
+| [A refused `app grant` reached later lots](refused-app-grant-reaches-later-lots.md) | `refused-app-grant-reaches-later-lots` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
 | [A member that rejected a batch elected its two holders in turn](rejecting-member-elects-in-turn.md) |  |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
+| [A lot that was listed again missed a ban's fall](relisted-lot-keeps-fallen-grants.md) | `relisted-lot-keeps-fallen-grants` |
+| [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
 | [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |
+| [A repeated `recover apply` says to plan again over its own half-loaded seed](repeated-apply-says-plan-again.md) | `repeated-apply-says-plan-again` |
+| [A member whose seed was ready only after a move kept its seat](repeated-apply-strands-a-member.md) | `repeated-apply-strands-a-member` |
+| [Listing a partner's lot again made an empty twin](repeated-create-makes-twin-namespace.md) | `repeated-create-makes-twin-namespace` |
 | [A key that a list repeated broke a retry, and could stop a revocation](repeated-key-breaks-retry.md) | `repeated-key-breaks-retry`, `repeated-key-stops-revocation` |
 | [A move that was asked for again and again never began while a member was down](repeated-move-never-begins.md) |  |
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
+| [Repeating `node retire NAME --wait` retires the replacement of that name for ever](repeated-retire-takes-the-replacement.md) | `repeated-retire-takes-the-replacement` |
+| [`node backup --replace` destroyed the last copy in three more ways](replace-destroys-last-copy-again.md) | `replace-destroys-last-copy-again`, `replace-destroys-earlier-era`, `replace-destroys-rolled-back-history` |
+| [A replaced committee saves writes beside a node that holds the decree](replaced-committee-never-asks-informed-node.md) | `replaced-committee-never-asks-informed-node`, `retired-lost-majority-saves-writes`, `drained-node-misses-its-drain` |
+| [A request that is replaced gives back its credit too soon](replaced-writes-depose-leader.md) | `replaced-writes-depose-leader`, `forger-gets-gateway-quarantined`, `fills-scan-every-follow` |
+| [Callers with no key make a node hold gigabytes outside its budget](requests-pass-the-budget.md) | `burst-of-fills-passes-budget`, `locates-pass-budget`, `tiny-chunks-pass-budget`, `waiting-posts-pass-budget`, `follows-pass-budget`, `policy-calls-pass-budget`, `answered-pings-keep-memory` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
 | [A pinned committee that grew and shrank again dropped the nodes that `ns move` had chosen](resize-evicts-chosen-members.md) | `resize-evicts-chosen-members` |
+| [One reader's wait let others read what had aged out](respite-serves-aged-entries.md) | `respite-serves-aged-entries` |
 | [The example's auctioneer could die just after a restart](restarted-auctioneer-dies.md) |  |
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
 | [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
@@ -285,40 +434,67 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A power cut soon after a restore emptied the files of a member that had acknowledged writes](restored-files-never-flushed.md) | `restored-files-never-flushed` |
 | [A restored committee gave numbers in a namespace whose own committee lived elsewhere](restored-parent-forks-living-child.md) | `restored-parent-forks-living-child`, `leaderless-child-is-forked` |
 | [A restored parent trimmed the namespace of a child that lived elsewhere](restored-parent-trims-living-child.md) |  |
-| [Random restores that still fail](restores-that-still-fail.md) |  |
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-parent-forks-living-child` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-parent-forks-living-child` |
+| [A restored database forgets a lot whose listing was trimmed](restored-table-forgets-unlisted-lot.md) | `restored-table-forgets-unlisted-lot` |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [`ns resume --app` opened a lot that lacked the app's bans](resumed-lot-lacks-the-apps-ban.md) | `resumed-lot-lacks-the-apps-ban` |
+| [A resumed `read --cursor` joins its first entry to a torn line](resumed-read-joins-two-lines.md) | `resumed-read-joins-two-lines` |
+| [A retention made a backup start again without end](retention-restarts-backup-for-ever.md) | `retention-restarts-backup-for-ever` |
 | [`node retire` of a fallen operator's node recorded nothing](retire-of-fallen-node-is-undone.md) | `retire-of-fallen-node-is-undone` |
 | [`retire --wait` returned while the node still voted](retire-wait-returns-early.md) | `retire-wait-returns-early` |
 | [A retired founder's key stayed good at its first address](retired-founder-believed.md) |  |
+| [Nobody calls a lost node once it is retired](retired-lost-nodes-are-never-called.md) | `retired-lost-nodes-are-never-called` |
+| [A retired node keeps forgetting that it is retired, and holds its clients](retired-node-forgets-it-is-retired.md) | `retired-node-forgets-it-is-retired`, `retired-node-leaves-stream-silent` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
+| [A retry of a trim that was told `other_era` dropped the new era's writes](retried-trim-drops-new-era.md) | `retried-trim-drops-new-era` |
+| [Each retry left a copy of a write in the TypeScript outbox](retried-write-stays-in-outbox.md) | `retried-write-stays-in-outbox` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
+| [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
+| [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
+| [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
+| [One bad byte cost a recovery all that the last survivor held](rotten-byte-loses-whole-survivor.md) | `rotten-byte-loses-whole-survivor` |
 | [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `lost-backup-replaces-saved-writes` |
+| [A creator that ran through a recovery copied the lost era's rights](running-creator-misses-bans-after-recovery.md) | `running-creator-misses-bans-after-recovery` |
 | [A Python reader gave each entry twice](same-namespace-read-twice.md) | `same-namespace-read-twice` |
 | [A saved closing time was told refused a day later](saved-close-at-refused.md) | `saved-close-at-refused` |
+| [TypeScript ignores `resume` for a namespace that the `savedAs` cursor lacks](saved-name-hides-resume.md) | `saved-name-hides-resume` |
 | [Saved names behind a refused write were told `predecessor_lost`](saved-names-told-predecessor-lost.md) |  |
 | [A key that could not read learnt nothing by repeating a proposal with a copied setting](saved-proposal-told-not-yet.md) | `saved-proposal-told-not-yet` |
 | [A saved proposal was told `refused` when it was submitted again](saved-proposal-told-refused.md) | `saved-proposal-told-refused` |
 | [A script of a bug hung until its time limit](script-pool-hangs.md) | `stranger-chokes-hot-namespace` |
 | [The scrubber began again at every restart](scrubber-loses-its-place.md) |  |
+| [An SDK's cursor for an app forgets that a read from `next` has begun](sdk-app-cursor-forgets-its-start.md) | `sdk-app-cursor-forgets-its-start` |
+| [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
+| [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
+| [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
+| [After a second recovery, a reader was told to undo entries that were never lost](second-recovery-undoes-trimmed-entries.md) | `second-recovery-undoes-trimmed-entries` |
+| [A stop during a replay made a survivor forget what was committed](second-stop-forgets-commits.md) | `second-stop-forgets-commits` |
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
+| [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
+| [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
+| [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) | `seller-cannot-list-in-nested-catalog` |
+| [TypeScript's `reader.save()` fails when processes share a folder](shared-folder-fails-a-save.md) | `shared-folder-fails-a-save` |
+| [A lot that two apps list stops the second app's PostgreSQL sink](shared-lot-stops-postgres-sink.md) | `shared-lot-stops-postgres-sink` |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
 | [A former member read a recovered roster for ever](shorter-roster-is-read-for-ever.md) |  |
 | [A pinned committee that shrank dropped a chosen member that was well](shrink-drops-healthy-chosen-member.md) | `shrink-drops-healthy-chosen-member` |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
+| [`pipe` waits without limit for a silent PostgreSQL, and keeps its shares](silent-database-hangs-pipe.md) | `silent-database-hangs-pipe` |
 | [A connection that answered nothing was never given up](silent-links-never-end.md) | `silent-links-never-end` |
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [A simulated power cut tore a file that had been replaced and flushed](simulated-cut-tears-new-file.md) |  |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
 | [Readers still held up writes, where a sounding missed their bytes](site-link-holds-up-writes.md) | `site-link-holds-up-writes`, `thin-site-link-stops-writer`, `readers-hold-up-writes` |
+| [One site holds majorities if its operators type its name in different letter cases](site-spellings-share-a-majority.md) | `site-spellings-share-a-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
 | [A clock that was being slewed took log time ahead](slewed-clock-closes-lot-early.md) | `slewed-clock-closes-lot-early` |
 | [One slow clock made `--close-at 60s` close a lot at once](slow-clock-closes-lot-early.md) | `slow-clock-closes-lot-early` |
+| [One slow clock of three closed a lot in the middle of its last bid's extension](slow-clock-cuts-extension-short.md) | `slow-clock-cuts-extension-short` |
 | [One slow clock made a retention drop bids that were seconds old](slow-clock-drops-fresh-bids.md) | `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention` |
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
@@ -326,6 +502,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [With flushes of 3 s or more on every member, the lead does not rest](slow-flushes-pass-the-lead.md) | `slow-flushes-pass-the-lead` |
 | [A committee whose flushes all took over 2 s answered nothing](slow-flushes-save-nothing.md) | `slow-flushes-save-nothing` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
+| [Approvers lose what they need to judge a move](slow-reviews-never-shrink.md) | `slow-reviews-never-shrink`, `repair-waits-twice-dead-after`, `refused-move-stops-consented-move` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
 | [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
 | [A network was not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
@@ -335,38 +512,77 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A parent's stale tail kept a member from copying a child](stale-tail-holds-childs-namespace.md) |  |
 | [A stall passed for distance, and readers then held up writes](stall-passes-for-distance.md) | `readers-hold-up-writes` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
+| [A following standby exits if it takes over while its namespace is down](standby-quits-while-lot-is-down.md) | `standby-quits-while-lot-is-down` |
+| [One quiet lot makes a job with `--from N` drop every lot whose listing was trimmed](start-ahead-hides-unlisted-lots.md) | `start-ahead-hides-unlisted-lots` |
+| [In a large network, a replaced committee restarts and saves for many reviews beside an informed node](start-gives-up-before-informed-node.md) | `start-gives-up-before-informed-node` |
+| [A node that starts signs before its `join` nodes have answered](start-signs-before-join-answers.md) | `start-signs-before-join-answers` |
+| [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
+| [`status` says that no committee lacks a member while all data is on one disk](status-calls-lone-member-whole.md) | `status-calls-lone-member-whole` |
+| [`status` denied the quorum of members that had moved](status-denies-recovered-quorum.md) | `status-denies-recovered-quorum` |
 | [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |
 | [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) | `status-loses-committee-that-died-moving` |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
+| [A worker that gets SIGTERM can leave without committing its finished batch](stop-forgets-finished-batch.md) | `stop-forgets-finished-batch` |
+| [An idle following worker cannot be stopped while no node answers](stop-hangs-while-group-is-down.md) | `stop-hangs-while-group-is-down` |
+| [Backups and archives took applied entries for all the committed ones](stopped-backup-lacks-known-writes.md) | `stopped-backup-lacks-known-writes`, `returning-node-drops-committed-writes` |
+| [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
+| [A stopped proxy left a batch half saved, and reported none of it](stopped-proxy-abandons-batch.md) | `stopped-proxy-abandons-batch` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
 | [TypeScript's `submit` said `not_yet` of a name that was saved](submit-denies-saved-name.md) | `submit-denies-saved-name` |
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
+| [Heirs' proposals and running clients could not thaw a namespace](takeover-never-learns-the-era.md) | `takeover-never-learns-the-era` |
+| [Two tests could get one port](tests-share-a-port.md) |  |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
+| [`--per-key 10k/day` limited bytes, and not writes](thousand-writes-become-bytes.md) | `thousand-writes-become-bytes` |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
+| [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
 | [Under `timeout`, `write --lines` saved lines that it never reported](timeout-counts-as-two-signals.md) | `timeout-counts-as-two-signals` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A tombstone kept a member out of a child that was born again](tombstone-bars-a-reborn-child.md) |  |
+| [Traps failed after changes that had nothing to do with them](traps-change-with-unrelated-draws.md) |  |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
+| [A reader that held lost entries was told only "trimmed"](trim-hides-lost-entries.md) | `trim-hides-lost-entries` |
+| [A trim between a client's two reads made it call an open lot closed](trim-makes-open-lot-read-closed.md) | `trim-makes-open-lot-read-closed` |
+| [`export --backup` calls a sound backup false if a trim came just before it](trim-makes-sound-backup-false.md) | `trim-makes-sound-backup-false` |
+| [A trim of the catalog hides namespaces from readers and groups](trimmed-catalog-drops-namespaces.md) | `trimmed-catalog-drops-namespaces` |
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
+| [After a trim of its catalog, a reader takes another app's entries](trimmed-catalog-takes-other-apps-places.md) | `trimmed-catalog-takes-other-apps-places` |
+| [A lone worker drops every batch that PostgreSQL turns down](turned-down-batches-count-as-done.md) | `turned-down-batches-count-as-done` |
+| [Two decrees could share an era](two-decrees-share-an-era.md) |  |
+| [An operator seizes a committee in two moves, while fair repairs are refused](two-moves-take-every-seat.md) | `two-moves-take-every-seat`, `operator-takes-half-the-seats`, `two-spares-bar-repair`, `majority-operator-cannot-refill-seat`, `five-members-stay-three` |
 | [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |
 | [A repair filled two small disks in turn for ever, though a node with room was at hand](two-small-disks-starve-repair.md) | `two-small-disks-starve-repair` |
 | [Two operators who asked `ok-to-stop` at once were both told yes](two-told-ok-to-stop.md) |  |
 | [Another process's write under the same name lets an ordered write pass an earlier one](two-writers-cross-names.md) | `two-writers-cross-names` |
+| [TypeScript's `app.grant` passed over a key that an inviter had granted](typescript-app-grant-skips-invited-key.md) | `typescript-app-grant-skips-invited-key`, `typescript-app-grant-skips-fallen` |
+| [TypeScript said that a lot was open, while its committee refused bids as closed](typescript-closing-calls-closed-lot-open.md) | `typescript-closing-calls-closed-lot-open` |
 | [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
 | [A TypeScript client stayed with a gateway that ignored a ping and went on declining](typescript-stays-with-declining-gateway.md) |  |
+| [A new TypeScript worker gets a batch with no entries](typescript-worker-gets-empty-batch.md) | `typescript-worker-gets-empty-batch` |
 | [A node that knew an undone move made `ok-to-stop` say yes for a needed member](undone-move-fools-ok-to-stop.md) | `undone-move-fools-ok-to-stop` |
 | [Copies that held an undone move passed over the member that had kept its disk](undone-move-outvotes-survivor.md) |  |
 | [A newcomer that knew an undone move handed namespaces to a lost child](undone-move-seats-a-newcomer.md) |  |
+| [Undoing `--new-disk` lets a folder that has lost flushes take a vouch](undone-new-disk-hides-lost-flushes.md) | `undone-new-disk-hides-lost-flushes` |
+| [Undoing `--new-disk` leaves a node that takes its own data for a copy](undone-new-disk-is-a-copy.md) | `undone-new-disk-is-a-copy` |
+| [A repeated `ns create` put back a limit that had been lifted](unfinished-create-restores-lifted-retention.md) | `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention` |
+| [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
+| [Unsigned messages of 8 MB took hundreds of MiB once they were decoded](unsigned-message-swells-in-memory.md) | `unsigned-message-swells-in-memory` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
+| [A fix lifted the bans that inviters had made](upgrade-lifts-inviters-ban.md) | `upgrade-lifts-inviters-ban` |
+| [A consumer of 0.5.0 passes over a trim in a lot that was added since its last run](upgrade-skips-trimmed-new-lot.md) | `upgrade-skips-trimmed-new-lot` |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
+| [A watch went on from a bare number after a recovery, and called an open lot closed](watch-skips-new-era.md) | `watch-skips-new-era` |
+| [`pipe` gives up on a webhook when much of its `--timeout` is left](webhook-is-given-up-early.md) | `webhook-is-given-up-early` |
+| [A following worker keeps posting a batch that `--seek` has passed](webhook-worker-ignores-seek.md) | `webhook-worker-ignores-seek` |
 | [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
+| [A ban that widens an earlier fall spares the thief in later lots](wider-fall-spares-later-lots.md) | `wider-fall-spares-later-lots` |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
+| [A following worker exits if it starts while its group's committee is down](workers-quit-while-group-is-down.md) | `workers-quit-while-group-is-down` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
-| [`may-write` said yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |

@@ -1,6 +1,6 @@
 # An app's guest could write to a catalog that the app listed
 
-Scripts: none
+Scripts: `nested-catalog-takes-app-invitation`
 State: fixed
 
 A model that tested apps found it. Nodes know a catalog only by an `AppGrant`, so one with no roles took the outer app's invitations.

@@ -1,6 +1,6 @@
 # Listing a partner's lot again made an empty twin
 
-Scripts: none
+Scripts: `repeated-create-makes-twin-namespace`
 State: fixed
 
 A model that tested apps found it. `ns create --app` always derived the ID from the signing key, so the house listed a new namespace of that name, and bans missed the real lot.

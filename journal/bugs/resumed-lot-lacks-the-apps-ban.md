@@ -1,6 +1,6 @@
 # `ns resume --app` opened a lot that lacked the app's bans
 
-Scripts: none
+Scripts: `resumed-lot-lacks-the-apps-ban`
 State: fixed
 
 A model that tested apps found it. The command sent only the `Resume`.

@@ -1,6 +1,6 @@
 # A repeated `ns create` put back a limit that had been lifted
 
-Scripts: `unfinished-create-restores-lifted-retention`
+Scripts: `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention`
 State: fixed
 
 A model that tested apps found two ways. A first run that had lost its link, or a repeat by the command line of 0.4.0, set a retention again that the owner had since lifted. All saved bids were dropped, and a private lot became public.

@@ -89,12 +89,15 @@ impl Client {
         let mut leeways = HashMap::new();
         let has_begun = places.contains_key(&read.ns);
         // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
-        let is_other_mark =
-            |place: &Cursor| place.is_ahead() && place.ns != read.ns && !catalog.lists(place.ns);
-        let are_all_ours = has_begun && !places.values().any(is_other_mark);
+        let is_shared =
+            places.values().any(|place| place.is_mark() && place.ns != read.ns && !catalog.lists(place.ns));
+        let are_all_ours = has_begun && !is_shared;
         if !is_fixed && !has_begun {
+            let has_run = places
+                .values()
+                .any(|place| if is_shared { catalog.lists(place.ns) } else { catalog.covers(place) });
             let new = catalog.listed().iter().copied().filter(|ns| !places.contains_key(ns)).collect();
-            for (cursor, leeway) in self.starts(&read, new, catalog.time, !places.is_empty()).await? {
+            for (cursor, leeway) in self.starts(&read, new, catalog.time, has_run).await? {
                 places.insert(cursor.ns, cursor);
                 leeways.insert(cursor.ns, leeway);
             }

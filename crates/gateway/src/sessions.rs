@@ -113,6 +113,8 @@ struct Client {
     passes: Passes,
     /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
     abandoned: Option<Tag>,
+    /// The `order` of its oldest request. Older ones were made by a closed session of the same number.
+    first_order: Option<u64>,
 }
 
 #[derive(Default)]
@@ -200,6 +202,7 @@ impl Sessions {
     /// Counts a request of a session that is open.
     pub fn charge(&mut self, open: &Open) {
         let client = self.clients.get_mut(&open.ask.asker.session).expect("it is open");
+        client.first_order = Some(client.first_order.map_or(open.order, |first| first.min(open.order)));
         if open.has_pass {
             client.passes.take(&open.ask, &mut self.passes);
         }
@@ -214,7 +217,9 @@ impl Sessions {
         let follows = usize::from(open.follower().is_some());
         (self.bytes, self.follows) = (self.bytes - open.bytes(), self.follows - follows);
         self.passes.give_back(open);
-        if let Some(client) = self.clients.get_mut(&open.ask.asker.session) {
+        if let Some(client) = self.clients.get_mut(&open.ask.asker.session)
+            && client.first_order.is_some_and(|first| first <= open.order)
+        {
             (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
             self.further_follows -= follows * usize::from(client.follows >= FEW_FOLLOWS);
             client.passes.give_back(open);

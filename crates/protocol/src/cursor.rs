@@ -11,7 +11,7 @@ pub struct Cursor {
     /// The last entry read, or 0.
     pub seq: Seq,
     /// The root of entries 1 to `seq`. With it, a resumed read proves that it goes on with the same
-    /// history. A place that [is ahead](Cursor::is_ahead) has a mark here.
+    /// history. A place that [is ahead](Cursor::is_ahead) has a stand-in here.
     pub root: Option<Hash>,
     /// The era in which those entries were read. It is 0 unless the namespace has been recovered.
     pub era: Era,
@@ -22,6 +22,9 @@ pub struct Cursor {
 /// Stands in for the root of entries that did not exist yet.
 const AHEAD: Hash = Hash([0xff; 32]);
 const AHEAD_TEXT: &str = "ahead";
+/// Stands in for the root in a catalog's mark.
+const LISTED: Hash = Hash([0xfe; 32]);
+const LISTED_TEXT: &str = "listed";
 
 impl Cursor {
     /// The place after entry `seq` of `era`, with no root.
@@ -34,9 +37,18 @@ impl Cursor {
         Self { root: Some(AHEAD), ..Self::bare(ns, seq, 0) }
     }
 
-    /// Whether its read was to start past the log's end. It then says nothing of what the log holds.
+    /// An app's mark: its consumer has a place in each namespace that the catalog `ns` listed up to entry `seq`.
+    pub fn mark(ns: NsId, seq: Seq) -> Self {
+        Self { root: Some(LISTED), ..Self::bare(ns, seq, 0) }
+    }
+
+    pub fn is_mark(&self) -> bool {
+        self.root == Some(LISTED)
+    }
+
+    /// Whether it says nothing of what the log holds, as a start past the log's end or a mark.
     pub fn is_ahead(&self) -> bool {
-        self.root == Some(AHEAD)
+        self.root == Some(AHEAD) || self.is_mark()
     }
 }
 
@@ -45,6 +57,7 @@ impl fmt::Display for Cursor {
         write!(f, "{}:{}", self.ns, self.seq)?;
         match self.root {
             Some(AHEAD) => write!(f, ":{AHEAD_TEXT}")?,
+            Some(LISTED) => write!(f, ":{LISTED_TEXT}")?,
             Some(root) => write!(f, ":{root}")?,
             None => {}
         }
@@ -67,7 +80,11 @@ impl FromStr for Cursor {
         let mut parts = place.splitn(3, ':');
         let mut parse = || {
             let (ns, seq) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            let root = |text: &str| if text == AHEAD_TEXT { Ok(AHEAD) } else { text.parse() };
+            let root = |text: &str| match text {
+                AHEAD_TEXT => Ok(AHEAD),
+                LISTED_TEXT => Ok(LISTED),
+                _ => text.parse(),
+            };
             let (era, lineage): (Era, Lineage) = (era.parse().ok()?, lineage.parse().ok()?);
             let cursor = Self { ns, seq, root: parts.next().map(root).transpose().ok()?, era, lineage };
             (era > 0 || lineage.is_empty()).then_some(cursor)

@@ -63,6 +63,19 @@ pub fn gainer<'a>(
     })
 }
 
+/// Whether a shrink to `next` gives each operator just the seats that it had before the committee grew, and has held
+/// ever since, and gives none more control than it has now. Both name each member's operator, and `history` goes
+/// back from the present members.
+pub fn undoes_growth(history: impl Iterator<Item = Vec<PublicKey>>, next: &[PublicKey]) -> bool {
+    let seats = |members: &[PublicKey], operator| members.iter().filter(|one| *one == operator).count();
+    let power = |members: &[PublicKey], operator| control(seats(members, operator), members.len());
+    let mut history = history.peekable();
+    history.peek().is_some_and(|present| next.iter().all(|one| power(next, one) <= power(present, one)))
+        && history
+            .take_while(|members| next.iter().all(|one| seats(next, one) <= seats(members, one)))
+            .any(|members| members.len() == next.len())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -79,6 +92,22 @@ mod tests {
             url: String::new(),
         };
         names.split_whitespace().map(node).collect()
+    }
+
+    #[test]
+    fn growth_is_undone_only_to_seats_that_were_held_throughout_and_for_no_more_control() {
+        let operators = |letters: &str| Vec::from_iter(letters.bytes().map(|letter| PublicKey([letter; 32])));
+        for (history, next, expected) in [
+            ("aaabc aaa abc", "aaa", true),
+            ("aaaabcd aaabc aaa", "aaa", true),
+            ("aaabc", "aaa", false),
+            ("aaabc aab aaa", "aaa", false),
+            ("aaabc aabcd aaabc aaa", "aaa", false),
+            ("aabcd aab", "aab", false),
+        ] {
+            let found = undoes_growth(history.split(' ').map(operators), &operators(next));
+            assert_eq!(found, expected, "{history} to {next}");
+        }
     }
 
     #[test]

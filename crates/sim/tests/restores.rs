@@ -13,6 +13,24 @@ fn seeds() -> Range<u64> {
 }
 
 #[test]
+#[ignore = "open: restores-that-still-fail"]
+fn restores_that_have_failed_pass() {
+    for seed in [
+        420_055_620,
+        420_076_287,
+        420_041_448,
+        420_004_413,
+        420_005_026,
+        420_008_035,
+        420_014_614,
+        420_026_300,
+        420_037_116,
+    ] {
+        run_restores(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
+#[test]
 fn a_sample_of_restores_keeps_what_the_manual_says() {
     let sweep = Sweep::run(seeds(), |seed| run_restores(seed, Detail::Nothing), |_, _| ());
     let failures: Vec<_> = sweep.failures.iter().map(|(seed, why)| format!("seed {seed}: {why}")).collect();

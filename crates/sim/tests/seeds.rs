@@ -26,3 +26,16 @@ fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
 fn no_fill_goes_below_a_floor_that_was_told() {
     run(320_009_858, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+fn a_gateway_refunds_only_what_it_has_charged() {
+    for seed in [420_067_197, 420_074_971] {
+        run(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    }
+}
+
+#[test]
+#[ignore = "open: restores-that-still-fail"]
+fn no_client_calls_an_honest_certificate_false() {
+    run(420_095_735, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}

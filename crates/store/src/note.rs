@@ -7,6 +7,7 @@
 use crate::{Disk, Pos, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{DiskId, decode, encode};
+use keelway_marks::rule;
 
 pub(crate) trait Note: BorshSerialize + BorshDeserialize {
     const KIND: &str;
@@ -53,9 +54,11 @@ pub fn renounce_start(disk: &Disk) -> Result<()> {
 }
 
 /// Has the next opening of any other disk draw a new start ID. Such a disk lacks all that the node is about to
-/// promise from `kept`, such as that it has stopped for a decree.
+/// promise from `kept`, such as that it has stopped for a decree. Its journal's note stays, as the proof of
+/// what it had flushed, and keeps no start ID without the index's.
 pub(crate) fn renounce_other_disks(disk: &Disk, kept: DiskId) -> Result<()> {
-    let is_anothers = |name: &String| name.ends_with(Flushed::KIND) && *name != Flushed::name(kept);
+    let kind = if rule("store.other_disks_keep_their_proof") { Synced::KIND } else { Flushed::KIND };
+    let is_anothers = |name: &String| name.ends_with(kind) && !name.starts_with(&kept.to_string());
     disk.files
         .note_names()?
         .into_iter()

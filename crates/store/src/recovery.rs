@@ -92,7 +92,16 @@ pub fn open_with(
     let is_rolled_back =
         flushed.as_ref().is_some_and(|note| note.to > tail.end) && rule("store.notes_prove_rollbacks");
     let flushed = flushed.filter(|note| note.opening == tail.header.opening);
-    tail.check_cut(&state, flushed.as_ref())?;
+    if let Err(damage) = tail.check_cut(&state, flushed.as_ref()) {
+        // A reboot would take the note, and with it the only sign of this damage.
+        if let Some(note) = flushed
+            && tail.check_cut(&state, None).is_ok()
+            && rule("store.refusals_outlast_the_note")
+        {
+            step.keep_proof(note.to)?;
+        }
+        return Err(damage);
+    }
 
     let is_current = flushed.zip(synced).is_some_and(|(flushed, synced)| {
         !rule("store.note_counts_flushes") || (flushed.to <= tail.end && synced.step <= state.step)

@@ -331,4 +331,13 @@ impl<'a> Step<'a> {
         }
         Ok(())
     }
+
+    /// Stores that the journal was flushed up to `to`. This counts as no step and writes no note, so the notes
+    /// vouch for no more than they did.
+    pub fn keep_proof(mut self, to: Pos) -> Result<()> {
+        self.state.flushed = self.state.flushed.max(to);
+        self.put(Key::state(), &self.state.clone());
+        drop(self.view);
+        self.disk.index.write(self.changes, true)
+    }
 }

@@ -2,8 +2,8 @@
  * Which namespaces a consumer reads.
  *
  * The catalog has a place among the consumer's, its mark. A consumer with a mark has begun, and has a place in every
- * namespace that was listed up to there. The mark is spelt as a place that is `ahead`, so that a catalog which comes
- * to list itself is still read from its first entry.
+ * namespace that was listed up to there. The mark ends in `:listed`, so no other place passes for one, and a
+ * catalog which comes to list itself is still read from its first entry.
  */
 
 import { listedBy } from "./app-reader.js";
@@ -100,8 +100,8 @@ export class Catalog {
 
   /** The mark that replaces the place `held`, once all that is listed has a place. */
   nextMark(held: Place | undefined): Place | undefined {
-    const mark = { seq: this.seq, root: undefined, era: 0, isAhead: true };
-    const isSame = held?.isAhead && held.seq === this.seq;
+    const mark = { seq: this.seq, root: undefined, era: 0, isAhead: true, isMark: true };
+    const isSame = held?.isMark && held.seq === this.seq;
     return this.isMark(this.ns, held ?? mark) && !isSame && !this.loss(held) ? mark : undefined;
   }
 

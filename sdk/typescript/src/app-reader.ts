@@ -127,12 +127,16 @@ export class AppReader implements AsyncIterable<AppBatch> {
   async begin(places: Map<string, Place>): Promise<void> {
     const { catalog, looks, plan } = this;
     // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
-    const areAllOurs =
-      places.has(catalog.ns) &&
-      ![...places].some(([ns, { isAhead }]) => isAhead && ns !== catalog.ns && !catalog.lists(ns));
+    const isShared = [...places].some(
+      ([ns, { isMark }]) => isMark && ns !== catalog.ns && !catalog.lists(ns),
+    );
+    const areAllOurs = places.has(catalog.ns) && !isShared;
+    const hasRun = [...places].some(([ns, place]) =>
+      isShared ? catalog.lists(ns) : catalog.covers(ns, place),
+    );
     const lacking = places.has(catalog.ns) ? [] : catalog.listed.filter((ns) => !places.has(ns));
     const starts = new Map(
-      (await looks.starts(plan.from, lacking, catalog.time, places.size > 0)).map((one) => [one.ns, one]),
+      (await looks.starts(plan.from, lacking, catalog.time, hasRun)).map((one) => [one.ns, one]),
     );
     for (const { ns, place } of starts.values()) places.set(ns, place);
     [this.untold, this.tellsAtOnce] = [new Set(lacking), plan.from !== "earliest"];

@@ -53,21 +53,15 @@ export class Rights {
   }
 
   /** Whether the catalog might take this revocation from `me`, though it would be no ban. */
-  isBeyond(me: string, { keys, roles }: Asked): boolean {
+  isBeyond(me: string, asked: Asked): boolean {
     const ban = { seq: Infinity, trusted: 0, issuer: me, rank: this.catalog.rank(me) };
-    return ban.rank > 0 && !roles && [...keys].some((key) => !this.counts(key, ban));
+    return ban.rank > 0 && !asked.roles && this.unbanned(me, asked).some(([key]) => !this.counts(key, ban));
   }
 
   /** What `me` must add to the catalog. */
-  unrecorded(me: string, { keys, roles, grantsFall }: Asked): Change[] {
-    if (!roles) {
-      const [trusted, rank] = [grantsFall ? 0 : Infinity, this.catalog.rank(me)];
-      const lacks = (key: string) => this.bans(key, rank).every((ban) => trusted < ban.trusted);
-      return revocations(
-        this.catalog,
-        [...keys].filter(lacks).map((key) => [key, trusted]),
-      );
-    }
+  unrecorded(me: string, asked: Asked): Change[] {
+    const { keys, roles } = asked;
+    if (!roles) return revocations(this.catalog, this.unbanned(me, asked));
     const lacks = (key: string) =>
       roles.some((role) => !this.standing(key).some((given) => given.role === role && given.issuer === me));
     const lists = inLists([...keys].filter(lacks).map((key) => [key, roles]));
@@ -126,6 +120,13 @@ export class Rights {
         [...bans].filter((ban) => !mayBan(ban)),
       ),
     ];
+  }
+
+  /** The bans that are asked for, and that no signer with the rank of `me` or more has put in the catalog. */
+  private unbanned(me: string, { keys, grantsFall }: Asked): Ban[] {
+    const [trusted, rank] = [grantsFall ? 0 : Infinity, this.catalog.rank(me)];
+    const lacks = (key: string) => this.bans(key, rank).every((ban) => trusted < ban.trusted);
+    return [...keys].filter(lacks).map((key) => [key, trusted]);
   }
 
   /** The catalog's revocations of a key that ban it, by signers of this rank or more. */
@@ -212,12 +213,17 @@ export class Rights {
 
   /**
    * Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-   * namespace's own ban of the issuer is a new grant.
+   * namespace's own ban of the issuer is a new grant. But the copy of an earlier fall, which spared `original`,
+   * shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
    */
   private isInTime(lot: History, original: Given, given: Given, { hasRaced }: Asked): boolean {
     const fellAt = this.bans(original.issuer).find(({ trusted }) => trusted < original.seq)!.seq;
-    const [time, isNew] = [lot.times.get(given.seq)!, !hasRaced && lot.felledAt(original.issuer) < given.seq];
-    const { times } = this.catalog;
+    const [time, { times }] = [lot.times.get(given.seq)!, this.catalog];
+    const isFirst = this.catalog.felledAt(original.issuer) === fellAt;
+    const falls = lot.revoked
+      .of(original.issuer)
+      .filter((ban) => ban.trusted < Infinity && ban.seq < given.seq);
+    const isNew = !hasRaced && falls.some(({ seq }) => isFirst || times.get(fellAt)! < lot.times.get(seq)!);
     return !isNew && times.get(original.seq)! <= time + SLACK_MS && time <= times.get(fellAt)! + SLACK_MS;
   }
 

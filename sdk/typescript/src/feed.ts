@@ -48,11 +48,13 @@ export interface Place {
   lineage?: Lineage | undefined;
   /** Whether the log had not reached it, so that it says nothing of what the log holds. */
   isAhead?: boolean;
+  /** Whether it says how far an app's catalog was read for listings. A mark also counts as ahead. */
+  isMark?: boolean;
 }
 
 /** A cursor's line for one namespace. */
-export function printPlace(ns: string, { seq, root, era, lineage = [], isAhead }: Place): string {
-  if (isAhead) return `${ns}:${seq}:ahead`;
+export function printPlace(ns: string, { seq, root, era, lineage = [], isAhead, isMark }: Place): string {
+  if (isAhead) return `${ns}:${seq}:${isMark ? "listed" : "ahead"}`;
   return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}${printLineage(upTo(lineage, seq))}` : ""}`;
 }
 

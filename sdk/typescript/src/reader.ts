@@ -11,9 +11,9 @@ import { Rota } from "./rota.js";
 import { type Store, update } from "./store.js";
 
 export const CURSOR_LINE =
-  /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead))?(?:@(\d{1,7})((?:~\d{1,7}\.\d{1,16}){1,4})?)?$/;
+  /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead|listed))?(?:@(\d{1,7})((?:~\d{1,7}\.\d{1,16}){1,4})?)?$/;
 
-/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT` or `ID:NUMBER:ahead`, and after a recovery `@ERA` and a lineage. */
+/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT`, `ID:NUMBER:ahead` or `ID:NUMBER:listed`, and after a recovery `@ERA` and a lineage. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {
@@ -26,6 +26,7 @@ export function parseCursor(text: string, where: string): Map<string, Place> {
       era: Number(parts[5] ?? 0),
       lineage: parts[6] === undefined ? undefined : parseLineage(parts[6]),
       isAhead: parts[4] !== undefined,
+      isMark: parts[4] === "listed",
     });
   });
   return places;

@@ -45,6 +45,39 @@ test("neither a role nor an invitation reaches what is no lot of the app", async
   assert.equal((await bus.write(sale, "{}", { key: guest, invitation })).outcome, "not_yet");
 });
 
+test("an admin's list of bans may name another admin who is banned already", async (t) => {
+  const [bus, [moderator, former, cheat]] = [await client(t), await keys(3)];
+  const app = bus.app(await bus.create(t.name));
+  saved(await bus.grant(app.catalog, moderator!.public, { role: "admin" }));
+  await app.grant(former!.public, { role: "admin" });
+  await app.grant(cheat!.public);
+  const ban = () => bus.app(app.catalog, { key: moderator }).revoke([former!.public, cheat!.public]);
+  await assert.rejects(ban(), { name: "WriteError" });
+  await app.revoke(former!.public);
+  await ban();
+  assert.equal((await bus.write(await app.create("next"), "bid", { key: cheat })).outcome, "refused");
+});
+
+test("a wider fall ends the copies that the first spared", async (t) => {
+  const [bus, [old, key, thief]] = [await client(t), await keys(3)];
+  const catalog = await bus.create(t.name);
+  const { signer: me } = (await bus.policy(catalog))[0]!;
+  const handTo = (owner: string) => ({
+    kind: "set_owners" as const,
+    owners: { threshold: 1, keys: [owner] },
+  });
+  saved(await bus.change(catalog, handTo(old!.public)));
+  await bus.app(catalog, { key: old }).grant(thief!.public, { role: "inviter" });
+  saved(await bus.change(catalog, handTo(me), { key: old }));
+  const grants = { kind: "fall_after" as const, seq: (await bus.head(catalog)).lastSeq };
+  saved(await bus.change(catalog, { kind: "revoke", keys: [old!.public], grants }));
+  const lot = await bus.app(catalog).create("between");
+  saved(await bus.grant(lot, key!.public, { key: thief }));
+  await bus.app(catalog).revoke(old!.public, { grants: "fall" });
+  assert.equal((await bus.write(lot, "bid", { key: thief })).outcome, "refused");
+  assert.equal((await bus.write(lot, "bid", { key })).outcome, "not_yet");
+});
+
 for (const seed of [1, 2, 3])
   test(`random changes of an app, by this client and the command line, agree with a model: ${seed}`, async (t) => {
     let [state, writesLeft, isTrimmed] = [seed, Infinity, false];

@@ -104,7 +104,14 @@ impl Rights {
     /// Whether the catalog might take this revocation from `me`, though it would be no ban.
     pub fn is_beyond(&self, me: &PublicKey, asked: &AppChange) -> bool {
         let ban = Revoked { seq: Seq::MAX, trusted: 0, issuer: Some(*me), rank: self.catalog.rank(me) };
-        ban.rank > Rank::None && asked.banned().any(|key| !self.counts(key, &ban))
+        ban.rank > Rank::None && self.unbanned(ban.rank, asked).any(|(key, _)| !self.counts(&key, &ban))
+    }
+
+    /// The bans that are asked for, and that no signer of this rank or more has put in the catalog.
+    fn unbanned(&self, rank: Rank, asked: &AppChange) -> impl Iterator<Item = (PublicKey, Seq)> {
+        let trusted = if asked.grants_fall { 0 } else { Seq::MAX };
+        let lacks = move |key: &&PublicKey| self.trusted(key, rank).is_none_or(|so_far| trusted < so_far);
+        asked.banned().filter(lacks).map(move |key| (*key, trusted))
     }
 
     /// If a key is banned, the catalog's last entry whose grants by that key stand.
@@ -135,11 +142,7 @@ impl Rights {
     /// What `me` must add to the catalog.
     pub fn unrecorded(&self, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
         let Some(roles) = &asked.roles else {
-            let trusted = if asked.grants_fall { 0 } else { Seq::MAX };
-            let rank = self.catalog.rank(me);
-            let keys =
-                asked.keys.iter().filter(|key| self.trusted(key, rank).is_none_or(|so_far| trusted < so_far));
-            return revocations(&self.catalog, keys.map(|key| (*key, trusted)));
+            return revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));
         };
         let lacks =
             |key, role| !self.standing(key).any(|given| given.role == role && given.issuer == Some(*me));
@@ -292,14 +295,19 @@ impl Rights {
     }
 
     /// Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-    /// namespace's own ban of the issuer is a new grant.
+    /// namespace's own ban of the issuer is a new grant. But the copy of an earlier fall, which spared `original`,
+    /// shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
     fn is_in_time(&self, lot: &History, original: &Given, given: &Given, has_raced: bool) -> bool {
         let is_in_time = || {
             let issuer = original.issuer?;
             let fell_at = self.bans(&issuer, Rank::None).find(|ban| ban.trusted < original.seq)?.seq;
             let (from, to) = (self.catalog.entry(original.seq)?.time, self.catalog.entry(fell_at)?.time);
             let time = lot.entry(given.seq)?.time;
-            let is_new = !has_raced && lot.felled_at(&issuer).is_some_and(|at| at < given.seq);
+            let is_first = self.catalog.felled_at(&issuer) == Some(fell_at);
+            let follows = |ban: &Revoked| is_first || lot.entry(ban.seq).is_some_and(|entry| to < entry.time);
+            let mut falls =
+                lot.revocations(&issuer).filter(|ban| ban.trusted < Seq::MAX && ban.seq < given.seq);
+            let is_new = !has_raced && falls.any(follows);
             Some(!is_new && from <= time.plus_ms(SLACK_MS) && time <= to.plus_ms(SLACK_MS))
         };
         is_in_time() == Some(true)

@@ -263,7 +263,7 @@ impl World {
         }
     }
 
-    fn live(seed: u64) -> Self {
+    fn new(seed: u64) -> Self {
         let (spaces, listings, grants, bans, cases) = Default::default();
         let mut world = Self {
             dice: StdRng::seed_from_u64(seed),
@@ -280,6 +280,11 @@ impl World {
             world.change(CATALOG, OWNERS[0], Change::grant([role], vec![key(to)])).unwrap();
         }
         world.list(VAULT, SELLER).and_then(|()| world.join(lot)).unwrap();
+        world
+    }
+
+    fn live(seed: u64) -> Self {
+        let mut world = Self::new(seed);
         for _ in 0..30 {
             world.step();
             world.check();
@@ -304,6 +309,41 @@ fn no_block_stops_the_ban_of_those_keys_that_a_lot_has_granted() {
     let asked = AppChange::revoke(&[198, 199, 200].map(key), false);
     let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked, Rank::Owner).remove(0);
     assert!(world.policy(lot).takes_rights_away(&Action::change(first)));
+}
+
+#[test]
+fn a_list_of_bans_is_beyond_an_admin_only_while_it_would_change_another_admin() {
+    let (mut world, [former, cheat]) = (World::new(0), [200, 201].map(key));
+    world.record(OWNERS[0], &AppChange::grant(&[former], &[Role::Admin])).unwrap();
+    let is_beyond = |world: &World, falls| {
+        world.rights().is_beyond(&key(MANAGER), &AppChange::revoke(&[former, cheat], falls))
+    };
+    assert!(is_beyond(&world, false));
+    world.record(OWNERS[0], &AppChange::revoke(&[former], false)).unwrap();
+    assert!(!is_beyond(&world, false));
+    assert!(is_beyond(&world, true));
+}
+
+#[test]
+fn a_wider_fall_ends_the_copies_that_the_first_spared_and_no_new_grant() {
+    for is_whole in [true, false] {
+        let (mut world, [old, new], thief) = (World::new(0), OWNERS, key(200));
+        let from_now = |world: &World| Grants::FallAfter(world.spaces[CATALOG].log.size());
+        let wide = if is_whole { Grants::Fall } else { from_now(&world) };
+        world.record(old, &AppChange::grant(&[thief], &[Role::Writer])).unwrap();
+        world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
+        let lots = [from_now(&world), wide].map(|grants| {
+            world.change(CATALOG, new, Change::Revoke { keys: vec![key(old)], grants }).unwrap();
+            let lot = world.create(new);
+            world.join(lot).unwrap();
+            lot
+        });
+        let bids = |world: &World| lots.map(|lot| world.policy(lot).may_write(&thief, Time(0)));
+        assert_eq!(bids(&world), [true, false]);
+        world.change(lots[1], new, Change::grant([Role::Writer], vec![thief])).unwrap();
+        lots.into_iter().try_for_each(|lot| world.join(lot)).unwrap();
+        assert_eq!(bids(&world), [false, true]);
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Which namespaces a consumer reads.
 //!
 //! The catalog has a place among the consumer's, its mark. A consumer with a mark has begun, and has a place in every
-//! namespace that was listed up to there. The mark is spelt as a place that is `ahead`, so that a catalog which comes
-//! to list itself is still read from its first entry.
+//! namespace that was listed up to there. The mark ends in `:listed`, so no other place passes for one, and a
+//! catalog which comes to list itself is still read from its first entry.
 
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Entry, NsId, Seq, Time};
@@ -119,7 +119,7 @@ impl Catalog {
     /// The mark that replaces the place `held`, once all that is listed has a place.
     /// It fails if a trim may have taken listings that the consumer never saw.
     pub fn next_mark(&self, held: Option<Cursor>) -> Result<Option<Cursor>, ReadError> {
-        let mark = Cursor::ahead(self.read.ns, self.seq);
+        let mark = Cursor::mark(self.read.ns, self.seq);
         match held.unwrap_or(mark) {
             place if !self.is_mark(&place) => Ok(None),
             place if place.seq < self.trimmed => Err(ReadError::Trimmed { floor: self.trimmed + 1 }),

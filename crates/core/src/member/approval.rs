@@ -89,16 +89,28 @@ impl Replica {
         // Most moves are fair whatever size is asked for, and so wake no namespace.
         let is_plain = size == was || (size > was && gainer(config, nodes, was, host)?.is_none());
         let usual = host.directory.genesis().settings.members;
-        let asked_size = match is_plain {
-            true => size,
-            false => self.mandate(host)?.and_then(|mandate| mandate.size).unwrap_or(usual).into(),
-        };
+        let owners_size = if is_plain { None } else { self.mandate(host)?.and_then(|mandate| mandate.size) };
+        let asked_size = if is_plain { size } else { owners_size.unwrap_or(usual).into() };
         if size < was.min(asked_size) {
             return Err(CommandError::WrongSize(asked_size));
+        }
+        if owners_size.map(usize::from) == Some(size) && self.returns_to_chosen(config, nodes, host) {
+            return Ok(());
         }
         let gainer = gainer(config, nodes, asked_size, host)?;
         ask_after_others(gainer, host);
         gainer.map_or(Ok(()), |operator| Err(CommandError::NeedsConsent(operator)))
+    }
+
+    /// Whether a pinned committee only gives up the seats that growth has added, as its charters show.
+    fn returns_to_chosen(&self, config: &Config<Member>, nodes: &[PublicKey], host: &Host) -> bool {
+        let earlier =
+            (0..config.generation).rev().map_while(|at| host.directory.charter(&self.committee, at));
+        let history = std::iter::once(&config.voters)
+            .chain(earlier.map(|charter| &charter.members))
+            .map(|members| members.iter().map(|member| operator_of(&member.node, host)).collect());
+        let next = Vec::from_iter(nodes.iter().map(|node| operator_of(node, host)));
+        self.ledger.pinned && shares::undoes_growth(history, &next) && rule("core.growth_can_be_undone")
     }
 
     pub(super) fn on_proposal(
@@ -188,21 +200,25 @@ fn is_usable(node: &PublicKey, host: &Host) -> bool {
     !reports.is_nearly_full(node) && !reports.is_dead(node, &[], Duration::ZERO, host)
 }
 
+fn listed<'a>(node: &PublicKey, host: &'a Host) -> Option<&'a NodeInfo> {
+    let listing = host.control.folded.roster.nodes.get(node);
+    listing.map(|listing| &listing.info).or_else(|| host.nodes.get(node))
+}
+
+/// A member that is no longer listed counts for no operator's share.
+fn operator_of(node: &PublicKey, host: &Host) -> PublicKey {
+    listed(node, host).map_or(*node, |info| info.operator)
+}
+
 fn gainer(
     config: &Config<Member>,
     nodes: &[PublicKey],
     asked_size: usize,
     host: &Host,
 ) -> Result<Option<PublicKey>, CommandError> {
-    let listed = |node: &PublicKey| {
-        let listing = host.control.folded.roster.nodes.get(node);
-        let info = listing.map(|listing| &listing.info).or_else(|| host.nodes.get(node));
-        info.ok_or(CommandError::UnknownNode(*node))
-    };
-    // A present member that is no longer listed counts for no operator's share.
-    let operator = |member: &Member| listed(&member.node).map_or(member.node, |info| info.operator);
-    let present = Vec::from_iter(config.voters.iter().map(operator));
-    let next: Vec<&NodeInfo> = nodes.iter().map(listed).collect::<Result<_, _>>()?;
+    let present = Vec::from_iter(config.voters.iter().map(|member| operator_of(&member.node, host)));
+    let known = |node: &PublicKey| listed(node, host).ok_or(CommandError::UnknownNode(*node));
+    let next: Vec<&NodeInfo> = nodes.iter().map(known).collect::<Result<_, _>>()?;
     Ok(shares::gainer(&present, &next, asked_size, may_sit(host).filter(|node| is_usable(&node.key, host))))
 }
 

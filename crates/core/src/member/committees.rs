@@ -228,14 +228,15 @@ impl Committees {
 
     fn retire(&mut self, committee: Prefix, host: &mut Host) {
         let Some(replica) = self.get(&committee) else { return };
-        let (seat, was_away) = (replica.seat, is_left_out(replica, host) && was_away(replica, host));
+        let seat = replica.seat;
         // It may hold the first entries of children in which it never had a seat.
         let is_known = |child: Prefix| {
             self.get(&child).is_some()
                 || self.tombstones.contains_key(&child)
                 || host.upkeep.has_sought(&child)
         };
-        let needs_proof = was_away || !replica.carved.from(committee).all(is_known);
+        // Even a move that it took part in may be old news: a node cannot tell how long a message has waited.
+        let needs_proof = is_left_out(replica, host) || !replica.carved.from(committee).all(is_known);
         mark("core.retired");
         self.remove(committee, host);
         self.tombstones.insert(committee, seat.member.number);
@@ -244,14 +245,14 @@ impl Committees {
         if needs_proof { host.leave_once_served(committee) } else { host.upkeep.leave(committee, epoch) }
     }
 
-    /// One that was away first applies all that it knows to be committed, since it may hold the last copy.
+    /// It first applies all that it knows to be committed, since it may hold the last copy.
     fn retire_if_left_out(&mut self, committee: Prefix, host: &mut Host) {
         let is_replaying = |one: &Replica| {
             one.committed_batches().next().is_some()
                 && !one.is_importing()
                 && rule("core.former_members_end_their_replay")
         };
-        let is_due = |one: &Replica| is_left_out(one, host) && !(was_away(one, host) && is_replaying(one));
+        let is_due = |one: &Replica| is_left_out(one, host) && !is_replaying(one);
         if self.get(&committee).is_some_and(is_due) {
             self.retire(committee, host);
         }
@@ -303,6 +304,13 @@ impl Committees {
         match message {
             MemberMessage::Admit { generation, chain } if !seated => {
                 self.admit(envelope, generation, &chain, host)
+            }
+            MemberMessage::Dismiss
+                if seated
+                    && is_left_out(&self.replicas[&committee], host)
+                    && rule("core.known_charters_end_seats") =>
+            {
+                self.retire_if_left_out(committee, host)
             }
             MemberMessage::Dismiss if seated => {
                 let voter = self.replicas[&committee].raft.config().is_voter(to);
@@ -549,12 +557,6 @@ fn is_left_out(Replica { committee, seat, .. }: &Replica, host: &Host) -> bool {
     host.directory.latest(committee).is_some_and(|charter| {
         charter.generation > seat.generation && !charter.everyone().any(|member| *member == seat.member)
     })
-}
-
-/// Whether a replica that is left out has had no part in that move since the node started, so that the news may be old.
-fn was_away(replica: &Replica, host: &Host) -> bool {
-    let latest = host.directory.latest(&replica.committee).map_or(0, |charter| charter.generation);
-    !replica.has_had_leader || replica.raft.config().generation + 1 < latest
 }
 
 fn is_replaced(committee: &Prefix, seat: Seat, host: &Host) -> bool {

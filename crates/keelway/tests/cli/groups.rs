@@ -88,7 +88,7 @@ fn an_apps_places_outlast_a_change_of_line_ends() {
     shell.ok(pipe);
     // As 0.5.0 saved them, without the catalog's line.
     for edit in ["cat", "tr '\\n' '\\r'", "sed 's/$/\\r/'"] {
-        shell.ok(&format!("text=$(grep -v ahead places | {edit}); printf %s \"$text\" > places"));
+        shell.ok(&format!("text=$(grep -v listed places | {edit}); printf %s \"$text\" > places"));
         assert_eq!(shell.ok(pipe), "", "{edit}");
     }
     shell.ok("echo > places");

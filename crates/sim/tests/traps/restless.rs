@@ -200,29 +200,36 @@ fn members_that_are_far_apart_elect_though_dials_to_the_dead_keep_failing() {
 
 #[test]
 fn a_full_link_is_not_taken_for_distance() {
-    const RESTS: &str = "the lead comes to rest";
-    needs("core.leaders_recall_their_distances", CHURN, || {
-        let mut plan = crate::audience::busy(Plan::calm(6, &[&[A, B, C, D, E]]));
-        (plan.tuning.repair.balance, plan.tuning.repair.review_every) = (true, ms(1_000));
-        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1, 4);
-        let mut stage = Stage::with(plan)?;
-        (A..=E).for_each(|node| stage.hosts[node].link_rate = Some(2_000_000));
-        let user = stage.via(F);
-        let fill_the_link = |stage: &mut Stage, seconds: u64| {
-            for _ in 0..seconds * 1_000 / 20 {
-                crate::audience::send_bid(stage, user, vec![7; 12_000]);
-                stage.run_for(ms(20))?;
-            }
-            Ok(stage.term(B))
-        };
-        fill_the_link(&mut stage, 7)?;
-        stage.tell("the lead changes hands under that load");
-        let to = Some(stage.key_of(B));
-        stage.command_leader(root(), Command::Transfer { committee: root(), to });
-        let term = stage.term(B) + 1;
-        expect(fill_the_link(&mut stage, 12)? == term, RESTS)?;
-        stage.end()
-    });
+    needs("core.leaders_recall_their_distances", CHURN, the_lead_changes_hands_on_a_full_link);
+}
+
+#[test]
+#[ignore = "open: full-link-moves-the-lead-once"]
+fn a_full_link_is_not_taken_for_distance_on_any_seed() {
+    (0..100).for_each(|seed| with_seed(10 * seed, || holds(the_lead_changes_hands_on_a_full_link)));
+}
+
+fn the_lead_changes_hands_on_a_full_link() -> Verdict {
+    let mut plan = crate::audience::busy(Plan::calm(6, &[&[A, B, C, D, E]]));
+    (plan.tuning.repair.balance, plan.tuning.repair.review_every) = (true, ms(1_000));
+    (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1, 4);
+    let mut stage = Stage::with(plan)?;
+    (A..=E).for_each(|node| stage.hosts[node].link_rate = Some(2_000_000));
+    let user = stage.via(F);
+    let fill_the_link = |stage: &mut Stage, seconds: u64| {
+        for _ in 0..seconds * 1_000 / 20 {
+            crate::audience::send_bid(stage, user, vec![7; 12_000]);
+            stage.run_for(ms(20))?;
+        }
+        Ok(stage.term(B))
+    };
+    fill_the_link(&mut stage, 7)?;
+    stage.tell("the lead changes hands under that load");
+    let to = Some(stage.key_of(B));
+    stage.command_leader(root(), Command::Transfer { committee: root(), to });
+    let term = stage.term(B) + 1;
+    expect(fill_the_link(&mut stage, 12)? == term, "the lead comes to rest")?;
+    stage.end()
 }
 
 #[test]

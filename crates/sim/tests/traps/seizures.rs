@@ -16,11 +16,11 @@ fn stage(nodes: usize) -> Result<Stage, Failure> {
     repair::stage(plan)
 }
 
-fn move_to(stage: &Stage, committee: Prefix, generation: u64, nodes: &[usize]) -> Move {
+pub fn move_to(stage: &Stage, committee: Prefix, generation: u64, nodes: &[usize]) -> Move {
     Move::new(stage.network(), committee, generation, nodes.iter().map(|node| stage.key_of(*node)))
 }
 
-fn order(
+pub fn order(
     stage: &mut Stage,
     committee: Prefix,
     nodes: &[usize],

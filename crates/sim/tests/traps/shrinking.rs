@@ -1,5 +1,6 @@
 //! Changes of members that would leave a committee too few, or that an operator wants kept.
 
+use crate::seizures;
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::{Change, Placement};
@@ -116,6 +117,29 @@ fn a_pinned_committee_that_grows_and_shrinks_again_keeps_the_chosen_members() {
             stage.run_for(ms(15_000))?;
         }
         expect(stage.members(child) == [D, E, F], KEPT)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn it_keeps_them_though_one_operator_runs_them_all() {
+    const KEPT: &str = "the chosen members stay";
+    needs("core.growth_can_be_undone", KEPT, || {
+        let mut plan = plan();
+        plan.colleagues.extend([(E, D), (F, D)]);
+        let mut stage = Stage::with(plan)?;
+        let committee = stage.child();
+        stage.carve(root(), committee)?;
+        stage.create(A, &stage.roster.clone())?;
+        let consent = seizures::move_to(&stage, committee, 0, &[D, E, F]).sign(&stage.app.owner);
+        expect(seizures::order(&mut stage, committee, &[D, E, F], vec![consent])?, "the order is taken")?;
+        stage.await_members(committee, |members| members == [D, E, F])?;
+        for size in [5, 3] {
+            ask_for(&mut stage, size)?;
+            stage.await_members(committee, |members| members.len() == usize::from(size))?;
+            stage.run_for(ms(15_000))?;
+        }
+        expect(stage.members(committee) == [D, E, F], KEPT)?;
         stage.end()
     });
 }

@@ -68,9 +68,14 @@ fn miss_a_handover(learns_the_charter: bool) -> Verdict {
 fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
     // A doubt is a question to the leader too.
     keelway_marks::without_rule("raft.rivals_end_patience", || {
-        needs("raft.followers_ask_their_leader", STUCK, || miss_a_handover(false))
+        // The former leader's request for proof would end the wait too.
+        needs_beside("core.former_members_await_proof", "raft.followers_ask_their_leader", STUCK, || {
+            miss_a_handover(false)
+        })
     });
-    needs("core.empty_seats_resign", STUCK, || miss_a_handover(false));
+    needs_beside("core.former_members_await_proof", "core.empty_seats_resign", STUCK, || {
+        miss_a_handover(false)
+    });
 }
 
 #[test]

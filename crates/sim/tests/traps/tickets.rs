@@ -273,16 +273,21 @@ fn a_lost_ticket_comes_from_the_latest_members_that_had_one() {
 
 #[test]
 fn new_disks_do_not_bring_back_an_older_ticket() {
-    needs("core.new_disks_deny_no_ticket", "the app goes on", || {
-        let (mut world, app) = renewed_between_moves()?;
-        for node in [C, D] {
-            world.kill(node);
-            world.wipe(node);
-            world.start(node);
-        }
-        world.run_for(ms(3_000))?;
-        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
-    });
+    needs_beside(
+        "core.former_members_await_proof",
+        "core.new_disks_deny_no_ticket",
+        "the app goes on",
+        || {
+            let (mut world, app) = renewed_between_moves()?;
+            for node in [C, D] {
+                world.kill(node);
+                world.wipe(node);
+                world.start(node);
+            }
+            world.run_for(ms(3_000))?;
+            expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
+        },
+    );
 }
 
 #[test]

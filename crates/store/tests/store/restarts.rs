@@ -187,9 +187,9 @@ fn every_flipped_byte_is_reported_except_in_the_last_flush_after_a_reboot() {
         for at in (0..len).map(|offset| Pos(segment.0 * u64::from(SEGMENT_BYTES)).plus(offset)) {
             memory.restore(&backup);
             flip(&disk, at);
-            assert!(is_damaged(&disk), "{at:?} with the note");
             let rebooted = Memory::new();
             rebooted.restore(&memory.backup());
+            assert!(is_damaged(&disk), "{at:?} with the note");
             assert_eq!(is_damaged(&rebooted.disk()), at < last_flush_from, "{at:?} without the note");
         }
     }
@@ -281,4 +281,44 @@ fn flushes_that_the_note_shows_never_pass_for_torn() {
             Err(error) => assert!(filler != 0 && matches!(error, StoreError::Damaged(_))),
         }
     }
+}
+
+/// A disk whose last flushes are overwritten, which only its note shows.
+fn with_lost_flushes(filler: u8) -> (Memory, Disk) {
+    let (memory, disk, mut journal) = started();
+    let from = journal.end();
+    (1..=3).for_each(|byte| _ = flush(&disk, &mut journal, byte).unwrap());
+    let bytes = vec![filler; (journal.end().0 - from.0) as usize];
+    disk.files.write(from.segment(), from.offset(), &bytes).unwrap();
+    (memory, disk)
+}
+
+fn back_after_a_new_disk(filler: u8) -> Disk {
+    let (memory, disk) = with_lost_flushes(filler);
+    let set_aside = memory.backup();
+    memory.restore(&Backup::default());
+    init(&disk, DiskId([2; 16])).unwrap();
+    open(&disk, [3; 16]).unwrap();
+    memory.restore(&set_aside);
+    disk
+}
+
+#[test]
+fn a_run_on_another_disk_hides_no_lost_flush() {
+    needs("store.other_disks_keep_their_proof", || is_damaged(&back_after_a_new_disk(0xff)));
+    needs("store.other_disks_keep_their_proof", || {
+        let opened = open_with(&back_after_a_new_disk(0), [4; 16], |_, is_copy| [7 + u8::from(is_copy); 16]);
+        opened.unwrap().start == [8; 16]
+    });
+}
+
+#[test]
+fn a_refusal_outlasts_a_reboot() {
+    needs("store.refusals_outlast_the_note", || {
+        let (memory, disk) = with_lost_flushes(0xff);
+        memory.restore(&memory.backup());
+        assert!(is_damaged(&disk));
+        memory.power_loss(1);
+        is_damaged(&disk)
+    });
 }

@@ -96,6 +96,8 @@ const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 function isPrinted(text: string): boolean {
   try {
     const [ns, place] = [...parseCursor(text, "a record")][0]!;
+    // In Rust these roots stand for `ahead` and `listed`, and are printed so.
+    if (place.root === "ff".repeat(32) || place.root === "fe".repeat(32)) return false;
     const isSound = (place.lineage ?? []).every(
       ({ era, first }, at, all) =>
         era <= place.era! && era > (all[at - 1]?.era ?? -1) && first > (all[at - 1]?.first ?? 0),

@@ -107,8 +107,6 @@ pub(crate) struct Replica {
     pub handovers: Handovers,
     pub placements: Placements,
     pub leaderless_since: Option<Duration>,
-    /// Since the node started.
-    pub has_had_leader: bool,
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
@@ -185,7 +183,6 @@ impl Replica {
             handovers: Handovers::default(),
             placements: Placements::default(),
             leaderless_since: Some(now),
-            has_had_leader: false,
             steady_since: now,
             is_said_to_be_viable: false,
             watched: None,
@@ -476,7 +473,6 @@ impl Replica {
         if leader.is_some() {
             self.handovers = Handovers::default();
         }
-        self.has_had_leader |= self.raft.leader().is_some();
         self.placements.note_leader(&self.raft, now);
         if self.raft.leader().is_none() {
             self.leaderless_since.get_or_insert(now);

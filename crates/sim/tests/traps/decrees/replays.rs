@@ -135,11 +135,40 @@ fn leaving_the_parent_too_takes_nothing_of_the_childs_last_copy() {
     };
     holds(|| script(false, ms(2_000)));
     for had_a_seat in [true, false] {
-        needs("core.parents_spare_unproved_children", "keeps the auction", || script(had_a_seat, ms(30_000)));
+        needs("core.former_members_await_proof", "keeps the auction", || script(had_a_seat, ms(30_000)));
     }
 }
 
 #[test]
 fn it_ends_its_replay_before_it_gives_up_its_seat() {
     needs("core.former_members_end_their_replay", WRONG_LOG, || former_member_holds_the_last_copy(false));
+}
+
+#[test]
+fn a_member_that_misses_only_the_end_of_a_move_keeps_its_copy_too() {
+    let script = |is_paused: bool| {
+        let mut stage = staged(two_committees(9), right())?;
+        ALL[1..].iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
+        stage.make_leader(left(), B)?;
+        let nodes = Vec::from([G, H, I].map(|node| stage.key_of(node)));
+        stage.command_leader(left(), Order::Move { committee: left(), nodes });
+        stage.demand("the move's first step", |world| {
+            world.replica(A, left()).is_some_and(|replica| !replica.outgoing.is_empty())
+        })?;
+        match is_paused {
+            true => stage.pause(A),
+            false => stage.isolate(&[A]),
+        }
+        stage.run_for(ms(30_000))?;
+        expect(stage.held(B, stage.app.ns).0 == 0, "B has forgotten the auction")?;
+        stage.renew(&[G, H, I])?;
+        stage.thaw(A);
+        stage.mend();
+        stage.run_for(ms(90_000))?;
+        expect(stage.replica(A, left()).is_none(), "A has given up its seat")?;
+        expect(stage.held(A, stage.app.ns).0 == 5, "A keeps the auction")
+    };
+    for is_paused in [true, false] {
+        needs("core.former_members_await_proof", "keeps the auction", || script(is_paused));
+    }
 }

@@ -129,3 +129,24 @@ fn a_lost_majority_that_is_retired_and_finds_nobody_is_called() {
         stage.expect_no_old_era()
     });
 }
+
+#[test]
+#[ignore = "fails: only the roster's members and the decree's call a lost node that is retired"]
+fn a_lost_majority_that_is_retired_is_called_by_any_informed_node_in_reach() {
+    holds(|| {
+        let mut stage = staged(two_committees(10), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        let informed = stage.replace_the_gone(backups)?;
+        retire_the_gone(&mut stage)?;
+        stage.run_for(ms(60_000))?;
+        stage.let_the_gone_reach(informed);
+        for node in GONE {
+            // It knows no present address of any peer.
+            stage.hosts[node].withholds = vec!["HowAreYou"];
+            stage.start(node);
+        }
+        stage.run_for(ms(60_000))?;
+        stage.expect_no_old_era()
+    });
+}
