@@ -6,7 +6,7 @@ from gateways import Gateway, Liar
 from rig import Connect, Network, fate, numbered
 
 BYTES_PER_S = 300_000
-LOCATED = b"\7"
+FOUNDING = b"\1"
 
 
 def test_a_backlog_comes_down_one_connection(network: Network, connect: Connect) -> None:
@@ -30,7 +30,8 @@ def test_a_client_with_one_url_outlives_that_node(network: Network, connect: Con
     located = threading.Event()
 
     def watch(message: bytes) -> bytes:
-        if message.startswith(LOCATED):
+        # A message holds several replies, so the one that names the nodes need not be its first.
+        if not message.startswith(FOUNDING) and all(url.encode() in message for url in network.urls):
             located.set()
         return message
 
