@@ -93,6 +93,8 @@ pub enum Origin {
 #[derive(Default)]
 struct Hand {
     turn: Option<Turn>,
+    /// Whether the worker has yet to hear that its last batch is not to be committed.
+    is_put_back: bool,
     /// An app reader's places before that turn. A group keeps its own.
     places: Option<BTreeMap<NsId, Cursor>>,
 }
@@ -142,7 +144,12 @@ impl Turns {
                 }
                 let turn = match &mut *origin {
                     Origin::App(reader) => reader.next().await.map(|turn| Ok(turn?)),
-                    Origin::Group(worker) => worker.next().await,
+                    Origin::Group(worker) => {
+                        if std::mem::take(&mut hand.lock().expect("no holder panics").is_put_back) {
+                            worker.put_back();
+                        }
+                        worker.next().await
+                    }
                     Origin::Closed => None,
                 };
                 if let Some(Ok(turn @ (Turn::Entries(_) | Turn::Failed(..)))) = &turn {
@@ -173,6 +180,12 @@ impl Turns {
         Ok(())
     }
 
+    /// Has a worker give again the batch that Python took last.
+    fn put_back(&self) {
+        let mut hand = self.hand.lock().expect("no holder panics");
+        hand.is_put_back |= hand.turn.is_none();
+    }
+
     fn __iter__(this: Py<Self>) -> Py<Self> {
         this
     }
@@ -180,6 +193,7 @@ impl Turns {
     /// Takes the turn in hand. Nothing else moves a place.
     fn __next__(&self) -> Option<bool> {
         let mut hand = self.hand.lock().expect("no holder panics");
+        hand.is_put_back = false;
         if let (Turn::Entries(batch), Some(places)) = (hand.turn.take()?, &mut hand.places) {
             places.extend(batch.cursors.into_iter().map(|cursor| (cursor.ns, cursor)));
         }

@@ -236,6 +236,14 @@ impl Worker {
         }
     }
 
+    /// Leaves the last batch uncommitted, so that its entries come again. A worker that keeps its own places is asked
+    /// for them anew.
+    pub fn put_back(&mut self) {
+        if !self.has_asked {
+            drop(self.asks.send(Ask::PutBack));
+        }
+    }
+
     /// Says that the last batch is dealt with, and asks for no other.
     pub async fn commit(&mut self) -> Result<(), GroupError> {
         self.ask_to_commit();

@@ -23,6 +23,7 @@ pub(super) enum Ask {
     Next,
     Resume(Vec<Cursor>),
     Commit,
+    PutBack,
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -53,6 +54,8 @@ pub(super) struct Seat {
     is_wanted: bool,
     /// The places after the batch that the caller has in hand.
     in_hand: Vec<Cursor>,
+    /// Whether the caller has put a batch back. No start then moves past a trim, which may have taken that batch.
+    has_put_back: bool,
     /// The places that are committed, and not in the log yet.
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
@@ -87,6 +90,7 @@ impl Seat {
             serving: None,
             is_wanted: false,
             in_hand: Vec::new(),
+            has_put_back: false,
             unsaved: BTreeMap::new(),
             joined: None,
             claimed_at: 0,
@@ -105,8 +109,10 @@ impl Seat {
         let mut result = self.serve().await;
         // The caller may have finished its batch while a record was on its way.
         while let Ok(ask) = self.asks.try_recv() {
-            if let Ask::Next | Ask::Commit = ask {
-                self.take_back();
+            match ask {
+                Ask::Next | Ask::Commit => self.take_back(),
+                Ask::PutBack => self.in_hand.clear(),
+                Ask::Resume(_) | Ask::Flush(_) => {}
             }
         }
         // A record whose fate is unknown must be the last.
@@ -153,6 +159,7 @@ impl Seat {
                     self.is_wanted = true;
                 }
                 Some(Ask::Commit) => self.commit().await?,
+                Some(Ask::PutBack) => self.put_back(),
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(places)) => self.resume(places),
                 None => {}
@@ -229,7 +236,8 @@ impl Seat {
             *stage = Stage::Reading;
             let ledger = &self.log.ledger;
             let places = ledger.with_own(places, |place| self.reader.catalog.is_mark(place));
-            let leeways = ledger.older().iter().map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
+            let older = ledger.older().iter().filter(|_| !self.has_put_back);
+            let leeways = older.map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
             self.reader.seek(claim.shares, places, leeways, ledger.doubted());
             // A caller may keep other groups' places with its own.
             self.reader.open_unlisted(|ns| ledger.place(ns).is_some());
@@ -238,6 +246,14 @@ impl Seat {
             };
             let differing = self.reader.cursors().filter(differs);
             self.unsaved = differing.map(|cursor| (cursor.ns, cursor)).collect();
+        }
+    }
+
+    /// Reads again from the places that are kept, here or by the caller.
+    fn put_back(&mut self) {
+        if !std::mem::take(&mut self.in_hand).is_empty() {
+            self.serving = self.serving.map(|(claim, _)| (claim, Stage::Claimed));
+            self.has_put_back = true;
         }
     }
 

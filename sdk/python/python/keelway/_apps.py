@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Awaitable, Callable, Iterable
+from copy import copy
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from ._errors import Closed, ReadError
-from ._native import Entry, Turns
+from ._native import Entry, Task, Turns
 from ._streams import OnError
 from ._tasks import finish
 
@@ -41,8 +42,8 @@ class Batch:
 
 
 class Batches:
-    """Batches for `for` or `async for`, by one consumer at a time. In a group, asking for the next batch
-    commits the last, and leaving the loop does not. A second loop asks, so after a failure join again."""
+    """Batches for `for` or `async for`, by one consumer at a time. In a group, a loop commits a batch by
+    asking for the next. The batch at which a loop is left comes again, also in another loop."""
 
     def __init__(self, turns: Turns, on_error: OnError, follow: bool, places: OwnPlaces = None) -> None:
         self._turns = turns
@@ -69,15 +70,18 @@ class Batches:
             raise
         next(self._turns)
 
+    def _ask(self) -> Task[_Turn]:
+        return self._turns.next()
+
     def _turn(self) -> _Turn:
         try:
-            return self._turns.next().wait()
+            return self._ask().wait()
         except self._ends:
             return None
 
     async def _aturn(self) -> _Turn:
         try:
-            return await finish(self._turns.next())
+            return await finish(self._ask())
         except self._ends:
             return None
 
@@ -132,6 +136,31 @@ class Batches:
 
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
+
+
+class Worker(Batches):
+    """Each loop gets a copy, so that only whoever took a batch can commit it."""
+
+    def __init__(self, turns: Turns, on_error: OnError, follow: bool, places: OwnPlaces) -> None:
+        super().__init__(turns, on_error, follow, places)
+        self._loop: object = None
+        self._last_to_ask: list[object] = [None]  # The copies share it.
+
+    def __iter__(self) -> Self:
+        if self._loop:
+            return self
+        loop = copy(self)
+        loop._loop = object()
+        return loop
+
+    def __aiter__(self) -> Self:
+        return self.__iter__()
+
+    def _ask(self) -> Task[_Turn]:
+        if self._last_to_ask[0] is not self._loop:
+            self._turns.put_back()
+            self._last_to_ask[0] = self._loop
+        return super()._ask()
 
 
 def _batch(entries: list[Entry], cursors: dict[str, str], claim: tuple[int, list[int]] | None) -> Batch:

@@ -10,7 +10,7 @@ from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
-from ._apps import Batches, OwnPlaces
+from ._apps import Batches, OwnPlaces, Worker
 from ._closing import Closing
 from ._exit import settle_when_worker_ends
 from ._native import Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
@@ -398,7 +398,7 @@ class Client(_Operations):
         """Joins a group of workers, which share an `app` or take turns at one `ns`. The group keeps the
         places, unless `places` gives, for each new claim, the cursors that you have kept."""
         task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
-        return Batches(task.wait(), on_error, follow, places)
+        return Worker(task.wait(), on_error, follow, places)
 
     def close(self) -> None:
         """Ends all reads, and waits for the open writes. If a writer has failed and no call has raised
@@ -496,7 +496,7 @@ class AsyncClient(_Operations):
     ) -> Batches:
         """See `Client.join`."""
         task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
-        return Batches(await finish(task), on_error, follow, places)
+        return Worker(await finish(task), on_error, follow, places)
 
     def close(self) -> None:
         """Ends all reads. The open writes go on, and the process waits for them before it exits."""
