@@ -178,16 +178,21 @@ def test_a_group_that_is_recovered_with_its_lot_waits_for_a_seek(network: Networ
     group = network.cli("pipe", "--app", house, "--group", "g", "--lag")[0]["group"]
     backup = network.back_up(house, lot, group)
     assert ([bid(client, lot), bid(client, lot)], []) == run()
+    [again] = create_lots(network, "again")
+    assert run() == ([f"{again}:1"], [])
     network.recover(backup)
     network.cli("ns", "resume", house, "--app")
     network.cli("ns", "resume", group)
-    [new] = create_lots(network, "new")
-    assert run() == ([f"{new}:1", f"{new}:2"], [lot])
     assert client.call("lag", house, group="g") == {"lag": 1, "failed": [lot]}
+    assert create_lots(network, "again") == [again]
+    assert run() == ([], sorted([lot, again]))
     # A bare number is one of the present era.
     owed = bid(client, lot)
     assert client.call("seek", house, group="g", places=[f"{lot}:2"]) == {}
-    assert run() == ([owed], [])
+    [new] = create_lots(network, "new")
+    assert run() == (sorted([owed, f"{new}:1", f"{new}:2"]), [again])
+    assert client.call("seek", house, group="g", places=[f"{again}:0"]) == {}
+    assert run() == ([f"{again}:1", f"{again}:2"], [])
 
 
 def test_places_that_0_5_0_stored_go_on(network: Network, connect: Connect) -> None:

@@ -1,14 +1,16 @@
 # A group is not told of a lot that a recovery lost and the app made again
 
 Scripts: `lot-made-again-rewinds-group`
-State: open after a failed attempt
+State: fixed
 
 A model that tested the fixes to consumers found it. After a recovery that may have taken a group's commits, each recovered namespace fails until a seek.
 
 A group dealt with 10 bids of a lot that was created after the backup. The recovery lost the lot and those commits. After the resumes, the app created the lot again, which gives the same ID. The group gave other bids under 9 numbers that it had given before, and did not report that lot. It reported only an older lot, which had lost nothing. It showed in 3 of 3 runs. In the control the lot was older than the backup, and was reported. Release 0.5.0 has it too.
 
-`check_not_rewound` exempts a namespace whose first entry is later than the group's `Resume` (`crates/client/src/app_reader/starts.rs`). One that is made again looks the same. A sink that tells repeats by `ns` and `seq`, as the manual of 0.5.0 says, drops the new bids and keeps the lost ones. `docs/cli.md` still advises passing over numbers that were seen.
+The check exempted every namespace that was created after the group's `Resume`. But the recovery has taken the lot, its listing and its place, so nothing on the network tells it from a new one.
 
-`checkNotRewound` in `sdk/typescript/src/app-starts.ts` has the same rule. Cursor files and PostgreSQL keep the lost place, and do report it. The group's log may hold nothing that tells such a lot from a new one, and then the manual must admit the case.
+The exemption now begins at the group's first seek after that `Resume`. A seek is the operator's word that the sink has been held against the logs. Until then, every namespace of the new era fails and names its place, so the group also speaks up if no older lot is left to fail.
 
-The recovery has taken the lot, its listing and the group's place, so nothing on the network tells it from a new lot. Without the exemption, every lot that is ever created after the recovery would need a seek. The manual now says that such a namespace begins anew, and that `time` tells a repeat too.
+The cost is one seek for each lot that is really new and comes before that. A lot that is made again after the first seek begins anew, so the manual says to undo the lots that are gone before it. Dropping the exemption would demand a seek for every later lot, for ever.
+
+The test is `test_a_group_that_is_recovered_with_its_lot_waits_for_a_seek` in `conformance/test_starts.py`, for all three clients. It used to demand that a lot from before the seek pass unreported, and now demands that of one from after it.

@@ -11,7 +11,7 @@ for (const { name, entries, state } of JSON.parse(readFileSync(file, "utf8")) as
   test(name, () => {
     const ledger = new Ledger();
     entries.forEach(({ time, payload = "", resume }, at) => {
-      if (resume) ledger.resume(at + 1, time, resume);
+      if (resume) ledger.resume(at + 1, resume);
       ledger.take(at + 1, time, parseRecord(Buffer.from(payload)));
     });
     const reached = {

@@ -3,7 +3,7 @@
 //! It depends only on the entries and their times, so every worker gets the same answer. `Record` has the rules.
 
 use super::{Claim, Shares, record::Record};
-use crate::app_reader::Resumed;
+use crate::app_reader::{ANY_SIZE, Resumed};
 use keelway_format::{Era, NsId, Seq, Time};
 use keelway_protocol::Cursor;
 use serde::{Deserialize, Serialize};
@@ -38,8 +38,8 @@ pub(super) struct Ledger {
     pub seq: Seq,
     /// That of the last `Resume`.
     pub era: Era,
-    /// That one's time, or 0 if the log had no record before it.
-    resumed_at: u64,
+    /// The time of the first seek since, and `ANY_SIZE` until then. It is 0 if the log had no record to lose.
+    doubts_until: u64,
     /// The last claim of a worker that had none.
     pub last_join: Seq,
     /// Whether the last worker to claim keeps its own places, of which these are then only copies.
@@ -54,8 +54,8 @@ pub(super) struct Ledger {
 
 impl Default for Ledger {
     fn default() -> Self {
-        let (seq, era, resumed_at, last_join, has_own_places, workers, places, older) = Default::default();
-        Self { seq, era, resumed_at, last_join, has_own_places, workers, done_at: [0; _], places, older }
+        let (seq, era, doubts_until, last_join, has_own_places, workers, places, older) = Default::default();
+        Self { seq, era, doubts_until, last_join, has_own_places, workers, done_at: [0; _], places, older }
     }
 }
 
@@ -115,6 +115,7 @@ impl Ledger {
             Some(Record::Seek { places }) => {
                 self.drop_workers(|_, _| true);
                 self.done_at.fill(0);
+                self.doubts_until = self.doubts_until.min(time.0);
                 self.set_places(places);
             }
             Some(Record::Snapshot { .. }) | None => {}
@@ -143,17 +144,17 @@ impl Ledger {
     }
 
     /// Takes a `Resume`. A new group has one as its second entry, and has lost nothing.
-    pub fn resume(&mut self, seq: Seq, time: Time, era: Era) {
+    pub fn resume(&mut self, seq: Seq, era: Era) {
         if era > self.era {
-            (self.era, self.resumed_at) = (era, if seq > 2 { time.0 } else { 0 });
+            (self.era, self.doubts_until) = (era, if seq > 2 { ANY_SIZE } else { 0 });
             self.older.clear();
         }
     }
 
     /// The recovery that may have taken commits with it. Places that are kept elsewhere did not go back.
     pub fn doubted(&self) -> Resumed {
-        let may_have_lost = self.resumed_at > 0 && !self.has_own_places;
-        if may_have_lost { Resumed { era: self.era, time: self.resumed_at } } else { Resumed::default() }
+        let may_have_lost = self.doubts_until > 0 && !self.has_own_places;
+        if may_have_lost { Resumed { era: self.era, time: self.doubts_until } } else { Resumed::default() }
     }
 
     pub fn older(&self) -> &BTreeMap<NsId, Seq> {
@@ -234,7 +235,7 @@ impl Ledger {
         let part = |part| {
             let (workers, done_at) = (self.workers.clone(), self.done_at.into());
             let places = places.by_ref().take(PLACES_PER_RECORD).collect();
-            let Self { seq: at, era, resumed_at, last_join, has_own_places: own_places, .. } = *self;
+            let Self { seq: at, era, doubts_until, last_join, has_own_places: own_places, .. } = *self;
             Record::Snapshot {
                 at,
                 part,
@@ -242,7 +243,7 @@ impl Ledger {
                 workers,
                 done_at,
                 era,
-                resumed_at,
+                doubts_until,
                 last_join,
                 own_places,
                 places,
@@ -262,7 +263,7 @@ impl Ledger {
                 workers,
                 done_at,
                 era,
-                resumed_at,
+                doubts_until,
                 last_join,
                 own_places,
                 places,
@@ -273,8 +274,8 @@ impl Ledger {
             if *at == seq && found.insert(*part) {
                 (ledger.workers, ledger.done_at, ledger.era) =
                     (workers.clone(), done_at[..].try_into().ok()?, *era);
-                (ledger.resumed_at, ledger.last_join, ledger.has_own_places) =
-                    (*resumed_at, *last_join, *own_places);
+                (ledger.doubts_until, ledger.last_join, ledger.has_own_places) =
+                    (*doubts_until, *last_join, *own_places);
                 ledger.set_places(places.iter().copied());
                 if found.len() == *parts {
                     return Some(ledger);
@@ -321,7 +322,7 @@ mod tests {
             for (seq, entry) in (1..).zip(case["entries"].as_array().unwrap()) {
                 let time = Time(entry["time"].as_u64().unwrap());
                 if let Some(era) = entry["resume"].as_u64() {
-                    ledger.resume(seq, time, era as Era);
+                    ledger.resume(seq, era as Era);
                 }
                 ledger.take(
                     seq,

@@ -92,7 +92,7 @@ impl Log {
                 }
             };
             if let Some((era, _)) = resumption(entry) {
-                self.ledger.resume(entry.seq, entry.time, era);
+                self.ledger.resume(entry.seq, era);
             }
             self.time = self.time.max(entry.time);
             self.ledger.take(entry.seq, entry.time, record);

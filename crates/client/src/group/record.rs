@@ -64,7 +64,7 @@ pub(super) enum Record {
         done_at: Vec<Seq>,
         era: Era,
         #[serde(default)]
-        resumed_at: u64,
+        doubts_until: u64,
         #[serde(default)]
         last_join: Seq,
         #[serde(default)]

@@ -36,8 +36,8 @@ export class Ledger {
   seq = 0;
   /** That of the last `resume`. */
   era = 0;
-  /** That one's time, or 0 if the log had no record before it. */
-  private resumedAt = 0;
+  /** The time of the first seek since, and the largest until then. It is 0 if the log had no record to lose. */
+  private doubtsUntil = 0;
   /** The last claim of a worker that had none. */
   lastJoin = 0;
   /** Whether the last worker to claim keeps its own places, of which these are then only copies. */
@@ -57,7 +57,7 @@ export class Ledger {
       Object.assign(ledger, {
         seq,
         era: record.era,
-        resumedAt: record.resumed_at ?? 0,
+        doubtsUntil: record.doubts_until ?? 0,
         lastJoin: record.last_join ?? 0,
         hasOwnPlaces: record.own_places ?? false,
         doneAt: record.done_at,
@@ -71,7 +71,7 @@ export class Ledger {
 
   /** The recovery that may have taken commits with it. Places that are kept elsewhere did not go back. */
   get doubted(): Resumed | undefined {
-    return this.resumedAt > 0 && !this.hasOwnPlaces ? { era: this.era, time: this.resumedAt } : undefined;
+    return this.doubtsUntil > 0 && !this.hasOwnPlaces ? { era: this.era, time: this.doubtsUntil } : undefined;
   }
 
   place(ns: string): Place | undefined {
@@ -79,9 +79,9 @@ export class Ledger {
   }
 
   /** Takes a `resume`. A new group has one as its second entry, and has lost nothing. */
-  resume(seq: number, time: number, era: number): void {
+  resume(seq: number, era: number): void {
     if (era <= this.era) return;
-    [this.era, this.resumedAt] = [era, seq > 2 ? time : 0];
+    [this.era, this.doubtsUntil] = [era, seq > 2 ? Number.MAX_SAFE_INTEGER : 0];
     this.older.clear();
   }
 
@@ -122,6 +122,7 @@ export class Ledger {
     } else if (record?.op === "seek") {
       for (const worker of this.workers.keys()) this.drop(worker);
       this.doneAt.fill(0);
+      this.doubtsUntil = Math.min(this.doubtsUntil, time);
       this.setPlaces(record.places);
     }
   }
@@ -147,7 +148,7 @@ export class Ledger {
       workers,
       done_at: this.doneAt,
       era: this.era,
-      resumed_at: this.resumedAt,
+      doubts_until: this.doubtsUntil,
       last_join: this.lastJoin,
       own_places: this.hasOwnPlaces,
     });

@@ -156,7 +156,7 @@ export class GroupLog {
     if (entry.kind === "resume") {
       const { action } = entry.write;
       if (action.kind === "change" && action.change.kind === "resume")
-        this.ledger.resume(entry.seq, entry.time, action.change.era);
+        this.ledger.resume(entry.seq, action.change.era);
     }
     this.time = Math.max(this.time, entry.time);
     this.ledger.take(entry.seq, entry.time, record);

@@ -33,7 +33,7 @@ export type GroupRecord =
       workers: Record<string, Member>;
       done_at: number[];
       era: number;
-      resumed_at?: number;
+      doubts_until?: number;
       last_join?: number;
       own_places?: boolean;
       places: string[];
@@ -82,7 +82,7 @@ const CHECKS = new Map<unknown, Check>([
       workers: mapOf(has({ fence: isWhole, shares, lease_ms, until: isWhole, follows: perhaps(isFlag) })),
       done_at: listOf(isWhole),
       era: isBelow(2 ** 32),
-      resumed_at: perhaps(isWhole),
+      doubts_until: perhaps(isWhole),
       last_join: perhaps(isWhole),
       own_places: perhaps(isFlag),
       places,
