@@ -84,3 +84,13 @@ fn a_pipe_is_refused_with_no_verdict() {
     shell.ok(&format!("test -p n.kwb; rm n.kwb; {BACKUP}"));
     shell.fails(1, "keelway verify <(cat n.kwb)", "not a plain file");
 }
+
+#[test]
+fn a_damaged_copy_replaces_no_sound_one_though_the_damage_is_in_a_later_write() {
+    let shell = killed_after(&format!(
+        "seq 20 | keelway write auction --lines; {BACKUP}; cp n.kwb good; keelway write auction ROTTEN; {BACKUP}"
+    ));
+    shell.ok("cp good n.kwb; sed -i s/ROTTEN/ROTTON/ home/dev/node1/data/journal/*.segment");
+    shell.fails(1, &format!("{BACKUP} >said"), "The data folder is damaged");
+    shell.ok("cmp good n.*.kwb");
+}

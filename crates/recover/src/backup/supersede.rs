@@ -36,8 +36,10 @@ fn extends(
 ) -> Result<bool, BackupError> {
     let (size, root, kept) =
         (earlier.claim.size, earlier.claim.root, earlier.claim.floor..=earlier.claim.size);
-    if later.claim.is_usable && later.gaps.is_empty() && (later.claim.size, later.claim.root) == (size, root)
-    {
+    // No export takes a copy that has a gap, and a plan may need a trim that lies past it.
+    if !(later.claim.is_usable && later.gaps.is_empty()) {
+        return Ok(false);
+    } else if (later.claim.size, later.claim.root) == (size, root) {
         return Ok(true);
     }
     let (mut tree, mut trimmed, mut owed) = (Frontier::default(), Writes::default(), Writes::default());
