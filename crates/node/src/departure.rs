@@ -11,6 +11,8 @@ use crate::inventory::Inventory;
 use crate::origin::{self, Marker, Use};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_core::Provenance;
+use rustix::process::geteuid;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
 /// Disables a stopped node's folder. It may be repeated.
@@ -30,7 +32,14 @@ pub fn depart(data: &Path) -> Result<()> {
         ),
         (_, false) => Departure::next(data)?,
     };
-    origin::mark_as(data, Use::Departed(departure), Some(Inventory::of(data)?))
+    origin::mark_as(data, Use::Departed(departure), Some(Inventory::of(data)?))?;
+    // The node's own user must be able to open what root has made here.
+    let journal = std::fs::metadata(data.join("journal"))?;
+    for made in ["origin", "lock"].into_iter().filter(|_| geteuid().is_root()) {
+        lchown(data.join(made), Some(journal.uid()), Some(journal.gid()))
+            .with_context(|| format!("cannot give {shown}/{made} to the node's user"))?;
+    }
+    Ok(())
 }
 
 /// Refuses a copy of a departed folder that is not whole. It must come before the files are opened, which changes them.
@@ -76,6 +85,12 @@ pub(crate) fn provenance(
             records.join(" and ")
         );
         check_copy(data)?;
+        ensure!(
+            origin::last_use(data)? != Use::Unknown || !keelway_disk::is_cut_short(data)?,
+            "{} is not a whole copy, since its journal ends early. Run `keelway node depart` on the original, and copy \
+             all of it again",
+            data.display()
+        );
     }
     Ok(provenance)
 }
@@ -220,6 +235,31 @@ mod tests {
         hosts.run(r#"sed -i 's/,"last_use":"Running"//' old/origin"#);
         hosts.run("cp -a old new; echo saved >old/journal/01.segment");
         assert_eq!(hosts.starts("new")[1], None);
+    }
+
+    #[test]
+    fn an_interrupted_copy_of_an_earlier_releases_journal_does_not_arrive() {
+        for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+            let (hosts, tests) = (Hosts::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../keelway/tests"));
+            hosts.run(&format!("tar -xzf '{tests}/released/{release}.tar.gz'; mv home/dev/node1/data new"));
+            assert_eq!(hosts.starts("new")[1], Some(Provenance::Arrival));
+            let path = hosts.at("new/journal/0000000001.segment");
+            let whole = std::fs::read(&path).unwrap();
+            for len in (81..whole.iter().rposition(|byte| *byte != 0).unwrap()).step_by(97) {
+                std::fs::write(&path, &whole[..len]).unwrap();
+                assert_eq!(hosts.starts("new")[1], None, "{release}: {len} bytes");
+            }
+        }
+    }
+
+    /// Only root can make files for another user, so for others it shows nothing.
+    #[test]
+    fn a_departure_leaves_the_folder_to_its_user() {
+        let hosts = Hosts::new();
+        hosts.run("chown -R 65534:65534 old 2>/dev/null || true");
+        depart(&hosts.at("old")).unwrap();
+        let owner = |name| hosts.at(name).metadata().unwrap().uid();
+        assert_eq!(["old/origin", "old/lock"].map(owner), [owner("old/journal"); 2]);
     }
 
     #[test]

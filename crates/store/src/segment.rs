@@ -107,8 +107,12 @@ impl Header {
     }
 
     pub fn read(disk: &Disk, segment: Segment) -> Result<Self> {
-        let (bytes, damaged) = (segment.at(0).read(disk, Self::BYTES)?, |what| segment.at(0).damaged(what));
-        let header: Self = decode(unseal(&bytes)?.ok_or_else(|| damaged("a header fails its checksum"))?)?;
+        Self::decode(&segment.at(0).read(disk, Self::BYTES)?, segment)
+    }
+
+    pub fn decode(bytes: &[u8], segment: Segment) -> Result<Self> {
+        let damaged = |what| segment.at(0).damaged(what);
+        let header: Self = decode(unseal(bytes)?.ok_or_else(|| damaged("a header fails its checksum"))?)?;
         if header.segment == segment { Ok(header) } else { Err(damaged("another segment's header stands")) }
     }
 
