@@ -48,4 +48,4 @@ The device writes whole blocks, so a run of a few bytes costs 4 KiB.
 
 ## What is left
 
-What 0.4.0 and earlier dropped was never listed, and stays until its segment is cleaned. A file system that copies on write, and a flash device, can keep the old blocks.
+What 0.4.0 and earlier dropped was never listed, so [those segments are emptied once](bugs/old-deletion-is-never-erased.md). A file system that copies on write, and a flash device, can keep the old blocks.

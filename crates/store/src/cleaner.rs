@@ -15,6 +15,7 @@
 use crate::disk::spare_bytes;
 use crate::erasure::{self, Pass, Unerased};
 use crate::rows::{self, Budget, Key, Step, go_on_if};
+use crate::unlisted::Unlisted;
 use crate::walk::{self, OtherRows};
 use crate::{Disk, Pos, Result, Segment, StoreError, View, removal};
 use keelway_format::decode;
@@ -208,7 +209,7 @@ impl Cleaner {
         let mut segments = segments(disk, &*step.view)?;
         let live_bytes: u64 = segments.iter().map(|usage| usage.live_bytes).sum();
         let kept = erasure::kept(&step, pinned);
-        let annex_end = step.state.annex_end;
+        let (annex_end, unlisted) = (step.state.annex_end, Unlisted::read(&step)?);
         let share = if free_bytes < self.wanted_bytes { SPARSE_SHARE_WHEN_SHORT } else { SPARSE_SHARE };
         let in_use = segments.iter().filter(|usage| usage.live_bytes > 0).map(|usage| usage.segment);
         self.walked = in_use.filter(|segment| self.walked.contains(segment)).collect();
@@ -219,7 +220,8 @@ impl Cleaner {
             } else if usage.live_bytes > 0 {
                 usage.bytes = usage.bytes.max((disk.files.segment_bytes() / LEAST_SHARE).into());
             }
-            !kept.contains(&usage.segment) && share * usage.live_bytes <= (share - 1) * usage.bytes
+            let is_sparse = share * usage.live_bytes <= (share - 1) * usage.bytes;
+            !kept.contains(&usage.segment) && (is_sparse || unlisted.has(usage.segment))
         });
 
         let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_SURVEY);
@@ -235,9 +237,12 @@ impl Cleaner {
             if rule("store.full_disks_take_small_gains") {
                 worth_bytes = worth_bytes.min(free_bytes.max(segment_bytes) / FREE_BYTES_PER_FREED);
             }
-            let gain_bytes: u64 = segments.iter().map(|usage| usage.bytes - usage.live_bytes).sum();
+            let gain_bytes: u64 =
+                segments.iter().map(|usage| usage.bytes.saturating_sub(usage.live_bytes)).sum();
+            let is_due =
+                gain_bytes >= worth_bytes || segments.iter().any(|usage| unlisted.has(usage.segment));
             let walk = Walk::over(segments, room_bytes(disk)?);
-            if gain_bytes < worth_bytes || walk.sparse.is_empty() {
+            if !is_due || walk.sparse.is_empty() {
                 return Ok(false);
             }
             mark("store.cleaner_walks");

@@ -6,6 +6,7 @@
 
 use crate::rows::{self, Key, Step, go_on_if};
 use crate::summary::Summary;
+use crate::unlisted::Unlisted;
 use crate::{Disk, Extent, Growth, Pos, Result, SEGMENT_BYTES, Segment, StoreError, View, extent};
 use keelway_format::{NsId, decode};
 use keelway_marks::{mark, rule};
@@ -85,8 +86,9 @@ pub(crate) fn unerased(disk: &Disk, pinned: Pos) -> Result<Unerased> {
         })?;
         Result::<_>::Ok(found)
     };
+    let kept = kept(&step, pinned);
     Ok(match () {
-        () if has_rows(kept(&step, pinned))? => Unerased::Recent,
+        () if Unlisted::read(&step)?.has(kept.start) || has_rows(kept)? => Unerased::Recent,
         () if has_rows(Segment(0)..Segment(u64::MAX))? => Unerased::Old,
         () => Unerased::Nothing,
     })

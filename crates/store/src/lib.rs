@@ -39,6 +39,7 @@ mod scrubber;
 mod segment;
 mod summary;
 mod tree;
+mod unlisted;
 mod update;
 mod varint;
 mod walk;

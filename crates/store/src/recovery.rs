@@ -6,6 +6,7 @@
 use crate::note::{Flushed, Note, Synced, renounce_other_disks};
 use crate::rows::{self, Key, State, Step};
 use crate::segment::{Frame, Header};
+use crate::unlisted::Unlisted;
 use crate::{Disk, Journal, Pos, Result, Segment, StoreError, cleaner};
 use bytes::Bytes;
 use keelway_format::DiskId;
@@ -94,7 +95,7 @@ pub fn open_with(
 ) -> Result<Opened> {
     let disk_id = disk_id(disk)?;
     let (flushed, synced) = (Flushed::read(disk, disk_id)?, Synced::read(disk, disk_id)?);
-    let step = Step::next(disk)?;
+    let mut step = Step::next(disk)?;
     let state = step.state.clone();
     cleaner::check_none_missing(disk, &*step.view)?;
     crate::Scrubber::clear_suspicion(disk)?;
@@ -145,6 +146,7 @@ pub fn open_with(
     {
         disk.files.truncate(end.segment(), end.offset())?;
     }
+    Unlisted::find(&mut step, tail.header.segment)?;
     step.commit(true)?;
     let segment = tail.header.segment.next();
     let header = Header { disk: disk_id, start, opening: entropy, segment, previous_end: tail.end };

@@ -72,6 +72,11 @@ impl Key {
         Self::table(b'b').bytes(&[1])
     }
 
+    /// The segments that must be emptied once.
+    pub fn unlisted() -> Self {
+        Self::table(b'b').bytes(&[2])
+    }
+
     /// How many of a segment's bytes are in extents.
     pub fn live(segment: Segment) -> Self {
         Self::table(b'c').number(segment.0)

@@ -15,9 +15,9 @@ const OFFSET_BITS: u32 = 26;
 pub const SEGMENT_BYTES: u32 = 1 << OFFSET_BITS;
 const MAGIC: [u8; 8] = *b"keelway\n";
 /// The format of the data folder. In a segment's header it covers the records there, batches included, and
-/// in the index's manifest the tables and their rows. Version 1 had another index. Versions 3 and 4 add kinds
+/// in the index's manifest the tables and their rows. Version 1 had another index. Versions 3 to 5 add kinds
 /// of row, of record and of operation in a batch, and read those of the others as they are.
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 
 /// The value, marked with the format's version, under a checksum.
 pub(crate) fn seal(value: &impl BorshSerialize) -> Vec<u8> {
@@ -114,6 +114,15 @@ impl Header {
         let damaged = |what| segment.at(0).damaged(what);
         let header: Self = decode(unseal(bytes)?.ok_or_else(|| damaged("a header fails its checksum"))?)?;
         if header.segment == segment { Ok(header) } else { Err(damaged("another segment's header stands")) }
+    }
+
+    /// The version of the format that began the segment, or None if its header is damaged.
+    pub fn version(disk: &Disk, segment: Segment) -> Result<Option<u32>> {
+        let bytes = match segment.at(0).read(disk, Self::BYTES) {
+            Err(StoreError::Damaged(_)) => return Ok(None),
+            bytes => bytes?,
+        };
+        Ok(unseal(&bytes)?.and(bytes[MAGIC.len()..].first_chunk()).copied().map(u32::from_le_bytes))
     }
 
     /// Where the first record's frame goes.

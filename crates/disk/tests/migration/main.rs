@@ -71,6 +71,21 @@ fn an_old_folder_opens_whole_and_so_does_a_migrated_one() {
     Folder::migrated().assert_opens_whole();
 }
 
+/// They hold what was trimmed and forgotten, and no row says where.
+#[test]
+fn no_segment_of_an_earlier_release_stays_though_it_is_not_worth_cleaning() {
+    let folder = Folder::old();
+    let old = files_in(&folder.part("journal"));
+    {
+        let (disk, mut cleaner) = (folder.open().unwrap(), Cleaner::default());
+        open(&disk, [3; 16]).unwrap();
+        cleaner.step(&disk, Pos(u64::MAX)).unwrap();
+        assert_eq!(cleaner.unerased, Unerased::Recent, "the journal is asked to leave them");
+    }
+    folder.assert_opens_whole();
+    assert!(old.iter().all(|segment| !segment.exists()));
+}
+
 #[test]
 fn a_migration_that_was_cut_off_before_the_rename_begins_again() {
     let harms: [fn(&Path); 3] =
