@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 
 import psycopg
@@ -16,6 +17,11 @@ TABLES = {
 }
 SESSIONS = "from pg_stat_activity where backend_type = 'client backend' and pid <> pg_backend_pid()"
 PIPE = ("pipe", "--app", "house", "--group", "settle", "--to")
+POOLERS_ERRORS = [
+    (b"server login has been failing, try again later (server_login_retry)", True),
+    (b"no more connections allowed (max_client_conn)", True),
+    (b"password authentication failed", False),
+]
 
 
 def back_up(house: House, kind: str) -> None:
@@ -69,6 +75,36 @@ def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
         finally:
             for session in sessions:
                 os.kill(session, signal.SIGCONT)
+
+
+def test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout() -> None:
+    with open_house() as house:
+        lots = house.create(range(1))
+        house.cli(*PIPE, house.database)
+        house.db.execute("""
+            create function work() returns trigger language plpgsql
+                as 'begin perform pg_sleep(7); return new; end';
+            create trigger work before insert on keelway_entries for each row execute function work()""")
+        bids = house.bid(lots)
+        start_hasty_pipe(house)
+        await_books(house, "pipe", bids, workers=1)
+
+
+def test_pipe_waits_out_a_poolers_lost_server_and_not_its_refusal() -> None:
+    with open_house() as house, socket.create_server(("127.0.0.1", 0)) as pooler:
+        house.create(range(1))
+        url = f"postgres://clerk@127.0.0.1:{pooler.getsockname()[1]}/house?sslmode=disable"
+        pipe = subprocess.Popen(house.command(*PIPE, url, "--follow"), stderr=subprocess.PIPE)
+        house.stack.callback(house.stack.enter_context(pipe).kill)
+        assert pipe.stderr
+        for said, passes in POOLERS_ERRORS:
+            with pooler.accept()[0] as link:
+                link.recv(1000)
+                error = b"SFATAL\0C08P01\0M" + said + b"\0\0"
+                link.sendall(b"E" + (4 + len(error)).to_bytes(4, "big") + error)
+                line = pipe.stderr.readline()
+                assert (said in line, b"Trying again" in line) == (True, passes)
+        assert pipe.wait() == 1
 
 
 def test_pipe_leaves_no_session_waiting_for_a_lock() -> None:

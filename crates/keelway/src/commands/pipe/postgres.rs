@@ -65,6 +65,21 @@ const MOVE: &str = "
         on conflict (grp, ns) do update set cursor = excluded.cursor
     )";
 
+const AT_WORK: &str = "
+    select exists (
+        select from pg_stat_activity
+        where starts_with(query, $1) and state = 'active' and wait_event_type is distinct from 'Lock')";
+
+const SILENT: &str = "no answer came within --timeout";
+const POOLERS_PASSING: [&str; 6] = [
+    "server_login_retry",
+    "cannot connect",
+    "conn crashed",
+    "shutting down",
+    "no more connections",
+    "_timeout",
+];
+
 type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
 
 /// A failure after which a new connection and a new claim may go on.
@@ -84,9 +99,11 @@ pub struct Database {
 
 impl Database {
     pub fn new(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
-        let config: Config = url
+        let mut config: Config = url
             .parse()
             .map_err(|why: Error| Exit::Usage.because(format_args!("--to: {:#}", anyhow!(why))))?;
+        // A server that has part of a statement counts as at work, so a link that dies then must end by itself.
+        config.tcp_user_timeout(*config.get_tcp_user_timeout().unwrap_or(&timeout));
         let parts = Vec::from_iter(table.split('.').map(|name| format!("\"{}\"", name.replace('"', "\"\""))));
         let tls = (config.get_ssl_mode() == SslMode::Require).then(MakeRustlsConnect::with_native_certs);
         let tls =
@@ -95,6 +112,12 @@ impl Database {
     }
 
     pub async fn connect(&self) -> Result<Session<'_>> {
+        let mut session = self.log_in().await?;
+        session.prepare().await?;
+        Ok(session)
+    }
+
+    async fn log_in(&self) -> Result<Session<'_>> {
         let mut task = JoinSet::new();
         let client = if let Some(tls) = &self.tls {
             let (client, connection) = self.answer(self.config.connect(tls.clone())).await?;
@@ -106,26 +129,41 @@ impl Database {
             client
         };
         let (known, last_moved, shares_table, characters) = Default::default();
-        let mut session =
-            Session { database: self, client, _task: task, known, last_moved, shares_table, characters };
-        session.prepare().await?;
-        Ok(session)
+        Ok(Session { database: self, client, _task: task, known, last_moved, shares_table, characters })
+    }
+
+    /// Asks on another connection, after each time-out, whether the server is at work on the statement that begins
+    /// with `label`. It returns once that is not so.
+    async fn until_stalled(&self, label: &str) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(self.timeout).await;
+            let is_at_work = async { self.log_in().await?.is(AT_WORK, &[(&label, Type::TEXT)]).await };
+            if !is_at_work.await.unwrap_or(false) {
+                return Passing(SILENT.into()).into();
+            }
+        }
     }
 
     async fn answer<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T> {
         let answer = tokio::time::timeout(self.timeout, call).await;
-        answer.map_err(|_| Passing("no answer came within --timeout".into()))?.map_err(|error| {
-            let (can_pass, error) = (can_pass(&error), anyhow!(error));
-            if can_pass { Passing(format!("{error:#}")).into() } else { error.context("PostgreSQL") }
-        })
+        answer.map_err(|_| Passing(SILENT.into()))?.map_err(failure)
     }
 }
 
+fn failure(error: Error) -> anyhow::Error {
+    let (can_pass, error) = (can_pass(&error), anyhow!(error));
+    if can_pass { Passing(format!("{error:#}")).into() } else { error.context("PostgreSQL") }
+}
+
 /// A lost connection, a conflict, a shortage, a shutdown, a lock's time-out or a standby. A wrong password, a missing
-/// right and a bad certificate do not pass, and neither does 08P01, by which a pooler refuses a login.
+/// right and a bad certificate do not pass.
 fn can_pass(error: &Error) -> bool {
-    match error.code().map(SqlState::code) {
-        Some(code) => ["080", "40", "53", "57", "55P03", "25006"].iter().any(|class| code.starts_with(class)),
+    match error.as_db_error().map(|error| (error.code().code(), error.message())) {
+        // pgbouncer gives this code to all of its own errors, refused logins too, so only the words tell them apart.
+        Some(("08P01", said)) => POOLERS_PASSING.iter().any(|words| said.contains(words)),
+        Some((code, _)) => {
+            ["080", "40", "53", "57", "55P03", "25006"].iter().any(|class| code.starts_with(class))
+        }
         None => {
             let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
             error.is_closed() || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
@@ -216,8 +254,14 @@ impl Session<'_> {
             (&namespaces, Type::TEXT_ARRAY),
             (&known, Type::TEXT_ARRAY),
         ];
-        let is_held =
-            self.is(&format!("{HELD}{work} select is_whole from held"), &[values, more].concat()).await?;
+        let label = format!("/* {} {fence} */", self.database.group);
+        let (statement, values) =
+            (format!("{label}{HELD}{work} select is_whole from held"), [values, more].concat());
+        let is_held: bool = tokio::select! {
+            biased;
+            row = self.client.query_typed_one(&statement, &values) => row.map_err(failure)?.try_get(0)?,
+            silence = self.database.until_stalled(&label) => return Err(silence),
+        };
         ensure!(is_held, Passing("another worker has taken over, or the stored places were changed".into()));
         Ok(())
     }
