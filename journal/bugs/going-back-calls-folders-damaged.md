@@ -1,7 +1,7 @@
 # Nodes that go back to 0.5.0 start, and then call their sound folders damaged
 
 Scripts: `going-back-calls-folders-damaged`
-State: open
+State: fixed
 
 A model that tested upgrades found it. docs/storage.md promises that a node refuses a folder of a later version and says so. docs/operators.md promises that the changelog says when a node cannot go back, and it does so for every earlier change of format.
 
@@ -11,4 +11,6 @@ A network that has been through a recovery is upgraded, and an owner trims a nam
 
 `Order::InEra` in crates/format/src/order.rs is a new stored variant, and so is `Row::Unapplied`. The folder's format number is still that of 0.5.0, and the changelog says only that the protocol has changed.
 
-Raise the number, or say in the changelog that no node can go back. The script passes with either.
+## Fix
+
+The format is now 5, so 0.5.0 refuses the folder at its start and says why. The changelog says that no node can go back, which is the cost. Only the script tests it, since it needs a build of 0.5.0.
