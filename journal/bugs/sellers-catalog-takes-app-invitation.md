@@ -1,8 +1,10 @@
-# An app's guest can write to a listed catalog that only sellers have filled
+# A lot that takes an app's guests keeps them when a seller makes it a catalog
 
 Scripts: none
 State: open after a failed attempt
 
-This is what [the first fix](nested-catalog-takes-app-invitation.md) leaves. Taking any writer's listing as the mark of a catalog [let a bidder shut out a lot's guests](first-bid-shuts-out-apps-guests.md). A cure needs a mark that the catalog's owner makes. Any `app grant` there is one.
+This is what [looking for sellers' listings](outer-guest-enters-sellers-catalog.md) leaves. An empty namespace that its owner lists in an app is a lot by every sign, and takes the app's guests. A seller who then lists in it may not change its policy.
 
-The ignored test is `an_apps_invitation_counts_in_no_catalog_that_only_sellers_have_filled`.
+Refusing that seller [broke plain use](seller-cannot-list-in-nested-catalog.md), and letting any writer clear the setting would [let a bidder shut guests out](first-bid-shuts-out-apps-guests.md). Only the owner knows which it is. Its own creation there, or any `app grant`, ends the fault.
+
+The ignored test is `an_apps_invitation_counts_in_no_lot_that_a_seller_then_makes_a_catalog`.

@@ -68,10 +68,24 @@ export class Rights {
     return [...lists].map(([roles, keys]) => ({ kind: "app_grant", roles, keys }));
   }
 
-  /** What a namespace lacks that `me` has just listed. The catalog's owners become admins, so that bans reach it. */
+  /** Whether later bans could reach a namespace that `me` lists. */
+  oversees(me: string): boolean {
+    const hasAdmin = () => [...this.catalog.appGiven.keys()].some((key) => this.isAdmin(key));
+    return this.catalog.isOwner(me) || this.overseers().length > 0 || hasAdmin();
+  }
+
+  /** Whether a namespace has itself let this key list others. What the app lets it do, it may do in every lot. */
+  isSeller(lot: History, key: string): boolean {
+    const has = (role: Role) => lot.given(key, role).length > 0;
+    const isOwn = (role: Role) =>
+      has(role) && this.catalog.appGiven.of(key).every((one) => one.role !== role);
+    const mayList = has("writer") && (has("reader") || lot.isPublic);
+    return isOwn("inviter") || (mayList && (isOwn("writer") || isOwn("reader")));
+  }
+
+  /** What a namespace lacks that `me` has just listed. The overseers become admins, so that bans reach it. */
   missingToJoin(lot: History, me: string, hasRaced = false): Change[] {
-    const { threshold, keys } = this.catalog.owners;
-    const others = keys.filter((key) => threshold === 1 && lot.rank(me) === RANK.owner && !lot.isOwner(key));
+    const others = this.overseers().filter((key) => lot.rank(me) === RANK.owner && !lot.isOwner(key));
     return this.missing(lot, me, { keys: new Set(others), roles: ["admin"], hasRaced });
   }
 
@@ -90,6 +104,7 @@ export class Rights {
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
     for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
       if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
+    for (const ban of this.formerOverseers(lot).filter(mayBan)) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
     const copies = rank === RANK.owner || (rank === RANK.admin && catalog.isOwner(me));
@@ -120,6 +135,29 @@ export class Rights {
         [...bans].filter((ban) => !mayBan(ban)),
       ),
     ];
+  }
+
+  /** The keys that carry bans into other keys' namespaces. Owners who must sign together do that through their admins. */
+  private overseers(): string[] {
+    const rank = this.catalog.owners.threshold === 1 ? RANK.owner : RANK.admin;
+    return [...this.catalog.governors].filter((key) => this.catalog.rank(key) === rank);
+  }
+
+  private isAdmin(key: string): boolean {
+    return this.standing(key).some(({ role }) => role === "admin") && this.bans(key).length === 0;
+  }
+
+  /**
+   * The catalog's former owners that a namespace made its admins while they were owners, and that have no such rank
+   * in the app any more. Only a revocation ends a role.
+   */
+  private formerOverseers(lot: History): Ban[] {
+    return this.catalog.reigns.flatMap(({ key, from, until }): Ban[] => {
+      const times = lot.given(key, "admin").map(({ seq }) => lot.times.get(seq)!);
+      const hasRole = times.every((time) => from <= time && time <= until) && lot.rank(key) === RANK.admin;
+      const stays = this.catalog.isOwner(key) || this.catalog.rank(key) === RANK.admin;
+      return hasRole && !stays && !this.isAdmin(key) ? [[key, Infinity]] : [];
+    });
   }
 
   /** The bans that are asked for, and that no signer with the rank of `me` or more has put in the catalog. */

@@ -21,8 +21,6 @@ import type { Reader } from "./reader.js";
 
 /** One policy may be tens of megabytes. */
 const IN_FLIGHT = 64;
-/** How many entries are read to tell a catalog from a lot. */
-const FIRST_ENTRIES = 256;
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
 type Listing = Pick<Entry, "ns" | "signer" | "time">;
@@ -49,6 +47,7 @@ export class App {
     const { client, catalog, as } = this;
     const ns = await client.create(name, { ...as, acceptEra });
     const [before, trimmed] = await Promise.all([this.history(catalog), this.trimmed()]);
+    if (!new Rights(before).oversees(as.key.public)) saved({ outcome: "not_yet", reason: "not_entitled" });
     // Another app lists this catalog, and its guests must not list namespaces here.
     if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) >= RANK.admin)
       saved(await client.change(catalog, NO_GUESTS, as));
@@ -66,7 +65,7 @@ export class App {
     ) {
       const hasRaced = lastFall !== undefined;
       ({ lastFall } = rights.catalog);
-      await this.complete(ns, (lot) => rights.missingToJoin(lot, as.key.public, hasRaced));
+      await this.complete(ns, rights, (lot) => rights.missingToJoin(lot, as.key.public, hasRaced));
     }
     return ns;
   }
@@ -149,7 +148,7 @@ export class App {
     }
     const foreign = new Set<string>();
     const apply = (listing: Listing) =>
-      this.complete(listing.ns, (lot) => {
+      this.complete(listing.ns, rights, (lot) => {
         const voucher = listing.signer === me ? RANK.owner : lot.voucher(this.catalog, listing);
         if (voucher !== undefined && (asked.roles ?? []).every((role) => voucher > RANK[role]))
           return rights.missing(lot, me, asked, voucher);
@@ -171,7 +170,7 @@ export class App {
     return trimmed;
   }
 
-  private async complete(ns: string, missing: (lot: History) => Change[]): Promise<void> {
+  private async complete(ns: string, rights: Rights, missing: (lot: History) => Change[]): Promise<void> {
     if (ns === this.catalog) return;
     const lot = await this.history(ns);
     const changes = lot.isDeleted ? [] : missing(lot);
@@ -179,22 +178,32 @@ export class App {
     const felling = changes.findIndex((change) => change.kind === "revoke" && change.grants.kind !== "stand");
     if (felling >= 0) changes.length = felling + 1;
     const setting = changes.findIndex(({ kind }) => kind === "set");
-    if (setting >= 0 && (await this.isCatalog(ns, lot))) changes[setting] = NO_GUESTS;
+    // That setting takes a read of the whole namespace, for which no ban waits.
+    const isPart = setting >= 0 && changes[0]!.kind === "revoke";
+    if (isPart) changes.length = changes.findIndex(({ kind }) => kind !== "revoke");
+    else if (setting >= 0 && (await this.isCatalog(ns, rights, lot))) changes[setting] = NO_GUESTS;
     const written = await this.sendAll(ns, changes);
     const refusal = written?.outcome === "refused" && written.reason;
     if (!written || refusal === "deleted") return;
     // A key has been revoked meanwhile, and the next round leaves it out.
     if (refusal !== "names_revoked_key") saved(written);
-    if (refusal || felling >= 0) return this.complete(ns, missing);
+    if (refusal || isPart || felling >= 0) return this.complete(ns, rights, missing);
   }
 
-  /** Whether one of its owners or admins has listed a namespace near its start. Nothing in a policy need show that. */
-  private async isCatalog(ns: string, lot: History): Promise<boolean> {
-    let left = FIRST_ENTRIES;
-    for await (const entry of await this.kept(ns)) {
-      const listed = lot.governors.has(entry.signer) && listedBy(entry);
-      if (listed && entry.id === printId(parseId(`catalog/${listed}`, 0))) return true;
-      if (--left === 0) break;
+  /** Whether an owner or admin has listed a namespace in it, or a seller its own. Nothing in a policy need show that. */
+  private async isCatalog(ns: string, rights: Rights, lot: History): Promise<boolean> {
+    const entries = await this.kept(ns);
+    const isTrimmed = trimmedOf(entries) > 0;
+    for await (const entry of entries) {
+      const [listed, { signer }] = [listedBy(entry), entry];
+      if (listed === undefined) continue;
+      const { name } = JSON.parse(entry.text) as { name?: unknown };
+      const isName = typeof name === "string" && !/\p{Surrogate}/u.test(name);
+      const isOwn = isName && listed === this.client.namespace(name, signer);
+      // The ID of a listing that is made again depends on an entry that is gone.
+      const isAgain = isTrimmed && isOwn && entry.write.id.kind !== "auto";
+      if (!isAgain && entry.id !== printId(parseId(`catalog/${listed}`, 0))) continue;
+      if (lot.governors.has(signer) || (isOwn && rights.isSeller(lot, signer))) return true;
     }
     return false;
   }

@@ -6,6 +6,9 @@ import { Key, saved } from "keelway";
 import { cli, client, dev, gateway, home } from "./network.js";
 
 const keys = (count: number) => Promise.all(Array.from({ length: count }, () => Key.generate()));
+const ticketFor = (key: Key) => ({
+  tickets: [...(dev.tickets ?? []), cli("ticket", "issue", key.public, "--key", "dev-operator").trim()],
+});
 
 test("an app's grant keeps a key that a leaked inviter let in, in either order", async (t) => {
   const [bus, [desk, ...bidders]] = [await client(t), await keys(4)];
@@ -45,6 +48,36 @@ test("neither a role nor an invitation reaches what is no lot of the app", async
   assert.equal((await bus.write(sale, "{}", { key: guest, invitation })).outcome, "not_yet");
 });
 
+test("an invitation counts in no catalog that only a seller has filled", async (t) => {
+  const [seller, guest] = await keys(2);
+  const bus = await client(t, ticketFor(seller!));
+  const app = bus.app(await bus.create(t.name));
+  const [shop, lot] = [await app.create("shop"), await app.create("beside the shop")];
+  saved(await bus.grant(shop, seller!.public, { role: ["writer", "reader"] }));
+  await bus.app(shop, { key: seller }).create("vase");
+  await app.grant((await bus.policy(shop))[0]!.signer, { role: "inviter" });
+  const invitation = await app.invite(guest!.public, { expires: bus.time() + 600_000 });
+  const bid = async (ns: string) => (await bus.write(ns, "{}", { key: guest, invitation })).outcome;
+  assert.deepEqual([await bid(shop), await bid(lot)], ["not_yet", "saved"]);
+});
+
+test("a seller's lot follows the catalog's owners, and joint owners need an admin", async (t) => {
+  const [seller, ann, ben] = await keys(3);
+  const bus = await client(t, ticketFor(seller!));
+  const app = bus.app(await bus.create(t.name), { key: seller });
+  const handTo = (...keys: string[]) => ({
+    kind: "set_owners" as const,
+    owners: { threshold: keys.length, keys: keys.sort() },
+  });
+  saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
+  const lot = await app.create("vase");
+  saved(await bus.change(app.catalog, handTo(ann!.public)));
+  await app.create("vase");
+  assert.equal((await bus.write(lot, "bid")).outcome, "refused");
+  saved(await bus.change(app.catalog, handTo(ann!.public, ben!.public), { key: ann }));
+  await assert.rejects(app.create("urn"), { name: "WriteError" });
+});
+
 test("an admin's list of bans may name another admin who is banned already", async (t) => {
   const [bus, [moderator, former, cheat]] = [await client(t), await keys(3)];
   const app = bus.app(await bus.create(t.name));
@@ -80,7 +113,7 @@ test("a wider fall ends the copies that the first spared", async (t) => {
 
 for (const seed of [1, 2, 3])
   test(`random changes of an app, by this client and the command line, agree with a model: ${seed}`, async (t) => {
-    let [state, writesLeft, isTrimmed] = [seed, Infinity, false];
+    let [state, writesLeft, isTrimmed, failure] = [seed, Infinity, false, ""];
     const draw = (count: number) => (state = (state * 48271) % 0x7fffffff) % count;
     const url = await gateway(t, {
       request(request, answer) {
@@ -102,11 +135,13 @@ for (const seed of [1, 2, 3])
           ? call()
           : promisify(execFile)(process.env.KEELWAY_BIN ?? "keelway", [...args, ...flags]));
         return true;
-      } catch {
+      } catch (error) {
+        failure = String(error);
         return false;
       }
     };
     const [listed, granted, banned] = [new Set<string>(), new Set<Key>(), new Set<Key>()];
+    const everListed = new Set<string>();
     /** The keys whose interrupted change may have reached the catalog. */
     const [maybeGranted, maybeBanned] = [new Set<Key>(), new Set<Key>()];
     const check = async (lots: Iterable<string>, keys: Key[]) => {
@@ -123,6 +158,7 @@ for (const seed of [1, 2, 3])
       if (kind < 4) {
         if (await either(() => app.create(name), "ns", "create", name, "--app", app.catalog)) {
           listed.add(name);
+          everListed.add(name);
           await check([name], users);
         } else assert(writesLeft < 0);
       } else if (kind < 7) {
@@ -134,12 +170,13 @@ for (const seed of [1, 2, 3])
         } else assert(writesLeft < 0 || maybeBanned.has(user));
       } else if (kind < 9) {
         maybeBanned.add(user);
-        const revoke = () =>
-          isTrimmed ? assert.rejects(app.revoke(user.public), { code: "trimmed" }) : app.revoke(user.public);
-        if (await either(revoke, "app", "revoke", app.catalog, user.public, "--ungranted")) {
+        const revoke = () => app.revoke(user.public);
+        const isWhole = await either(revoke, "app", "revoke", app.catalog, user.public, "--ungranted");
+        if (isWhole || writesLeft >= 0) {
+          assert(isWhole || (isTrimmed && /only trimmed entries|^ReadError.*trimmed/.test(failure)), failure);
           banned.add(user);
-          await check(listed, [user]);
-        } else assert(writesLeft < 0);
+          await check(isWhole ? everListed : listed, [user]);
+        }
       } else {
         saved(await bus.change(app.catalog, { kind: "trim", floor: 1_000_000 }));
         isTrimmed = true;

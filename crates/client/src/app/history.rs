@@ -4,6 +4,7 @@ use super::Listing;
 use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
 use keelway_log::Policy;
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
@@ -62,6 +63,8 @@ pub(super) struct History {
     pub revoked: HashMap<PublicKey, Vec<Revoked>>,
     /// Every key that has ever been an owner or an admin.
     pub governors: HashSet<PublicKey>,
+    /// When each former owner was one.
+    pub reigns: Vec<(PublicKey, RangeInclusive<Time>)>,
     /// Whether an entry has said which app's invitations count here, if any.
     pub names_app: bool,
     /// When a revocation last made grants fall.
@@ -74,6 +77,7 @@ impl History {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let (mut policy, mut names_app, mut last_fall) = (None::<Box<Policy>>, false, None);
+        let (mut owners, mut reigns) = (HashMap::new(), Vec::new());
         for &Entry { seq, time, ref write } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -113,9 +117,24 @@ impl History {
                 names_app |= change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
             }
             Policy::fold(&mut policy, write, seq);
-            governors.extend(&policy.as_ref()?.owners().keys);
+            let keys = &policy.as_ref()?.owners().keys;
+            governors.extend(keys);
+            reigns.extend(
+                owners.extract_if(|key, _| !keys.contains(key)).map(|(key, from)| (key, from..=time)),
+            );
+            keys.iter().for_each(|key| _ = owners.entry(*key).or_insert(time));
         }
-        Some(Self { policy: policy?, entries, given, app_given, revoked, governors, names_app, last_fall })
+        Some(Self {
+            policy: policy?,
+            entries,
+            given,
+            app_given,
+            revoked,
+            governors,
+            reigns,
+            names_app,
+            last_fall,
+        })
     }
 
     pub fn ns(&self) -> NsId {
@@ -128,7 +147,11 @@ impl History {
 
     /// The last policy entry up to this number.
     pub fn entry(&self, seq: Seq) -> Option<&Entry> {
-        self.entries[..self.entries.partition_point(|entry| entry.seq <= seq)].last()
+        self.up_to(seq).last()
+    }
+
+    pub fn up_to(&self, seq: Seq) -> &[Entry] {
+        &self.entries[..self.entries.partition_point(|entry| entry.seq <= seq)]
     }
 
     /// The policy entries that are stamped `time` or earlier.

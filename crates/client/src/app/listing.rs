@@ -1,7 +1,7 @@
 //! The entries of a catalog.
 
-use keelway_format::{Entry, NsId, PublicKey, Seq, Time};
-use serde::Serialize;
+use keelway_format::{Entry, Era, NsId, PublicKey, Seq, Time};
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use std::collections::HashMap;
 
@@ -16,6 +16,26 @@ pub struct Listing {
     pub(super) signer: PublicKey,
     #[serde(skip)]
     pub(super) time: Time,
+    /// Its namespace has left the app, and gets only bans.
+    #[serde(skip)]
+    pub(super) is_trimmed: bool,
+}
+
+/// What the maker of a listing can keep, so that its bans reach the namespace after the catalog is trimmed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub(super) ns: NsId,
+    pub(super) name: String,
+    pub(super) seq: Seq,
+    pub(super) era: Era,
+    pub(super) signer: PublicKey,
+}
+
+impl From<Listed> for Listing {
+    /// With no time stamp, its signer speaks only with the rank that it has now.
+    fn from(Listed { ns, name, seq, signer, .. }: Listed) -> Self {
+        Self { ns, name, seq, signer, time: Time(u64::MAX), is_trimmed: true }
+    }
 }
 
 impl Listing {
@@ -27,7 +47,7 @@ impl Listing {
         let ns: NsId = text("ns")?.parse().ok()?;
         let (name, (signer, _)) =
             (text("name").unwrap_or_else(|| ns.to_string()), entry.write.signatures().next()?);
-        Some(Self { ns, name, seq: entry.seq, signer, time: entry.time })
+        Some(Self { ns, name, seq: entry.seq, signer, time: entry.time, is_trimmed: false })
     }
 
     pub(super) fn payload(ns: NsId, name: &str) -> String {

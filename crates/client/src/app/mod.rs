@@ -13,7 +13,7 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
-pub use listing::Listing;
+pub use listing::{Listed, Listing};
 pub use rights::AppChange;
 pub use sweep::{Skip, Sweep, Swept};
 
@@ -135,11 +135,15 @@ impl App {
     }
 
     /// Lists a namespace once, however often this is called, and again if that listing has been trimmed.
-    /// A key that may not read the app's bans lists nothing.
-    pub async fn list(&self, ns: NsId, name: &str) -> Result<(), AppError> {
-        let (rights, trimmed) = futures::try_join!(self.rights(), self.trimmed())?;
+    /// A key lists nothing if it may not read the app's bans, or if nobody could bring it later ones.
+    pub async fn list(&self, ns: NsId, name: &str) -> Result<Listed, AppError> {
+        let ((rights, trimmed), signer) =
+            (futures::try_join!(self.rights(), self.trimmed())?, self.key.public());
+        if !rights.oversees(&signer) {
+            saved(self.catalog, Written::bare(Outcome::NotYet(NotYet::NotEntitled)))?;
+        }
         // Another app lists this catalog, and its guests must not list namespaces here.
-        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&self.key.public()) >= Rank::Admin {
+        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&signer) >= Rank::Admin {
             let no_guests = self.draft(self.catalog, Change::set([Setting::App(None)]));
             saved(self.catalog, self.client.send(no_guests).await)?;
         }
@@ -150,7 +154,10 @@ impl App {
             match written.outcome {
                 Outcome::Refused(Refusal::Conflict { at }) => last = Some(at),
                 Outcome::Saved(at) if at <= trimmed => last = Some(at),
-                _ => return saved(self.catalog, written).map(drop),
+                _ => {
+                    let (seq, era) = (saved(self.catalog, written)?, rights.catalog.policy.era());
+                    return Ok(Listed { ns, name: name.into(), seq, era, signer });
+                }
             }
         }
     }
@@ -169,8 +176,8 @@ impl App {
         self.trimmed.get(read).await
     }
 
-    /// Gives the app's bans and roles to a namespace that this key has listed, and makes the catalog's other owners
-    /// its admins. If it is new, `next` is its next number, and the one after these entries is returned.
+    /// Gives the app's bans and roles to a namespace that this key has listed, and makes those who govern the
+    /// catalog its admins. If it is new, `next` is its next number, and the one after these entries is returned.
     pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
         let (mut rights, me) = (self.rights().await?, self.key.public());
         let changes = rights.missing_to_join(&self.new_history(), &me, false);

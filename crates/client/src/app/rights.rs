@@ -161,11 +161,48 @@ impl Rights {
         given.map(|given| given.seq).max()
     }
 
+    /// The keys that carry bans into other keys' namespaces. Owners who must sign together do that through their admins.
+    fn overseers(&self) -> impl Iterator<Item = &PublicKey> {
+        let rank = if self.catalog.policy.owners().threshold == 1 { Rank::Owner } else { Rank::Admin };
+        self.catalog.governors.iter().filter(move |key| self.catalog.rank(key) == rank)
+    }
+
+    /// Whether later bans could reach a namespace that `me` lists.
+    pub fn oversees(&self, me: &PublicKey) -> bool {
+        self.catalog.policy.is_owner(me)
+            || self.overseers().next().is_some()
+            || self.catalog.app_given.keys().any(|key| self.is_admin(key))
+    }
+
+    fn is_admin(&self, key: &PublicKey) -> bool {
+        self.standing(key).any(|given| given.role == Role::Admin) && self.trusted(key, Rank::None).is_none()
+    }
+
+    /// The catalog's former owners that a namespace made its admins while they were owners, and that have no such rank
+    /// in the app any more. Only a revocation ends a role.
+    fn former_overseers(&self, lot: &History) -> impl Iterator<Item = PublicKey> {
+        self.catalog.reigns.iter().filter_map(move |(key, reign)| {
+            let is_from_then =
+                |given: &Given| lot.entry(given.seq).is_some_and(|one| reign.contains(&one.time));
+            let has_role =
+                lot.given(key, Role::Admin).all(is_from_then) && lot.policy.has_role(key, Role::Admin);
+            let stays = self.catalog.policy.is_owner(key) || self.catalog.rank(key) == Rank::Admin;
+            (has_role && !stays && !self.is_admin(key)).then_some(*key)
+        })
+    }
+
+    /// Whether a namespace has itself let this key list others. What the app lets it do, it may do in every lot.
+    pub fn is_seller(&self, lot: &History, key: &PublicKey) -> bool {
+        let has = |role| lot.given(key, role).next().is_some();
+        let is_own = |role| has(role) && self.all_given(key).all(|given| given.role != role);
+        let (writes, reads) = (has(Role::Writer), has(Role::Reader) || lot.policy.is_public());
+        is_own(Role::Inviter) || (writes && reads && (is_own(Role::Writer) || is_own(Role::Reader)))
+    }
+
     /// What a namespace of `me` needs so that later bans reach it.
     fn oversight(&self, lot: &History, me: &PublicKey) -> AppChange {
-        let owners = self.catalog.policy.owners();
-        let is_due = owners.threshold == 1 && lot.rank(me) == Rank::Owner;
-        let others = owners.keys.iter().filter(|key| is_due && !lot.policy.is_owner(key));
+        let is_due = lot.rank(me) == Rank::Owner;
+        let others = self.overseers().filter(|key| is_due && !lot.policy.is_owner(key));
         AppChange::grant(&Vec::from_iter(others.copied()), &[Role::Admin])
     }
 
@@ -195,6 +232,9 @@ impl Rights {
             .filter(|(key, _)| may_ban(key) || (asked.grants_fall && voucher == Rank::Owner))
         {
             bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
+        }
+        for key in self.former_overseers(lot).filter(may_ban) {
+            bans.entry(key).or_insert(Seq::MAX);
         }
         let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));

@@ -2,17 +2,19 @@
 
 use super::history::{History, Rank};
 use super::rights::{AppChange, Rights};
-use super::{App, AppError, Listing, saved};
+use super::{App, AppError, Listed, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
-use keelway_format::{Change, Grants, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId};
+use keelway_format::{
+    Action, Change, Entry, Grants, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId,
+};
+use keelway_log::Eras;
 use keelway_protocol::{Outcome, ReadError, Written};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const IN_FLIGHT: usize = 8192;
 /// Changes that name more keys keep their policy's turn, which bounds their memory.
 const KEYS_WITHOUT_A_TURN: usize = 128;
-/// How many entries are read to tell a catalog from a lot.
-const FIRST_ENTRIES: usize = 256;
 
 /// Brings listed namespaces up to the app's rights as they were when it began.
 #[derive(Debug)]
@@ -164,22 +166,29 @@ impl App {
         last
     }
 
-    /// Whether one of its owners or admins has listed a namespace near its start. Nothing in a policy need show that.
-    async fn is_catalog(&self, lot: &History) -> Result<bool, ReadError> {
-        let lists = |entry: keelway_format::Entry| {
+    /// Whether an owner or admin has listed a namespace in it, or a seller its own. Nothing in a policy need show that.
+    async fn is_catalog(&self, rights: &Rights, lot: &History) -> Result<bool, ReadError> {
+        let mut entries = self.client.read(self.kept(lot.ns())).await?;
+        let is_trimmed = entries.cursor().seq > 0;
+        let lists = |entry: Entry| {
             let id = entry.write.body.id;
-            future::ready(Listing::of(&entry).is_some_and(|one| {
-                lot.governors.contains(&one.signer)
-                    && id == WriteId::from_text(&Self::listing_id(one.ns, None), id.deadline())
+            future::ready(Listing::of(&entry).is_some_and(|Listing { ns, name, signer, .. }| {
+                let is_own = ns == self.client.namespace(signer, &name);
+                // The ID of a listing that is made again depends on an entry that is gone.
+                let is_again = is_trimmed && is_own && !matches!(id, WriteId::Auto { .. });
+                (is_again || id == WriteId::from_text(&Self::listing_id(ns, None), id.deadline()))
+                    && (lot.governors.contains(&signer) || (is_own && rights.is_seller(lot, &signer)))
             }))
         };
-        self.client.read(self.kept(lot.ns())).await?.take(FIRST_ENTRIES).try_any(lists).await
+        entries.try_any(lists).await
     }
 }
 
 /// What one namespace lacks.
 struct Plan<'a> {
     changes: Vec<Change>,
+    /// Whether more is missing after those.
+    is_part: bool,
     /// The result if that is nothing.
     otherwise: Swept,
     is_frozen: bool,
@@ -190,6 +199,18 @@ impl Sweep<'_> {
     /// Gives a listed namespace the change that was asked for, and whatever else of the app's rights it lacks.
     pub async fn apply(&self, listing: &Listing) -> Result<Swept, AppError> {
         self.complete(listing.ns, Some(listing)).await
+    }
+
+    /// Those of the `known` listings that the catalog had up to entry `trimmed`, and whether it can have had no other.
+    pub fn recall(&self, trimmed: Seq, known: impl IntoIterator<Item = Listed>) -> (Vec<Listing>, bool) {
+        let policy = self.rights.catalog.up_to(trimmed);
+        let eras = Eras::of(policy);
+        let known = known.into_iter().filter(|one| one.seq <= trimmed.min(eras.shared_with(one.era)));
+        let mut all = BTreeMap::from_iter(known.map(|one| (one.seq, Some(one.into()))));
+        let changes = policy.iter().filter(|one| !matches!(one.write.body.action, Action::Data { .. }));
+        all.extend(changes.map(|one| (one.seq, None)));
+        let is_whole = all.len() as Seq == trimmed;
+        (all.into_values().flatten().collect(), is_whole)
     }
 
     /// As [`crate::Client::resume`]. A namespace that lacks some of the app's rights stays shut until it has them.
@@ -228,7 +249,7 @@ impl Sweep<'_> {
             };
             let fells =
                 |one: &Change| matches!(one, Change::Revoke { grants, .. } if *grants != Grants::Stand);
-            let (mut changes, mut looks_again) = (plan.changes, false);
+            let (mut changes, mut looks_again) = (plan.changes, plan.is_part);
             // What else is missing depends on which grants fall.
             if let Some(at) = changes.iter().position(fells) {
                 changes.truncate(at + 1);
@@ -252,7 +273,9 @@ impl Sweep<'_> {
 
     async fn plan(&self, ns: NsId, listing: Option<&Listing>) -> Result<Plan<'_>, AppError> {
         let (Self { app, rights, asked }, me) = (self, self.app.key.public());
-        let nothing = |otherwise| Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, _turn: None });
+        let nothing = |otherwise| {
+            Ok(Plan { changes: Vec::new(), is_part: false, otherwise, is_frozen: false, _turn: None })
+        };
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
@@ -273,14 +296,22 @@ impl Sweep<'_> {
                 Swept::Skipped(Skip::Foreign)
             });
         };
-        let mut changes = if listing.is_some() {
-            rights.missing(&lot, &me, asked, voucher)
-        } else {
+        let mut changes = if asked.keys.is_empty() && voucher == Rank::Owner {
             rights.missing_to_join(&lot, &me, asked.has_raced)
+        } else {
+            rights.missing(&lot, &me, asked, voucher)
         };
+        if listing.is_some_and(|listing| listing.is_trimmed) {
+            changes.retain(|change| matches!(change, Change::Revoke { .. }));
+        }
         let takes_guests = Change::set([Setting::App(Some(app.catalog))]);
-        if changes.contains(&takes_guests)
-            && app.is_catalog(&lot).await.map_err(|error| AppError::Read(ns, error))?
+        // That setting takes a read of the whole namespace, for which no ban waits.
+        let bans = changes.iter().take_while(|change| matches!(change, Change::Revoke { .. })).count();
+        let is_part = bans > 0 && changes.contains(&takes_guests);
+        if is_part {
+            changes.truncate(bans);
+        } else if changes.contains(&takes_guests)
+            && app.is_catalog(rights, &lot).await.map_err(|error| AppError::Read(ns, error))?
         {
             changes
                 .iter_mut()
@@ -295,6 +326,12 @@ impl Sweep<'_> {
         };
         let keys: usize = changes.iter().map(|change| change.listed_keys().len()).sum();
         let is_frozen = lot.policy.is_frozen(head.certificate.statement.era());
-        Ok(Plan { changes, otherwise, is_frozen, _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN) })
+        Ok(Plan {
+            changes,
+            is_part,
+            otherwise,
+            is_frozen,
+            _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN),
+        })
     }
 }

@@ -1,16 +1,17 @@
 //! `keelway app`: commands for all the namespaces in an app's catalog.
 
-use super::catalog::{Said, Tally, kept, listings, unread};
+use super::catalog::{Said, Tally, kept, listings, recall, unread};
 use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
 use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report};
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Skip, Start, Swept, Written};
 use keelway_format::{Grants, NotYet, NsId, PublicKey, Seq};
+use std::collections::HashSet;
 
 /// One policy may be tens of megabytes.
 const POLICIES_IN_FLIGHT: usize = 64;
@@ -134,6 +135,7 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         tally.say(out, Said::of(Ok(Swept::Written(recorded.into())), catalog, &name, &signer.name))?;
         out.flush()?;
     }
+    let mut is_whole = true;
     if change.is_revocation() || !is_refused {
         let swept = &app.sweep(change).await.map_err(unread)?;
         let apply = |listing: Listing| async move {
@@ -145,11 +147,25 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
             |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
             |listing| async move { anyhow::Ok(apply(listing?).await) },
         );
-        let (mut results, mut foreign) = (std::pin::pin!(results), Vec::new());
-        while let Some((said, listing)) = results.try_next().await? {
+        let (mut results, mut foreign, mut seen) = (std::pin::pin!(results), Vec::new(), HashSet::new());
+        let mut say = |said, listing| {
             match said {
                 Said::Skipped(_, Skip::Foreign) if change.is_revocation() => foreign.push(listing),
                 said => tally.say(out, said)?,
+            }
+            anyhow::Ok(())
+        };
+        while let Some((said, listing)) = results.try_next().await? {
+            seen.insert(listing.ns);
+            say(said, listing)?;
+        }
+        if change.is_revocation() {
+            let dropped;
+            (dropped, is_whole) = recall(context, catalog, swept, app.trimmed().await.map_err(unread)?);
+            let dropped = stream::iter(dropped.into_iter().filter(|listing| seen.insert(listing.ns)));
+            let mut results = dropped.map(apply).buffered(sweep::IN_FLIGHT);
+            while let Some((said, listing)) = results.next().await {
+                say(said, listing)?;
             }
         }
         // Another listing of the same namespace may have brought it the ban since.
@@ -166,9 +182,13 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         }
         out.flush()?;
     }
-    tally.end(match (is_refused, is_silently_saved) {
+    let exit = tally.end(match (is_refused, is_silently_saved) {
         (true, _) => "changed",
         (_, true) => "changed, though later ones will get the role. Repeat the command to resume",
         _ => "changed. Repeat the command to resume",
-    })
+    })?;
+    let missed = "the ban holds in every namespace above, but not in those that only trimmed entries listed. \
+        Repeat the `ns create --app` of each that is still in use";
+    ensure!(is_whole, Exit::NotYet.because(missed));
+    Ok(exit)
 }

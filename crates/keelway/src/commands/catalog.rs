@@ -1,10 +1,12 @@
 //! An app's catalog: an ordinary namespace whose data entries name the app's others.
 
-use crate::{context::Context, exit::Exit, home::Label, print, print::Out, report::Report};
+use crate::{context::Context, exit::Exit, files, home::Label, print, print::Out, report::Report};
 use anyhow::{Result, ensure};
 use futures::{Stream, TryStreamExt, future};
-use keelway_client::{AppError, Listing, Read, ReadError, Skip, Start, Swept};
-use keelway_format::{Entry, NsId};
+use keelway_client::{AppError, Listed, Listing, Read, ReadError, Skip, Start, Sweep, Swept};
+use keelway_format::{Entry, NsId, Seq};
+use std::io::{BufRead, Write};
+use std::{fs::File, path::PathBuf};
 
 pub async fn listings(
     context: &Context,
@@ -21,10 +23,27 @@ pub async fn listings(
     let mut reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
     if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
         print::note(format_args!(
-            "The catalog's entries 1 to {trimmed} have been trimmed, so the namespaces that only they listed are left out."
+            "The catalog's entries 1 to {trimmed} have been trimmed, so the namespaces that only they listed have left the app."
         ));
     }
     Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
+}
+
+fn made_here(context: &Context, catalog: NsId) -> Result<PathBuf> {
+    Ok(context.home.folder("listings")?.join(catalog.to_string()))
+}
+
+/// Keeps a listing in the home, for [`recall`]. If that fails, so does a ban that needs it.
+pub fn remember(context: &Context, catalog: NsId, listed: &Listed) -> Result<()> {
+    let mut file = File::options().create(true).append(true).open(made_here(context, catalog)?)?;
+    Ok(file.write_all((serde_json::to_string(listed)? + "\n").as_bytes())?)
+}
+
+/// The trimmed listings that this home has made, and whether no other has been trimmed.
+pub fn recall(context: &Context, catalog: NsId, sweep: &Sweep, trimmed: Seq) -> (Vec<Listing>, bool) {
+    let file = (trimmed > 0).then(|| files::open(&made_here(context, catalog)?));
+    let lines = file.into_iter().flatten().flat_map(|file| file.split(b'\n').map_while(Result::ok));
+    sweep.recall(trimmed, lines.filter_map(|line| serde_json::from_slice(&line).ok()))
 }
 
 pub fn kept(catalog: NsId) -> Read {

@@ -4,7 +4,7 @@
 //! earlier spelt most settings in other ways.
 
 use super::closing::{self, Waits};
-use super::revocable;
+use super::{catalog, revocable};
 use crate::{context::Context, print};
 use anyhow::Result;
 use keelway_client::{App, AppError, Changes, Outcome, ReadError, Written};
@@ -99,7 +99,15 @@ impl Asked<'_> {
         }
         let Some(app) = app else { return Ok(last) };
         let (copied, undone) = match app.list(self.ns, name).await {
-            Ok(()) => (app.copy_rights(self.ns, next).await, "it exists, but lacks the app's roles and bans"),
+            Ok(listed) => {
+                drop(catalog::remember(self.context, app.catalog(), &listed));
+                (app.copy_rights(self.ns, next).await, "it exists, but lacks the app's roles and bans")
+            }
+            Err(AppError::Write(_, written)) if written.outcome == Outcome::NotYet(NotYet::NotEntitled) => {
+                let undone = "it exists, but is not listed, since no ban would reach it. \
+                    The catalog's owners sign together, and must first grant some key `admin` there";
+                return Ok(Some((*written, undone)));
+            }
             Err(error @ AppError::Read(_, ReadError::NotReader)) => {
                 (Err(error), "it exists, but only a key that may read the catalog can list it")
             }

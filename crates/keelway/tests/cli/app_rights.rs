@@ -145,7 +145,9 @@ fn a_lot_that_is_listed_again_gets_the_fall_that_it_missed() {
     let shell = house("desk thief");
     shell.ok("keelway app grant house desk --role inviter; keelway grant lot thief --key desk");
     shell.ok("keelway app revoke house desk; keelway ns trim house --below 1000");
-    shell.ok("keelway app revoke house desk --grants fall; keelway ns create lot --app house");
+    shell.ok("keelway revoke house desk --grants fall --ungranted");
+    assert!(writes(&shell, "lot", "thief"));
+    shell.ok("keelway ns create lot --app house");
     assert!(!writes(&shell, "lot", "thief"));
 }
 
@@ -244,10 +246,73 @@ fn a_fall_reaches_the_grants_of_a_key_that_was_banned_before() {
 }
 
 #[test]
-#[ignore = "open: sellers-catalog-takes-app-invitation"]
 fn an_apps_invitation_counts_in_no_catalog_that_only_sellers_have_filled() {
     let shell = house("seller guest");
     shell.ok("keelway ns create shop --app house; keelway grant shop seller --role writer,reader");
     shell.ok("keelway ns create vase --app shop --key seller; keelway invite --app house guest >invitation");
     assert!(!writes(&shell, "shop", "guest --invitation invitation"));
+}
+
+#[test]
+#[ignore = "open: sellers-catalog-takes-app-invitation"]
+fn an_apps_invitation_counts_in_no_lot_that_a_seller_then_makes_a_catalog() {
+    let shell = house("seller guest");
+    shell.ok("keelway invite --app house guest >invitation; keelway ns create shop --app house");
+    shell
+        .ok("keelway grant shop seller --role writer,reader; keelway ns create vase --app shop --key seller");
+    assert!(!writes(&shell, "shop", "guest --invitation invitation"));
+}
+
+#[test]
+fn a_catalog_is_known_by_a_late_listing_or_one_that_was_made_again() {
+    let shell = house("guest");
+    shell.ok("for ns in late again; do keelway ns create $ns --app house; done");
+    shell.ok("seq 300 | keelway write late -; keelway ns create urn --app late");
+    shell.ok("keelway ns create vase --app again; keelway ns trim again --below 1000");
+    shell.ok("keelway ns create vase --app again; keelway invite --app house guest >invitation");
+    let invited = "guest --invitation invitation";
+    assert_eq!(["lot", "late", "again"].map(|ns| writes(&shell, ns, invited)), [true, false, false]);
+}
+
+#[test]
+fn a_ban_succeeds_only_if_it_reaches_every_trimmed_listing() {
+    let shell = house("cheat thief");
+    shell.ok("keelway app grant house cheat thief; keelway ns trim house --below 1000");
+    shell.ok("keelway app revoke house cheat");
+    assert!(!writes(&shell, "lot", "cheat"));
+    let vase = shell.ok("keelway ns create vase --open");
+    shell.ok(&format!(r#"keelway write house '{{"ns":"{vase}"}}'; keelway ns trim house --below 2000"#));
+    assert!(shell.exits(5, "keelway app revoke house thief").stderr.contains("only trimmed entries listed"));
+    assert_eq!(["lot", "vase"].map(|ns| writes(&shell, ns, "thief")), [false, true]);
+}
+
+#[test]
+fn a_seller_lists_in_a_joint_catalog_only_once_bans_can_reach_its_lot() {
+    let shell = house("ann seller manager cheat");
+    shell
+        .ok("keelway grant house seller --role writer,reader; keelway ns rotate house dev,ann --threshold 2");
+    let create = "keelway ns create vase --app house --open --key seller";
+    shell.fails(5, create, "no ban would reach it");
+    let jointly = |change: &str| {
+        shell.ok(&format!("keelway {change} --propose it; keelway sign it; keelway sign it --key ann"));
+        shell.ok("keelway submit it; rm it");
+    };
+    jointly("grant house manager --role admin");
+    shell.ok(create);
+    jointly("revoke house cheat --ungranted");
+    shell.ok("keelway ns create lot --app house; keelway app revoke house cheat --ungranted --key manager");
+    assert_eq!(["cheat", "ann"].map(|key| writes(&shell, "vase", key)), [false, true]);
+    shell.exits(5, "keelway ns close vase --key ann");
+}
+
+#[test]
+fn a_sellers_repeat_passes_its_lot_from_the_catalogs_former_owner_to_the_new_one() {
+    let shell = house("seller new cheat");
+    let create = "keelway ns create vase --app house --key seller";
+    shell.ok(&format!("keelway grant house seller --role writer,reader; {create}"));
+    shell.ok("keelway ns rotate house new; keelway ns rotate lot new; keelway grant lot dev --role admin --key new");
+    let ban = "keelway app revoke house cheat --ungranted --key new";
+    shell.exits(5, ban);
+    shell.ok(&format!("{create}; {ban}"));
+    assert_eq!(["lot", "vase"].map(|ns| writes(&shell, ns, "dev")), [true, false]);
 }
