@@ -5,6 +5,8 @@ import signal
 import subprocess
 import threading
 from http.client import HTTPConnection, HTTPResponse
+from pathlib import Path
+from shutil import copytree, ignore_patterns
 from urllib.parse import urlsplit
 
 import pytest
@@ -223,3 +225,38 @@ def test_an_export_that_spans_a_recovery_blames_nobody(network: Network) -> None
     ]
     export = subprocess.Popen([BINARY, "export", ns, "--out", network.home / "export", *flags])
     assert export.wait() == 4
+
+
+def test_a_repeat_keeps_the_era_of_its_number(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    backup = network.back_up(ns)
+    assert fate(client.write(ns, b"lost")) == 2
+    assert fate(client.write(ns, b"its answer", id="answer", expect_seq=3)) == 3
+    network.recover(backup)
+    assert resume(client, ns) == 2
+    assert fate(client.write(ns, b"its answer", id="answer", expect_seq=3)) == "not_yet: other_era"
+    assert fate(connect().write(ns, b"its answer", expect_seq=3, era=0)) == "not_yet: other_era"
+    assert fate(client.write(ns, b"its answer", id="answer", expect_seq=3, era=1)) == 3
+
+
+def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
+    def trim(home: Path, ns: str, *flags: str) -> int | str:
+        command = [str(BINARY), "ns", "trim", ns, "--below", "4", *flags, "--json", "--home", str(home)]
+        return fate(json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
+
+    spaces = one, other = [network.cli("ns", "create", name)[0]["ns"] for name in ("one", "other")]
+    backup = network.back_up(*spaces)
+    for ns in 2 * spaces:
+        network.cli("write", ns, "lost")
+    idle = copytree(network.home, backup.with_name("idle"), ignore=ignore_patterns("dev", "tmp*"))
+    assert trim(network.home, one, "--id", "archived") == 4
+    network.recover(backup)
+    for ns in spaces:
+        network.cli("ns", "resume", ns)
+        network.cli("write", ns, "new")
+    subprocess.run([BINARY, "read", one, "--home", idle], check=True)
+    for _ in range(2):
+        assert trim(network.home, one, "--id", "archived") == trim(idle, other) == "not_yet: other_era"
+    assert network.payloads(one) == network.payloads(other) == [b"new"]
+    assert trim(idle, one) == trim(idle, other, "--era", "1") == 4

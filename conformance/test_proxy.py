@@ -245,3 +245,16 @@ def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Ne
         assert sorted(json.loads(line)["data"].encode() for line in lines) == sorted(payloads)
         peak_kib = int(Path(f"/proc/{proxy.pid}/status").read_text().split("VmHWM:")[1].split()[0])
         assert peak_kib < 640 << 10
+
+
+def test_one_callers_read_does_not_renew_anothers_number(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+        ns = proxy("create", body={"name": "orders"})["ns"]
+        backup = network.back_up(ns)
+        assert [proxy.fate("write", ns, body=b"lost") for _ in range(2)] == [2, 3]
+        network.recover(backup)
+        network.cli("ns", "resume", ns)
+        assert proxy.fate("write", ns, body=b"new") == 3
+        assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"
+        assert proxy.fate("write", ns, body=b"late", expect_seq=4) == "not_yet: other_era"
+        assert proxy.fate("trim", ns, body={"below": 4}, era=1) == 4

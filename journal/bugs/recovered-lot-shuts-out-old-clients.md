@@ -1,12 +1,22 @@
-# After an upgrade, clients of 0.5.0 time out in a namespace that was ever recovered
+# After an upgrade, clients of 0.5.0 timed out in a namespace that was ever recovered
 
 Scripts: `recovered-lot-shuts-out-old-clients`
-State: open
+State: fixed
 
-A model that tested the fixes to eras and closes found it. docs/guarantees.md promises that a release serves the clients of earlier ones. The note on `old-trim-drops-new-era` admits the break, but no document does, and the client is told nothing useful.
+A model that tested the fixes to eras and closes found it. docs/guarantees.md promises that a release serves the clients of earlier ones.
 
 A network had a recovery under 0.5.0, and its nodes were then upgraded. The command line of 0.5.0 ran `write --expect-seq` and `ns trim` with present numbers. Both ended `unknown`, with "the node sent malformed bytes: Unexpected variant tag: 14". After a new client had made one write with `--expect-seq`, the old `read` timed out with "the node sent something false". All three showed in every run, and all work where there was no recovery.
 
-An old client's numbers count as era 0's for ever, so the leader answers `other_era`, which that client cannot decode. Nor can it decode an entry with `Order::InEra`. Upgrading only the nodes is enough to stop every old program that uses an expected number, such as the example's auctioneer. Namespaces that are created in a recovered committee begin with a `Resume`, so they are all affected.
+[The fix for old trims](old-trim-drops-new-era.md) had added a kind of order, `InEra`, and an answer, `other_era`. An old client could decode neither.
 
-A trim that 0.5.0 proposed and signed after the recovery is also `other_era` once the nodes are upgraded. Look too at an old group's workers, which trim their log, and at an old client's other calls on the connection that it drops.
+Both new tags are gone. A write names its era in the nonce of a `Signing`, which 0.5.0 reads. `other_era` has the number of `stale_copy`, which no node sent any more. So old readers work, and an old client's number gets `not_yet` at once, on a connection that stays open. Its text asks for an upgrade, though of the nodes, and cannot be changed. It is the client that needs one.
+
+Old clients' numbers still do not land past a `Resume`. These ways to let them were weighed:
+
+| Rejected | Why |
+|---|---|
+| New clients name era 0, and a bare number counts | Clients of 0.4.0 could then read no trim in any namespace |
+| A bare number counts on a connection that names no version | Anybody could replay a lost trim there |
+| It counts if its deadline is just 30 s away | So is that of every lost trim, once |
+
+The test is `clients_of_0_5_0_can_decode_what_eras_add`.

@@ -7,4 +7,4 @@ A model that tested [the fix for old trims](old-trim-drops-new-era.md) found it.
 
 A client now stays with the era that it last saw, until a read or a receipt shows it the next. The test is `a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace`.
 
-A new process that repeats `ns trim --id`, and a proxy that another caller has shown the new era, still sign for the present one. Only a call that takes a cursor in place of a number could tell.
+That left [new processes and shared proxies](repeated-trim-command-drops-new-era.md).

@@ -267,7 +267,7 @@ def _read_predecessor(cursor: Cursor) -> WriteId | None:
     """Reads an `Order`. Which signing or era it names is passed over."""
     if (kind := cursor.int(1)) < 2:
         return WriteId.read(cursor) if kind else None
-    cursor.int(8 if kind == 2 else 4)
+    cursor.int(8)
     return cursor.maybe(lambda: (WriteId.read(cursor), cursor.maybe(lambda: cursor.int(8)))[0])
 
 

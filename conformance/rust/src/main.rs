@@ -46,6 +46,7 @@ enum Op {
         data: String,
         id: Option<String>,
         expect_seq: Option<u64>,
+        era: Option<u32>,
         invitation: Option<String>,
     },
     Set {
@@ -145,12 +146,12 @@ impl Adapter {
                 created.await.saved()?;
                 json!({"ns": ns})
             }
-            Op::Write { data, id, expect_seq, invitation } => {
+            Op::Write { data, id, expect_seq, era, invitation } => {
                 let mut draft = Draft::data(ns, key()?, hex::decode(data)?);
                 if let Some(invitation) = invitation {
                     draft = draft.invitation(invitation.parse()?);
                 }
-                (draft.id, draft.expect_seq) = (id, expect_seq);
+                (draft.id, draft.expect_seq, draft.numbering) = (id, expect_seq, era.into());
                 self.outcome(&client.send(draft).await)
             }
             Op::Set { settings, id } => {

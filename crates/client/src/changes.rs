@@ -7,7 +7,7 @@ use crate::client::{Client, Pending};
 use keelway_format::{
     Action, Change, Hash, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
 };
-use keelway_protocol::{Draft, Outcome, Written};
+use keelway_protocol::{Draft, Numbering, Outcome, Written};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ pub struct Changes {
     id: Option<String>,
     /// For the first change.
     expect_seq: Option<Seq>,
+    numbering: Numbering,
 }
 
 impl Changes {
@@ -28,7 +29,7 @@ impl Changes {
     pub fn new(list: Vec<Change>) -> Self {
         assert!(!list.is_empty(), "there is a change to make");
         let id = (list.len() > 1).then(|| format!("change-{:.24}", Hash(crate::entropy())));
-        Self { expect_seq: None, list, id }
+        Self { expect_seq: None, numbering: Numbering::default(), list, id }
     }
 
     /// Each key once, in order. Repeats would take room in the policy, and make a revocation count as a flood.
@@ -55,6 +56,12 @@ impl Changes {
     #[must_use]
     pub fn expecting(self, expect_seq: Option<Seq>) -> Self {
         Self { expect_seq, ..self }
+    }
+
+    /// Says which era's entries their numbers mean.
+    #[must_use]
+    pub fn numbering(self, numbering: Numbering) -> Self {
+        Self { numbering, ..self }
     }
 
     /// The ID that retries them. A single change with no name has its write's automatic ID.
@@ -84,11 +91,12 @@ impl Sending {
     }
 
     fn draft(&self, part: usize) -> Draft {
-        let Changes { list, id, expect_seq } = &self.changes;
+        let Changes { list, id, expect_seq, numbering } = &self.changes;
         let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
         Draft {
             id: if part == self.last() { id.clone() } else { name(part) },
             expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
+            numbering: *numbering,
             after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
             ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
         }

@@ -8,7 +8,7 @@ use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
 use crate::stopwatch::Stopwatch;
 use crate::tally::Tally;
-use keelway_format::{Certified, Head, NsId, Time};
+use keelway_format::{Certified, Era, Head, NsId, Time};
 use keelway_protocol::{
     Answer, Batch, Command, Config, Conn, Cursor, Done, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
     ReadError, Written,
@@ -27,6 +27,7 @@ const CALLER_MESSAGES: usize = 1024;
 pub(crate) enum Message {
     Command(Id, Box<Command>, Option<Listener>),
     Time(NsId, oneshot::Sender<Option<Time>>),
+    ErasSeen(oneshot::Sender<Vec<(NsId, Era)>>),
     /// The sender is dropped once every earlier write has its outcome.
     Flush(oneshot::Sender<()>),
     Close,
@@ -181,6 +182,7 @@ impl Driver {
                 }
                 self.machine.handle(now, Input::Command(id, *command));
             }
+            Message::ErasSeen(answer) => drop(answer.send(self.machine.eras_seen())),
             Message::Time(ns, answer) => drop(answer.send(self.machine.time(now, ns))),
         }
     }

@@ -7,7 +7,7 @@ use crate::Client;
 use futures::TryStreamExt;
 use keelway_format::{Action, Change, NsId, Refusal, SecretKey, Setting};
 use keelway_log::ClosingBounds;
-use keelway_protocol::{Access, Command, Doubt, Draft, Outcome, Read, ReadError, Written};
+use keelway_protocol::{Access, Command, Doubt, Draft, Numbering, Outcome, Read, ReadError, Written};
 use std::sync::Arc;
 
 /// Each try is lost only to another change of policy, since new data settles the matter.
@@ -50,8 +50,8 @@ impl Client {
                 // This repeats an old call, and the key may no longer change anything.
                 Err(_) => return Ok(()),
             };
-            let head = policy.head.item;
-            let bounds = ClosingBounds::new(&policy.entries, &head, policy.head.certificate.statement.era());
+            let (head, era) = (policy.head.item, policy.head.certificate.statement.era());
+            let bounds = ClosingBounds::new(&policy.entries, &head, era);
             let Some((seq, latest)) = bounds.uncounted().filter(|(_, time)| bounds.owed_for(*time).is_some())
             else {
                 return Ok(());
@@ -64,7 +64,10 @@ impl Client {
             let draft = Draft::shared(ns, key.clone(), Action::change(Change::CloseAt(Some(owed))));
             let (moved, done) = crate::Pending::new();
             self.start_write(
-                Command::Write { draft: draft.expect_seq(head.size + 1), timeout: self.timeout },
+                Command::Write {
+                    draft: draft.expect_seq(head.size + 1).numbering(Numbering::Era(era)),
+                    timeout: self.timeout,
+                },
                 done,
             );
             match moved.await.outcome {

@@ -5,9 +5,11 @@
 //! a writer gives each signing of such an ID a nonce, and the next write names the ID and the nonce.
 //!
 //! A recovery gives numbers again, so a write that names a number also names the era in which its signers saw it.
+//! It does so in its nonce, which leaves it readable by every client that can read a recovered namespace.
 
 use crate::decree::Era;
 use crate::ids::{Domain, Hash, Seq};
+use crate::limits;
 use crate::policy::{Change, Grants};
 use crate::seen::IdKey;
 use crate::write::{Action, Author, Fingerprint, WriteId};
@@ -15,6 +17,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// No log reaches this number, the largest that JavaScript holds exactly.
 const NEVER_REACHED: Seq = (1 << 53) - 1;
+/// A nonce of this plus an era names that era. Any other order names era 0.
+const ERA_NONCES: u64 = u64::from_be_bytes(*b"inera\0\0\0");
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
@@ -25,11 +29,6 @@ pub enum Order {
     /// not in the log, and lets no such write land.
     Signing {
         nonce: u64,
-        after: Option<Box<Predecessor>>,
-    },
-    /// The numbers in this write are those of `era`, which is not 0. With any other order they are those of era 0.
-    InEra {
-        era: Era,
         after: Option<Box<Predecessor>>,
     },
 }
@@ -49,20 +48,24 @@ impl Order {
     pub fn in_era(era: Era, after: Option<WriteId>) -> Self {
         match era {
             0 => after.into(),
-            _ => Self::InEra { era, after: after.map(|id| Box::new(Predecessor { id, signing: None })) },
+            _ => Self::Signing {
+                nonce: ERA_NONCES + u64::from(era),
+                after: after.map(|id| Box::new(Predecessor { id, signing: None })),
+            },
         }
     }
 
     /// The era whose numbers the write names.
     pub fn era(&self) -> Era {
-        if let Self::InEra { era, .. } = self { *era } else { 0 }
+        let era = self.nonce().and_then(|nonce| Era::try_from(nonce.checked_sub(ERA_NONCES)?).ok());
+        era.filter(|era| *era <= limits::ERA).unwrap_or(0)
     }
 
     pub fn predecessor(&self) -> Option<Predecessor> {
         match self {
             Self::Free => None,
             Self::After(id) => Some(Predecessor { id: *id, signing: None }),
-            Self::Signing { after, .. } | Self::InEra { after, .. } => after.as_deref().copied(),
+            Self::Signing { after, .. } => after.as_deref().copied(),
         }
     }
 
@@ -115,6 +118,24 @@ impl IdKey {
         Self {
             fingerprint: Fingerprint(Hash::of(Domain::Signing, &(self.fingerprint, nonce)).short()),
             ..self
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NotYet, encode};
+
+    #[test]
+    fn clients_of_0_5_0_can_decode_what_eras_add() {
+        for era in [1, limits::ERA] {
+            let order = Order::in_era(era, None);
+            assert_eq!((encode(&order)[0], order.era()), (2, era));
+        }
+        assert_eq!(encode(&NotYet::OtherEra), [10]);
+        for nonce in [1, ERA_NONCES - 1, ERA_NONCES + u64::from(limits::ERA) + 1, u64::MAX] {
+            assert_eq!(Order::Signing { nonce, after: None }.era(), 0);
         }
     }
 }

@@ -72,9 +72,12 @@ pub enum NotYet {
     Blocked,
     #[error("the committee's disks are nearly full")]
     DiskFull,
-    /// Only nodes of 0.4.0 say this. It keeps its number, since their clients know it.
-    #[error("it copies part of a setting that has changed since: upgrade the nodes")]
-    StaleCopy,
+    /// A client that is too old to name an era reads this as `stale_copy`, which asks for an upgrade.
+    #[error(
+        "its numbers may be from before a recovery, which gave them again: read the namespace again, and \
+         name the era that you read"
+    )]
+    OtherEra,
     #[error(
         "the namespace is frozen in era {era}, after a recovery, until its owners run `keelway ns resume`"
     )]
@@ -83,11 +86,6 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
-    #[error(
-        "it was signed for other entries than those of era {era}, which began with a recovery: read the \
-         namespace again, and sign anew"
-    )]
-    OtherEra { era: Era },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -149,11 +147,10 @@ impl NotYet {
             Self::OverQuota => "over_quota",
             Self::Blocked => "blocked",
             Self::DiskFull => "disk_full",
-            Self::StaleCopy => "stale_copy",
+            Self::OtherEra => "other_era",
             Self::Frozen { .. } => "frozen",
             Self::OverRate { .. } => "over_rate",
             Self::OverSize { .. } => "over_size",
-            Self::OtherEra { .. } => "other_era",
         }
     }
 }

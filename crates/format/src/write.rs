@@ -220,8 +220,9 @@ impl Write {
     /// The era in which this write lets a frozen namespace go on: that of a `Resume`, or the one that a takeover names.
     pub fn resumed_era(&self) -> Option<Era> {
         let Action::Change(change) = &self.body.action else { return None };
-        match (&**change, &self.body.order) {
-            (Change::Resume { era, .. }, _) | (Change::Recover(_), Order::InEra { era, .. }) => Some(*era),
+        match **change {
+            Change::Resume { era, .. } => Some(era),
+            Change::Recover(_) => Some(self.body.order.era()).filter(|era| *era > 0),
             _ => None,
         }
     }
@@ -301,9 +302,7 @@ impl Write {
                     && first.changes.iter().all(change_fits)
             }
         };
-        let era_fits =
-            !matches!(self.body.order, Order::InEra { era, .. } if !(1..=limits::ERA).contains(&era));
-        if signers_fit && action_fits && era_fits { Ok(()) } else { Err(Refusal::Malformed) }
+        if signers_fit && action_fits { Ok(()) } else { Err(Refusal::Malformed) }
     }
 }
 

@@ -197,8 +197,12 @@ impl Context {
         }
     }
 
-    /// Keeps what a command has learnt: the network's first policy, its decrees, and evidence of a fork.
-    pub fn finish(&self, result: Result<Exit>) -> Result<Exit> {
+    pub fn started_client(&self) -> Option<&Client> {
+        self.client.get()
+    }
+
+    /// Keeps the network's first policy and its decrees.
+    pub fn keep_trust(&self) {
         if let Some(directory) = self.client.get().and_then(|client| client.trust().directory()) {
             // Without the cache the next command starts as a new client does.
             if self.founding_was_cached.get() == Some(&false) {
@@ -208,6 +212,11 @@ impl Context {
                 let _ = self.home.keep_decree(directory.network(), known.decree.era, &known.proof);
             }
         }
+    }
+
+    /// Keeps what a command has learnt of the network, and evidence of a fork.
+    pub fn finish(&self, result: Result<Exit>) -> Result<Exit> {
+        self.keep_trust();
         let Some(ReadError::Fork(fork)) = result.as_ref().err().and_then(|error| error.downcast_ref()) else {
             return result;
         };

@@ -78,8 +78,7 @@ impl Policy {
 impl Log {
     /// Why a leader holds back a write that [`Log::in_era`] accepts, if it does.
     pub fn other_era(&self, write: &Write) -> Option<NotYet> {
-        let policy = self.policy().filter(|policy| policy.has_renumbered(&write.body))?;
-        Some(NotYet::OtherEra { era: policy.era() })
+        self.policy()?.has_renumbered(&write.body).then_some(NotYet::OtherEra)
     }
 
     /// What a committee of `era` makes of the accept function's `decision` on `write`.

@@ -3,6 +3,7 @@
 use crate::cursor::Cursor;
 use crate::job::{Done, Job};
 use crate::link::Fault;
+use crate::numbering::Numbering;
 use crate::outcome::Written;
 use crate::read::{Access, Batch, Read, ReadError};
 use bytes::Bytes;
@@ -107,6 +108,7 @@ pub struct Draft {
     /// A name, or an ID as it was printed. Without one, a new automatic ID is drawn.
     pub id: Option<String>,
     pub expect_seq: Option<Seq>,
+    pub numbering: Numbering,
     /// The ID of a write by the same key that must be in the log first.
     pub after: Option<WriteId>,
     /// How long after the call the write may still land.
@@ -121,7 +123,16 @@ impl Draft {
     /// As [`Draft::new`], without copying the key.
     pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
         let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
-        Self { ns, key, action, id: None, expect_seq: None, after: None, lifetime }
+        Self {
+            ns,
+            key,
+            action,
+            id: None,
+            expect_seq: None,
+            numbering: Numbering::default(),
+            after: None,
+            lifetime,
+        }
     }
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {
@@ -138,6 +149,17 @@ impl Draft {
     #[must_use]
     pub fn expect_seq(self, seq: Seq) -> Self {
         Self { expect_seq: Some(seq), ..self }
+    }
+
+    /// Says which era's entries its numbers mean.
+    #[must_use]
+    pub fn numbering(self, numbering: Numbering) -> Self {
+        Self { numbering, ..self }
+    }
+
+    /// The last entry that it vouches for, or 0 if it means the same in every era.
+    pub fn last_named(&self) -> Seq {
+        self.action.last_named(self.expect_seq)
     }
 
     /// A copy that cannot land, and only asks about its ID. If that is unused, the committee certifies

@@ -12,7 +12,9 @@ use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
 use keelway_format::wire::{Location, Query, Reply, Tag};
-use keelway_format::{Certificate, Decline, Decree, DecreeProof, NsId, PolicyPage, Prefix, ProofError, Time};
+use keelway_format::{
+    Certificate, Decline, Decree, DecreeProof, Era, NsId, PolicyPage, Prefix, ProofError, Time,
+};
 use keelway_marks::{mark, rule};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -63,6 +65,11 @@ impl Client {
     /// settles it otherwise.
     pub fn time(&self, now: Now, ns: NsId) -> Option<Time> {
         self.link.clock.undisputed(now, ns)
+    }
+
+    /// The era in which it last saw each namespace.
+    pub fn eras_seen(&self) -> Vec<(NsId, Era)> {
+        self.reads.view.eras()
     }
 
     /// How long the machine has slept in all, which [`Now::elapsed`] leaves out. Lifetimes run on through that.

@@ -2,7 +2,7 @@
 
 use crate::eras::Height;
 use crate::read::ReadError;
-use keelway_format::{Era, NsId, Page};
+use keelway_format::{Era, NsId, Page, Seq};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// At least this many of the most recently used namespaces are remembered, and at most twice that.
@@ -11,8 +11,19 @@ const NAMESPACES: usize = 65_536;
 #[derive(Clone, Default)]
 struct Seen {
     height: Height,
+    /// How far it was seen in each earlier era, oldest first.
+    earlier: Vec<Height>,
     /// An empty page under the largest head.
     witness: Option<Arc<Page>>,
+}
+
+impl Seen {
+    fn raise(&mut self, height: Height) {
+        if self.height.era < height.era && self.height.size > 0 {
+            self.earlier.push(self.height);
+        }
+        self.height = self.height.max(height);
+    }
 }
 
 #[derive(Default)]
@@ -32,20 +43,30 @@ impl View {
         Some(self.seen(ns)?.height.era)
     }
 
+    /// The first era in which it saw entry `seq`, or else the last in which it saw the namespace. [`Seq::MAX`] stands
+    /// for a log's last entry.
+    pub fn first_era(&self, ns: NsId, seq: Seq) -> Option<Era> {
+        let Seen { earlier, height, .. } = self.seen(ns)?;
+        Some(earlier.iter().find(|then| seq <= then.size || seq == Seq::MAX).unwrap_or(height).era)
+    }
+
+    pub fn eras(&self) -> Vec<(NsId, Era)> {
+        self.older.iter().chain(&self.recent).map(|(ns, seen)| (*ns, seen.height.era)).collect()
+    }
+
     fn seen(&self, ns: NsId) -> Option<&Seen> {
         self.recent.get(&ns).or_else(|| self.older.get(&ns))
     }
 
     pub fn raise(&mut self, ns: NsId, height: Height) {
-        let seen = self.entry(ns);
-        seen.height = seen.height.max(height);
+        self.entry(ns).raise(height);
     }
 
     /// Takes in a verified page's head, unless one of the same era and size had another root.
     pub fn witness(&mut self, page: &Arc<Page>) -> Result<(), ReadError> {
         let (head, height) = (page.head.item, Height::of(&page.head));
         let seen = self.entry(head.ns);
-        seen.height = seen.height.max(height);
+        seen.raise(height);
         match &seen.witness {
             Some(ours) if Height::of(&ours.head) > height => {}
             Some(ours) if Height::of(&ours.head) == height && ours.head.item.root != head.root => {

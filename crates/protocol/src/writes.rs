@@ -10,14 +10,15 @@ use crate::drafted::Drafted;
 use crate::eras::Height;
 use crate::job::Work;
 use crate::link::{Fault, Link};
+use crate::numbering::{Numbering, SignedEras};
 use crate::outcome::{Doubt, Outcome, Written};
 use crate::receipt::{HeldReceipt, Receipts};
 use crate::view::View;
 use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write, WriteId,
-    check_writes,
+    Action, Decline, Era, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write,
+    WriteId, check_writes,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +60,7 @@ pub(crate) struct Writes {
     awaiting_era: BTreeMap<NsId, Vec<Tag>>,
     /// The namespaces whose eras are yet to be asked for, each with the time at which to give that up.
     pub era_questions: Vec<(NsId, Duration)>,
+    signed_eras: SignedEras,
     brakes: Brakes,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
     given_up: BTreeMap<Tag, (NsId, Hash)>,
@@ -94,12 +96,12 @@ impl Writes {
     ) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
         let (ns, mut drafted) = (draft.ns, Drafted::new(draft, link.lived()));
-        if drafted.era.is_none() && !self.awaiting_era.contains_key(&ns) {
-            // A takeover is for the present era, which its signers may have no right to read.
-            match view.era(ns).filter(|_| drafted.draft.action.last_named(drafted.draft.expect_seq) > 0) {
+        if drafted.era.is_none() {
+            match self.era_for(view, &drafted.draft) {
                 None => self.ask_for_era(link, ns, timeout / 2),
-                seen => drafted.era = seen,
+                known => drafted.era = known,
             }
+            self.keep_era(&drafted);
         }
         let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
@@ -107,6 +109,26 @@ impl Writes {
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
         if self.bytes > link.tuning.open_write_bytes {
             self.finish(link, tag, Outcome::Unknown(Doubt::Overloaded), None);
+        }
+    }
+
+    /// None if it is the present one, which a node must name.
+    fn era_for(&self, view: &View, draft: &Draft) -> Option<Era> {
+        let seen = match draft.numbering {
+            Numbering::Era(era) => return Some(era),
+            // A takeover is for the present era, which its signers may have no right to read.
+            _ if draft.last_named() == 0 => return None,
+            Numbering::LastSeen => view.era(draft.ns),
+            Numbering::FirstSeen => view.first_era(draft.ns, draft.last_named()),
+        };
+        self.signed_eras.of(draft).or(seen)
+    }
+
+    fn keep_era(&mut self, drafted: &Drafted) {
+        if let Some(era) = drafted.era.filter(|_| drafted.draft.last_named() > 0)
+            && let Some(id) = drafted.draft.id.clone().or_else(|| Some(drafted.id()?.to_string()))
+        {
+            self.signed_eras.keep(drafted.draft.call(&id), era);
         }
     }
 
@@ -478,7 +500,8 @@ impl Writes {
         if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
             self.brakes.closed(link, write.body.ns, tag);
         }
-        let Open { id, writer, bytes, signed, .. } = call.what;
+        let Open { id, writer, bytes, signed, draft } = call.what;
+        draft.iter().for_each(|drafted| self.keep_era(drafted));
         self.bytes -= bytes;
         Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
     }

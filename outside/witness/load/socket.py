@@ -26,7 +26,7 @@ REFUSALS = [
 NOT_YETS = [
     *[("no_namespace", 0), ("not_writer", 0), ("not_entitled", 0), ("seq_ahead", 8)],
     *[("predecessor_missing", 0), ("deadline_too_far", 8), ("no_ticket", 0), ("over_quota", 0)],
-    *[("blocked", 0), ("disk_full", 0), ("stale_copy", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
+    *[("blocked", 0), ("disk_full", 0), ("other_era", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
 ]
 DECLINES = [
     ("busy", 4),

@@ -13,7 +13,7 @@ use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
-use keelway_client::{Access, Changes, Cursor, Draft, Group, Options, Read, Start, Written};
+use keelway_client::{Access, Changes, Cursor, Draft, Group, Numbering, Options, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -155,12 +155,14 @@ impl Connection {
         key: &Key,
         data: Data,
         id: Option<String>,
-        expect_seq: Option<u64>,
+        expected: (Option<u64>, Option<Number<u32>>),
         invitation: Option<&str>,
     ) -> PyResult<Task> {
+        let (expect_seq, era) = expected;
         let mut draft = Draft {
             id: write_id(id)?,
             expect_seq,
+            numbering: numbering(era),
             ..Draft::shared(parse(ns)?, key.0.clone(), data.action())
         };
         if let Some(invitation) = invitation {
@@ -195,6 +197,7 @@ impl Connection {
         keys: Vec<String>,
         fall_after: Option<Number<u64>>,
         id: Option<String>,
+        era: Option<Number<u32>>,
     ) -> PyResult<Task> {
         let grants = match fall_after {
             None => Grants::Stand,
@@ -202,7 +205,7 @@ impl Connection {
             Some(Number(seq)) => Grants::FallAfter(seq),
         };
         let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Revoke { keys, grants });
-        self.change_all(ns, key, changes, id)
+        self.change_all(ns, key, changes.numbering(numbering(era)), id)
     }
 
     fn change(
@@ -212,6 +215,7 @@ impl Connection {
         kind: &str,
         value: Option<Value>,
         id: Option<String>,
+        era: Option<Number<u32>>,
     ) -> PyResult<Task> {
         let change = match (kind, value) {
             ("set_public", Some(Value::Flag(on))) => Change::SetPublic(on),
@@ -223,7 +227,7 @@ impl Connection {
             ("delete", None) => Change::Delete,
             _ => return Err(PyValueError::new_err(format!("{kind} does not take this value"))),
         };
-        self.change_all(ns, key, Changes::new(vec![change]), id)
+        self.change_all(ns, key, Changes::new(vec![change]).numbering(numbering(era)), id)
     }
 
     fn set(
@@ -441,4 +445,8 @@ fn write_id(id: Option<String>) -> PyResult<Option<String>> {
         return Err(PyValueError::new_err("the write's id is empty: give one, or leave it out"));
     }
     Ok(id)
+}
+
+fn numbering(era: Option<Number<u32>>) -> Numbering {
+    era.map(|Number(era)| era).into()
 }

@@ -63,6 +63,8 @@ export interface WriteOptions {
   id?: string;
   /** The write takes this number or none. */
   expectSeq?: number;
+  /** The era in which you read the numbers that you give. The default is that in which the client last saw the namespace. */
+  era?: number;
   /** How long after the call the write may still land. The default is 30 s. */
   lifetimeMs?: number;
   timeoutMs?: number;
@@ -233,7 +235,10 @@ export class Client {
   }
 
   /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
-  writer(ns: string, options: Omit<WriteOptions, "id" | "expectSeq"> & { invitation?: string } = {}): Writer {
+  writer(
+    ns: string,
+    options: Omit<WriteOptions, "id" | "expectSeq" | "era"> & { invitation?: string } = {},
+  ): Writer {
     const [target, lane] = [this.id(ns), this.session.writes.lane(true)];
     const { key, lifetimeMs, timeoutMs } = options;
     return new Writer(
@@ -250,8 +255,8 @@ export class Client {
     if (!settingsOf(change).extendMs) return writing;
     const [key, timeoutMs] = [this.signer(options), this.timeout(options)];
     const target = { session: this.session, ns: this.id(ns), access: { key: [key].flat()[0] }, timeoutMs };
-    const move = (time: number, expectSeq: number) =>
-      this.change(ns, { kind: "close_at", time }, { key, timeoutMs, expectSeq });
+    const move = (time: number, expectSeq: number, era: number) =>
+      this.change(ns, { kind: "close_at", time }, { key, timeoutMs, expectSeq, era });
     return writing.then((written) => countEarlierData(written, target, move));
   }
 
@@ -468,9 +473,11 @@ export class Client {
   }
 
   private terms(ns: string, options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
-    const { id, lifetimeMs = LIFETIME_MS } = options;
+    const { id, era, lifetimeMs = LIFETIME_MS } = options;
     checkId(id);
-    return { key: this.signer(options), id, lifetimeMs, calledAt: this.session.clock.moment(ns) };
+    if (era !== undefined && !(Number.isInteger(era) && era >= 0 && era <= LIMITS.era))
+      throw new RangeError(`an era is a whole number from 0 to ${LIMITS.era}`);
+    return { key: this.signer(options), id, era, lifetimeMs, calledAt: this.session.clock.moment(ns) };
   }
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {

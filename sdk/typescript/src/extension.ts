@@ -13,7 +13,7 @@ import { fetchPolicy } from "./policy.js";
 /** Each try is lost only to another change of policy, since new data settles the matter. */
 const TRIES = 16;
 
-type Move = (closeAt: number, expectSeq: number) => Promise<Written>;
+type Move = (closeAt: number, expectSeq: number, era: number) => Promise<Written>;
 
 /** Gives `unknown` in place of `saved` if `closeAt` may still have to move. Repeating the call then moves it. */
 export async function countEarlierData(written: Written, target: Target, move: Move): Promise<Written> {
@@ -37,7 +37,7 @@ async function settle(target: Target, move: Move): Promise<boolean> {
     const page = await ask(target, last.seq, 1).catch(() => undefined);
     const owed = bounds.owedFor((page?.entries[0] ?? last).time);
     if (!owed) return true;
-    const moved = await move(owed, head.size + 1);
+    const moved = await move(owed, head.size + 1, era);
     if (moved.outcome !== "refused") return moved.outcome === "saved";
     if (moved.reason !== "seq_passed" && moved.reason !== "expired") return true;
   }

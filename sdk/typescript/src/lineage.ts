@@ -6,6 +6,7 @@
  */
 
 import type { Entry } from "./format/page.js";
+import { namedEra } from "./format/write.js";
 
 /** Eras that wrote a history, oldest first, each with its first number. */
 export type Lineage = readonly { era: number; first: number }[];
@@ -21,7 +22,7 @@ export function resumedEra(entry: Entry): number {
   if (entry.kind !== "resume" && entry.kind !== "recover") return 0;
   const { action, order } = entry.write;
   if (action.kind === "change" && action.change.kind === "resume") return action.change.era;
-  return order.kind === "in_era" ? order.era : 0;
+  return namedEra(order);
 }
 
 /** That of the same history with these later entries. */

@@ -59,12 +59,11 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   over_quota: "the owner is over quota: submit the same write later",
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",
-  stale_copy: "it copies part of a setting that has changed since: upgrade the nodes",
   frozen: "the namespace is frozen after a recovery, until its owners run `keelway ns resume`",
   over_rate: "the key is over the namespace's limit for each key: submit the same write after `retryMs`",
   over_size: "the payload is over the namespace's limit: send at most `maxPayload` bytes",
   other_era:
-    "it was signed for entries from before a recovery: read the namespace again, and make a new call",
+    "its numbers may be from before a recovery: read the namespace again, and pass the `era` that you read",
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",

@@ -37,7 +37,7 @@ export class Parts {
     const id = printId(parseId(name, 0));
     const order = this.link.tag();
     const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
-    const present = needsEra(first) ? this.writes.eras.of(ns, timeoutMs) : 0;
+    const present = needsEra(first) ? this.writes.eras.of(ns, { ...terms, ...first, id }, timeoutMs) : 0;
     let era = typeof present === "number" ? present : this.link.directory.era(ns);
     let kept: Kept | undefined;
     const prepare = async () => {

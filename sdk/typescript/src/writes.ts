@@ -145,9 +145,10 @@ export class Writes {
       // It may have been saved while the time was still recent.
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
-    if (needsEra(draft) && !this.isClosed)
-      draft.era = this.eras.of(ns, timeoutMs, action.kind === "change" && action.change.kind === "recover");
+    draft.era = needsEra(draft) && !this.isClosed ? this.eras.of(ns, draft, timeoutMs) : undefined;
     const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
+    if (draft.id === undefined && draft.era !== undefined)
+      return writing.then((written) => (this.eras.keep(ns, { ...draft, id: written.id }), written));
     if (draft.id === undefined) return writing;
     return writing.then((written) =>
       isSweptAlong(written) ? orEarlier(written, this.ask(ns, draft, timeoutMs)) : written,

@@ -7,8 +7,8 @@ use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record};
 use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
 use crate::client::Client;
-use keelway_format::{Change, Hash, NsId, Refusal, Seq};
-use keelway_protocol::{Batch, Cursor, Doubt, Outcome, ReadError};
+use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
+use keelway_protocol::{Batch, Cursor, Doubt, Draft, Numbering, Outcome, ReadError};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -311,6 +311,8 @@ impl Seat {
         self.snapshot_at = Instant::now() + LEASES_PER_SNAPSHOT * self.group.lease;
         let (client, ns, group, parts, floor) =
             (self.client.clone(), self.ns, self.group.clone(), ledger.snapshot(), ledger.seq + 1);
+        let trim = Draft::new(ns, &group.key, Action::change(Change::Trim { floor }));
+        let trim = trim.numbering(Numbering::Era(ledger.era));
         // Whoever waits for the worker to leave waits for this too.
         let gives = self.gives.clone();
         tokio::spawn(async move {
@@ -327,7 +329,7 @@ impl Seat {
             for part in parts {
                 client.send(group.draft(&client, &part)).await.saved()?;
             }
-            client.change(ns, &group.key, Change::Trim { floor }).await.saved()?;
+            client.send(trim).await.saved()?;
             Ok::<_, GroupError>(())
         });
     }

@@ -2,11 +2,12 @@
 
 use super::{proof, proposal};
 use crate::context::Context;
+use crate::numbers::{self, EraFlag};
 use crate::values::{self, When};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::{Changes, Written};
-use keelway_format::{Action, Change, Decree, Era, NsId, Prefix, SecretKey, Seq, Time};
+use keelway_client::{Changes, Draft, Written};
+use keelway_format::{Action, Change, NsId, SecretKey, Seq, Time};
 use std::{path::PathBuf, sync::Arc};
 
 pub const SOME_MAY_STAND: &str =
@@ -31,6 +32,8 @@ pub struct Delivery {
     /// Take this number or none
     #[arg(long, value_name = "N")]
     pub expect_seq: Option<Seq>,
+    #[command(flatten)]
+    numbers: EraFlag,
     #[command(flatten)]
     receipt: proof::ReceiptFile,
     #[command(flatten)]
@@ -79,15 +82,26 @@ impl Delivery {
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
+            // A takeover is for the present era, whenever the namespace was last seen.
+            let seen =
+                numbers::seen_era(context, ns).filter(|_| !matches!(changes[..], [Change::Recover(_)]));
+            let era = self.numbers.era.or(seen).unwrap_or_else(|| numbers::known_era(context, ns));
             let steps = changes.into_iter().map(Action::change);
-            let numbers = proposal::Numbers { expect_seq: self.expect_seq, era: known_era(context, ns) };
+            let numbers = proposal::Numbers { expect_seq: self.expect_seq, era };
             return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);
         }
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
+        let last = changes.len() - 1;
+        let last = Draft {
+            id: self.id.clone(),
+            expect_seq: self.expect_seq.map(|seq| seq.saturating_add(last as u64)),
+            ..Draft::shared(ns, signer.key.clone(), Action::change(changes[last].clone()))
+        };
         let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
-        let written = send(&signer.key, changes.clone()).await?;
+        let send = async |numbering| send(&signer.key, changes.clone().numbering(numbering)).await;
+        let written = self.numbers.send(context, &last, send).await?;
         let exit =
             Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
         if written.saved().is_err() && changes.list().len() > 1 {
@@ -96,13 +110,6 @@ impl Delivery {
         proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
     }
-}
-
-/// The era that this home last heard of. A proposal is made offline, from what earlier commands have shown.
-fn known_era(context: &Context, ns: NsId) -> Era {
-    let proofs = context.network().map(|network| context.home.decrees(network)).unwrap_or_default();
-    let decrees = proofs.iter().filter_map(|proof| Decree::of(&proof.write));
-    decrees.filter(|decree| decree.replaces(&Prefix::whole(ns))).map(|decree| decree.era).max().unwrap_or(0)
 }
 
 /// Says why, where the nodes could say only "malformed".

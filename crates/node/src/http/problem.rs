@@ -154,8 +154,7 @@ impl From<NotYet> for Problem {
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),
-            NotYet::OtherEra { era } => early("check its numbers, and sign it for `era`").with("era", era),
-            NotYet::StaleCopy => early("upgrade the nodes"),
+            NotYet::OtherEra => early("check its numbers, and sign it for the present era"),
         }
     }
 }

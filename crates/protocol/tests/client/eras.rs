@@ -354,12 +354,54 @@ fn a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace() {
         world.others_write(3);
         let trim = Draft::new(world.ns, &world.owner, Action::change(Change::Trim { floor: 10 }));
         if has_seen {
-            assert_eq!(draft(&mut world, trim.clone()).outcome, Outcome::NotYet(NotYet::OtherEra { era: 1 }));
+            assert_eq!(draft(&mut world, trim.clone()).outcome, Outcome::NotYet(NotYet::OtherEra));
             assert!(draft(&mut world, trim.clone()).saved().is_err());
             world.read(world.all());
         }
         let written = draft(&mut world, trim);
         assert_eq!((written.outcome, written.write.unwrap().body.order.era()), (Outcome::Saved(10), 1));
+    }
+}
+
+/// The client has read nine entries of era 0 and done `before`. Five remain, and it has read on to entry 12 of era 1.
+fn renumbered<T>(before: impl FnOnce(&mut World) -> T) -> (World, T) {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.others_write(4);
+    world.read(world.all());
+    let done = before(&mut world);
+    recover(&mut world, &backup, 1);
+    resume(&mut world, 1);
+    world.others_write(6);
+    world.read(world.all());
+    (world, done)
+}
+
+fn trim(world: &World, floor: u64) -> Draft {
+    Draft::new(world.ns, &world.owner, Action::change(Change::Trim { floor }))
+}
+
+#[test]
+fn a_repeat_keeps_its_era_though_the_client_has_seen_the_next() {
+    for name in [None, Some("archived".to_owned())] {
+        let (mut world, id) = renumbered(|world| {
+            let first = Draft { id: name, ..trim(world, 10) }.lifetime(Duration::from_secs(290));
+            draft(world, first).id().unwrap()
+        });
+        let repeat = trim(&world, 10).id(id.to_string());
+        for _ in 0..2 {
+            assert_eq!(draft(&mut world, repeat.clone()).outcome, Outcome::NotYet(NotYet::OtherEra));
+        }
+        assert_eq!(draft(&mut world, repeat.numbering(Numbering::Era(1))).outcome, Outcome::Saved(13));
+    }
+}
+
+#[test]
+fn a_shared_client_holds_back_only_the_numbers_that_it_has_shown_twice() {
+    let held = Outcome::NotYet(NotYet::OtherEra);
+    for (floor, expected) in [(6, Outcome::Saved(13)), (7, held), (10, held), (11, Outcome::Saved(13))] {
+        let (mut world, ()) = renumbered(|_| ());
+        let trim = trim(&world, floor).numbering(Numbering::FirstSeen);
+        assert_eq!(draft(&mut world, trim).outcome, expected, "below {floor}");
     }
 }
 

@@ -120,11 +120,15 @@ class _Operations:
         key: Key | None = None,
         id: str | None = None,
         expect_seq: int | None = None,
+        era: int | None = None,
         invitation: str | None = None,
     ) -> Task[Saved]:
         """Saves one entry, or raises Refused, NotYet or Unknown. Of one key's writes with one `id`, at
-        most one is ever saved. With `expect_seq`, the write takes that number or none."""
-        return self._connection.write(self._id(ns), self._signer(key), data, id, expect_seq, invitation)
+        most one is ever saved. With `expect_seq`, the write takes that number or none. `era` is the one in
+        which you read that number, and by default that in which this client last saw the namespace."""
+        return self._connection.write(
+            self._id(ns), self._signer(key), data, id, (expect_seq, era), invitation
+        )
 
     def _grant(
         self,
@@ -145,17 +149,26 @@ class _Operations:
         keys: str | Iterable[str],
         *,
         grants_fall_after: int | None = None,
+        era: int | None = None,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
         """Revokes public keys for ever. The grants that they made stand, except those at numbers above
-        `grants_fall_after`."""
-        return self._connection.revoke(self._id(ns), self._signer(key), _many(keys), grants_fall_after, id)
+        `grants_fall_after`. `era` is as in `write`."""
+        return self._connection.revoke(
+            self._id(ns), self._signer(key), _many(keys), grants_fall_after, id, era
+        )
 
     def _change(
-        self, ns: str, key: Key | None, id: str | None, kind: str, value: float | None = None
+        self,
+        ns: str,
+        key: Key | None,
+        id: str | None,
+        kind: str,
+        value: float | None = None,
+        era: int | None = None,
     ) -> Task[Saved]:
-        return self._connection.change(self._id(ns), self._signer(key), kind, value, id)
+        return self._connection.change(self._id(ns), self._signer(key), kind, value, id, era)
 
     def _set(
         self,
@@ -221,13 +234,17 @@ class _Operations:
         """Sets, moves or clears the time from which data is refused."""
         return self._change(ns, key, id, "close_at", None if time is None else float(time))
 
-    def _trim(self, ns: str, floor: int, *, key: Key | None = None, id: str | None = None) -> Task[Saved]:
-        """Drops the data entries numbered below `floor`."""
-        return self._change(ns, key, id, "trim", floor)
+    def _trim(
+        self, ns: str, floor: int, *, era: int | None = None, key: Key | None = None, id: str | None = None
+    ) -> Task[Saved]:
+        """Drops the data entries numbered below `floor`. `era` is as in `write`."""
+        return self._change(ns, key, id, "trim", floor, era)
 
-    def _delete(self, ns: str, *, key: Key | None = None, id: str | None = None) -> Task[Saved]:
+    def _delete(
+        self, ns: str, *, era: int | None = None, key: Key | None = None, id: str | None = None
+    ) -> Task[Saved]:
         """Drops all data, for ever."""
-        return self._change(ns, key, id, "delete")
+        return self._change(ns, key, id, "delete", era=era)
 
     def _head(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Head]:
         """The namespace's present state. Its size is 0 if it does not exist."""

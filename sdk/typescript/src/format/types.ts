@@ -181,7 +181,6 @@ export const Order = variants({
   free: {},
   after: { id: WriteId },
   signing: { nonce: exactU64, after: option(Predecessor) },
-  in_era: { era: u32, after: option(Predecessor) },
 });
 export type Order = Value<typeof Order>;
 export const Action = variants({
@@ -231,11 +230,10 @@ export const NotYet = variants({
   over_quota: {},
   blocked: {},
   disk_full: {},
-  stale_copy: {},
+  other_era: {},
   frozen: { era: u32 },
   over_rate: { retryMs: u64 },
   over_size: { maxPayload: u32 },
-  other_era: { era: u32 },
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

@@ -48,9 +48,9 @@ export function scan(input: Input): Layout {
   const { bytes } = input;
   const start = input.skip(32);
   skipId(input);
-  const order = input.choice(4);
+  const order = input.choice(3);
   if (order === 1) skipId(input);
-  if (order >= 2) {
+  if (order === 2) {
     input.at--;
     Order.read(input);
   }
@@ -191,9 +191,23 @@ export function predecessorOf(order: Order): Predecessor | null {
   return order.kind === "free" ? null : order.after;
 }
 
+/** A nonce of this plus an era names that era. Any other order names era 0. */
+const ERA_NONCES = 0x696e657261000000n;
+
+/** The era whose numbers a write names. */
+export function namedEra(order: Order): number {
+  const era = order.kind === "signing" ? Number(order.nonce - ERA_NONCES) : 0;
+  return era > 0 && era <= LIMITS.era ? era : 0;
+}
+
 /** The order of a write whose numbers are those of `era`. */
 export function inEra(era: number, after?: WriteId): Order {
-  if (era > 0) return { kind: "in_era", era, after: after ? { id: after, signing: null } : null };
+  if (era > 0)
+    return {
+      kind: "signing",
+      nonce: ERA_NONCES + BigInt(era),
+      after: after ? { id: after, signing: null } : null,
+    };
   return after ? { kind: "after", id: after } : FREE;
 }
 
@@ -225,7 +239,7 @@ export const isTooLarge = (action: Action, encodedBytes: number): boolean =>
 
 /** What is wrong with a write whatever the namespace holds, if anything. */
 export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal | undefined> {
-  const { ns, order, action, signers } = decode(Write, bytes);
+  const { ns, action, signers } = decode(Write, bytes);
   const { digest, isStripped, signersAt } = scan(new Input(bytes));
   if (isTooLarge(action, bytes.length)) return { kind: "too_large" };
   const shares = signers.kind === "key" ? [signers] : signers.shares;
@@ -234,8 +248,7 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
     within(shares, LIMITS.owners) &&
     ascending(shares.map(({ key }) => key)) &&
     (signers.kind === "key" || !invitation);
-  const eraFits = order.kind !== "in_era" || (order.era >= 1 && order.era <= LIMITS.era);
-  if (isStripped || !eraFits || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
+  if (isStripped || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
   if (action.kind === "create" && ns !== network) {
     const named = action.policy.network;
     if (named.kind !== "id" || named.id !== network) return { kind: "wrong_network" };

@@ -119,9 +119,9 @@ export class GroupLog {
     });
     if (!owners.at(-1)?.keys.includes(this.key.public))
       return console.warn("the group's log is long, and only a worker whose key owns the group can trim it");
-    const floor = this.ledger.seq + 1;
+    const [floor, era] = [this.ledger.seq + 1, this.ledger.era];
     for (const part of this.ledger.snapshot()) saved(await this.write(part));
-    saved(await this.client.change(this.ns, { kind: "trim", floor }, { key: this.key }));
+    saved(await this.client.change(this.ns, { kind: "trim", floor }, { key: this.key, era }));
   }
 
   /** Returns false if the log has no snapshot for its floor. */

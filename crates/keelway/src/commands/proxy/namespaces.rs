@@ -1,6 +1,7 @@
 //! Creating namespaces, and changing their settings.
 
 use super::call::{Answer, As, Body, Call, Failures, Ns, Outcomes, usage};
+use super::writes::numbering;
 use crate::commands::{change::spare_roster, create::checked_name, ns, repeats::Asked};
 use crate::report::Report;
 use axum::Json;
@@ -113,6 +114,8 @@ pub struct Changing {
     id: Option<String>,
     /// The change takes this number or none.
     expect_seq: Option<u64>,
+    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them.
+    era: Option<u32>,
 }
 
 impl Call<Changing> {
@@ -123,7 +126,7 @@ impl Call<Changing> {
         if id.as_deref() == Some("") {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
-        let changes = changes.named(id).expecting(self.query.expect_seq);
+        let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(self.query.era));
         let written = self.client.change_all(ns, &self.signer.key, &changes).await;
         Ok(Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list()))
     }

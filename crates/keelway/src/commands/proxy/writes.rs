@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::future::join_all;
-use keelway_client::{Access, Doubt, Draft, Outcome, Written};
+use keelway_client::{Access, Doubt, Draft, Numbering, Outcome, Written};
 use keelway_format::{Action, NsId, Refusal, limits};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -24,10 +24,17 @@ pub struct Writing {
     id: Option<String>,
     /// The write takes this number or none.
     expect_seq: Option<u64>,
+    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them.
+    era: Option<u32>,
     /// An invitation to redeem with this write.
     invitation: Option<String>,
     /// Whether to answer with the receipt too.
     receipt: Option<bool>,
+}
+
+/// A caller may have missed a recovery that another has shown to the proxy.
+pub fn numbering(era: Option<u32>) -> Numbering {
+    era.map_or(Numbering::FirstSeen, Numbering::Era)
 }
 
 fn draft<Q>(
@@ -47,14 +54,15 @@ fn draft<Q>(
 #[utoipa::path(post, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
     request_body(content = inline(Binary), content_type = "application/octet-stream"))]
 pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer<Response> {
-    let (Writing { expect_seq, invitation, receipt, .. }, id) =
+    let (Writing { expect_seq, era, invitation, receipt, .. }, id) =
         (&call.query, call.id(call.query.id.clone())?);
     if payload.len() > limits::PAYLOAD_BYTES {
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), id.as_deref(), None);
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     }
     let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
-    let written = call.client.send(Draft { expect_seq: *expect_seq, ..draft }).await;
+    let written =
+        call.client.send(Draft { expect_seq: *expect_seq, numbering: numbering(*era), ..draft }).await;
     let mut report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
     if *receipt == Some(true) {
         let file = call.client.dated_receipt(&written, Access::Key(call.signer.key.clone())).await;

@@ -153,7 +153,7 @@ fn a_number_from_before_the_recovery_does_not_act_on_the_new_eras_entries() {
         for (action, expect_seq) in changes.into_iter().chain([(Action::data("next"), Some(last + 1))]) {
             let id = WriteId::from_text(&action.to_string(), Time(u64::MAX));
             let old = Body { expect_seq, ..Body::new(app.ns, id, action) }.sign(&app.owner);
-            expect(stage.offer(G, &old)? == Outcome::NotYet(NotYet::OtherEra { era: 1 }), HELD)?;
+            expect(stage.offer(G, &old)? == Outcome::NotYet(NotYet::OtherEra), HELD)?;
         }
         stage.expect_log(G, &app, &["first", "new"])?;
         let anew = try_as_owner(&mut stage, &app, Action::change(trim))?;

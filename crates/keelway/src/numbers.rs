@@ -1,0 +1,98 @@
+//! Which era a number on the command line belongs to.
+//!
+//! A running client knows when it last saw a namespace, and what it has signed. Each command is a new client, so the
+//! home folder remembers both. A command whose home cannot be written to knows only what a new client does.
+
+use crate::{context::Context, files};
+use anyhow::Result;
+use keelway_client::{Draft, Numbering, Written};
+use keelway_format::{Decree, Era, Hash, NsId, Prefix, limits};
+use std::{fs, fs::File, path::PathBuf};
+
+/// How many of one namespace's named commands are remembered.
+const CALLS: usize = 1024;
+
+#[derive(clap::Args)]
+pub struct EraFlag {
+    /// The era in which you read the numbers that you give [default: that in which this home last saw the namespace]
+    #[arg(long, id = "era", value_name = "ERA", value_parser = clap::value_parser!(Era).range(..=i64::from(limits::ERA)))]
+    pub era: Option<Era>,
+}
+
+impl EraFlag {
+    /// Has `send` sign for the right era. `draft` is its write, or its last.
+    pub async fn send(
+        &self,
+        context: &Context,
+        draft: &Draft,
+        send: impl AsyncFnOnce(Numbering) -> Result<Written>,
+    ) -> Result<Written> {
+        if draft.last_named() == 0 {
+            return send(self.era.into()).await;
+        }
+        let (ns, call) = (draft.ns, draft.id.as_ref().map(|id| draft.call(id)));
+        let era = self.era.or_else(|| signed_era(context, ns, call?)).or_else(|| seen_era(context, ns));
+        let keep = |call: Option<Hash>, era| drop(call.map(|call| keep_signed(context, ns, call, era)));
+        era.into_iter().for_each(|era| keep(call, era));
+        let written = send(era.into()).await?;
+        if let Some(write) = &written.write {
+            let retry = written.saved().is_err().then(|| draft.call(&write.body.id.to_string()));
+            keep(call.or(retry), write.body.order.era());
+        }
+        Ok(written)
+    }
+}
+
+/// The eras that a namespace has been in, by the decrees that this home has met.
+fn known_eras(context: &Context, ns: NsId) -> impl Iterator<Item = Era> {
+    let proofs = context.network().map(|network| context.home.decrees(network)).unwrap_or_default();
+    let decrees = proofs.into_iter().filter_map(|proof| Decree::of(&proof.write));
+    decrees.filter(move |decree| decree.replaces(&Prefix::whole(ns))).map(|decree| decree.era).chain([0])
+}
+
+/// The latest era that this home has heard of.
+pub fn known_era(context: &Context, ns: NsId) -> Era {
+    known_eras(context, ns).max().unwrap_or(0)
+}
+
+/// The era in which this home last saw a namespace, if it has.
+pub fn seen_era(context: &Context, ns: NsId) -> Option<Era> {
+    let folder = folder(context).ok()?;
+    known_eras(context, ns).filter(|era| folder.join(format!("{ns}@{era}")).exists()).max()
+}
+
+/// Notes what the command has seen. Unless it has succeeded, its user may not have been shown a later era's entries.
+pub async fn keep_seen(context: &Context, has_succeeded: bool) -> Result<()> {
+    let Some(client) = context.started_client() else { return Ok(()) };
+    let (eras, folder) = (client.eras_seen().await, folder(context)?);
+    context.keep_trust();
+    for (ns, era) in eras {
+        let mark = folder.join(format!("{ns}@{era}"));
+        if !mark.exists() && (has_succeeded || era == 0 || seen_era(context, ns).is_none()) {
+            File::create(mark)?;
+        }
+    }
+    Ok(())
+}
+
+fn folder(context: &Context) -> Result<PathBuf> {
+    context.home.folder(&format!("networks/{}.eras", context.network()?))
+}
+
+fn signed_era(context: &Context, ns: NsId, call: Hash) -> Option<Era> {
+    let (calls, call) =
+        (fs::read_to_string(folder(context).ok()?.join(ns.to_string())).ok()?, format!("{call} "));
+    calls.lines().rev().find_map(|line| line.strip_prefix(&call)?.parse().ok())
+}
+
+fn keep_signed(context: &Context, ns: NsId, call: Hash, era: Era) -> Result<()> {
+    let folder = folder(context)?;
+    let (lock, path) = (File::open(&folder)?, folder.join(ns.to_string()));
+    lock.lock()?;
+    if signed_era(context, ns, call) == Some(era) {
+        return Ok(());
+    }
+    let calls = files::read_text_if_there(&path)?.unwrap_or_default() + &format!("{call} {era}\n");
+    let forgotten = calls.lines().count().saturating_sub(CALLS);
+    files::replace(&path, String::from_iter(calls.split_inclusive('\n').skip(forgotten)))
+}
