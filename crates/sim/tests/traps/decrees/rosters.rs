@@ -75,6 +75,8 @@ fn a_node_that_was_retired_after_the_backups_gets_no_seat() {
     needs("recover.lost_retirements_are_heeded", "the plan stops", || {
         let mut stage = staged(Plan::calm(5, &[&[A, B, C]]), root())?;
         let (backups, user) = (stage.backups(&[A])?, stage.via(E));
+        stage.tell("only E must know of the retirement, so D does not hear of it");
+        stage.cut(&[D], &[A, B, C, E]);
         stage.post_standing(user, D, keelway_roster::Standing::Retired);
         stage
             .demand("E hears of it", |world| world.status(E).is_some_and(|status| status.roster_size >= 2))?;
