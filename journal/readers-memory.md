@@ -52,6 +52,5 @@ An honest write took at most 0.2 s in each.
 
 ## What is left
 
-- A crowd that reads entries of over 256 KiB just fast enough not to stall makes others who read such entries wait, and those can time out. Nothing shares the room by address.
-- What a member holds for other nodes' readers has its own fixed limits, and is not in this budget. Members grew by up to 349 MiB while a gateway served 600 fast readers.
+- A crowd that reads entries of over 256 KiB just fast enough not to stall makes others [at its address](bugs/buffers-pass-budget.md) who read such entries wait.
 - The proxy is a client, in which every read may hold a page. 600 callers of 1 MB entries took 1,293 MiB there, and of small ones 261. Each needs the proxy's token.

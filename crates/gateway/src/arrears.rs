@@ -7,11 +7,10 @@
 use crate::sessions::{Call, Open};
 use crate::{Context, Gateway};
 use keelway_format::wire::{Query, Reply, Tag};
-use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq};
+use keelway_format::{Decline, NsId, Prefix, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_peer::Session;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// No page is asked for past this, so that a connection's outbox drops none of them.
@@ -41,8 +40,8 @@ impl Gap {
 #[derive(Clone, Default)]
 pub(crate) struct Arrears {
     gaps: VecDeque<Gap>,
-    /// Some once the follow has been refused. They go out together, ahead of the refusal.
-    pages: Option<Vec<Arc<Page>>>,
+    /// How much has been read, once the follow has been refused. Each page goes on at once, so that its connection pays for it.
+    read_bytes: Option<usize>,
 }
 
 impl Arrears {
@@ -60,12 +59,12 @@ impl Arrears {
 
     /// What to ask in place of the follow.
     pub fn query(&self) -> Option<Query> {
-        let gap = self.pages.as_ref().and(self.gaps.front())?;
+        let gap = self.read_bytes.and(self.gaps.front())?;
         Some(Query::Read { from: gap.had.saturating_add(1), limit: gap.len().try_into().unwrap_or(u32::MAX) })
     }
 
     fn are_owed(&self, now: Duration) -> bool {
-        self.pages.is_some() || self.gaps.iter().any(|gap| gap.is_owed(now))
+        self.read_bytes.is_some() || self.gaps.iter().any(|gap| gap.is_owed(now))
     }
 }
 
@@ -81,25 +80,25 @@ impl Gateway {
         let was_asked = |open: &&mut Open| (open.committee, open.sent_to) == (from.0, Some(from.1));
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
         let ns = open.ask.ns();
-        let Some(Arrears { gaps, pages }) = open.arrears.as_deref_mut() else { return false };
-        match (pages.as_mut(), reply) {
+        let Some(Arrears { gaps, read_bytes }) = open.arrears.as_deref_mut() else { return false };
+        match (read_bytes.as_mut(), reply) {
             (None, Reply::Declined { why: Decline::NotReader, .. })
                 if rule("gateway.revoked_readers_get_arrears") =>
             {
-                *pages = Some(Vec::new());
+                *read_bytes = Some(0);
                 self.follows.refused.insert((ns, call));
             }
             (None, _) => return false,
-            (Some(pages), Reply::Page { page, .. }) if page.payload_bytes() > 0 => {
+            (Some(bytes), Reply::Page { page, .. }) if page.payload_bytes() > 0 => {
                 mark("gateway.arrears_read");
-                pages.push(page.clone());
+                *bytes += page.payload_bytes();
+                self.out.reply(call.0, Reply::Live(page.clone()));
                 gaps.iter_mut().for_each(|gap| gap.had = gap.had.max(page.last()));
             }
             (Some(_), _) => _ = gaps.pop_front(),
         }
         gaps.retain(|gap| gap.is_owed(cx.now));
-        let bytes: usize = pages.iter().flatten().map(|page| page.payload_bytes()).sum();
-        let goes_on = !gaps.is_empty() && bytes < MOST_BYTES;
+        let goes_on = !gaps.is_empty() && *read_bytes < Some(MOST_BYTES);
         self.routes.of(from.0).answered(from.1, cx.now);
         if goes_on {
             self.resend(vec![call], cx);
@@ -132,8 +131,6 @@ impl Gateway {
     }
 
     fn end_arrears(&mut self, call @ (session, tag): Call) {
-        let pages = self.sessions.get_mut(call).and_then(|open| open.arrears.take()?.pages);
-        pages.into_iter().flatten().for_each(|page| self.out.reply(session, Reply::Live(page)));
         self.remove(call, false);
         self.out.decline(session, tag, Decline::NotReader);
     }

@@ -205,7 +205,13 @@ impl Gateway {
             return;
         }
         let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
-        if self.sessions.admit(Open::new(ask, order, committee), &self.limits, cx.now).is_none() {
+        let open = Open::new(ask, order, committee);
+        if let Some((other, tag)) = open.follower().and_then(|_| self.sessions.displaced_by(session)) {
+            self.cancel(other, tag);
+            self.out.counters.busy_answers += 1;
+            self.out.decline(other, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+        }
+        if self.sessions.admit(open, &self.limits, cx.now).is_none() {
             mark("core.gateway_busy");
             self.out.counters.busy_answers += 1;
             return self.out.decline(session, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });

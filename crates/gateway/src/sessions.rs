@@ -9,6 +9,7 @@ use keelway_format::wire::{Query, Tag};
 use keelway_format::{Prefix, PublicKey, Seq, Token, limits};
 use keelway_marks::rule;
 use keelway_peer::{Ask, Reader, Session, What};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Follows stay open, so they have room of their own and never crowd out reads and writes.
@@ -16,8 +17,8 @@ const FOLLOWS_PER_SESSION: usize = 1 << 16;
 const FOLLOWS: usize = 1 << 20;
 /// So many are part of what any connection takes. Further ones share a part of the memory for clients.
 const FEW_FOLLOWS: usize = 16;
-const FOLLOW_BYTES: usize = 1 << 10;
-const FURTHER_FOLLOWS_BYTES: usize = 256 << 20;
+/// 256 MiB, at 1 KiB each.
+const FURTHER_FOLLOWS: usize = 1 << 18;
 const KEPT_SLOTS: usize = 32;
 const LOCATION_BYTES: usize = 32 << 10;
 /// How fast a connection may bring new keys that have no right to write.
@@ -109,7 +110,7 @@ impl Open {
 struct Client {
     open: HashMap<Tag, Open>,
     bytes: usize,
-    follows: usize,
+    follows: BTreeSet<Tag>,
     passes: Passes,
     /// The highest tag that was given up unanswered. An answer under a tag up to this may be for another request.
     abandoned: Option<Tag>,
@@ -126,6 +127,8 @@ pub(crate) struct Sessions {
     bytes: usize,
     follows: usize,
     further_follows: usize,
+    /// The sessions that have further follows, by how many they have in all.
+    by_follows: BTreeSet<(usize, Session)>,
 }
 
 impl Sessions {
@@ -161,15 +164,30 @@ impl Sessions {
             .is_some_and(|client| has_room(client.bytes + own, self.bytes + all, limits))
     }
 
+    /// The follow that must end before a session can have another: the last of the session that has the most.
+    pub fn displaced_by(&self, session: Session) -> Option<Call> {
+        let &(most, heaviest) = self.by_follows.last().filter(|_| self.further_follows >= FURTHER_FOLLOWS)?;
+        let is_owed = (FEW_FOLLOWS..most - 1).contains(&self.clients.get(&session)?.follows.len());
+        self.clients[&heaviest].follows.last().filter(|_| is_owed).map(|tag| (heaviest, *tag))
+    }
+
+    fn count_follows(&mut self, session: Session, had: usize, has: usize) {
+        if had != has && had.max(has) > FEW_FOLLOWS {
+            self.further_follows = self.further_follows + has - had;
+            self.by_follows.remove(&(had, session));
+            self.by_follows.extend((has > FEW_FOLLOWS).then_some((has, session)));
+        }
+    }
+
     /// Keeps a request of a session that is open, unless there is no room for it.
     pub fn admit(&mut self, mut open: Open, limits: &Limits, now: Duration) -> Option<&mut Open> {
         let client = self.clients.get_mut(&open.ask.asker.session)?;
         open.has_pass = client.passes.allow(&open.ask, &self.passes);
         let is_full = match open.follower() {
             Some(_) => {
-                let is_light = client.follows < FEW_FOLLOWS;
-                let has_room = is_light || self.further_follows * FOLLOW_BYTES < FURTHER_FOLLOWS_BYTES;
-                client.follows >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS || !has_room
+                let is_light = client.follows.len() < FEW_FOLLOWS;
+                let has_room = is_light || self.further_follows < FURTHER_FOLLOWS;
+                client.follows.len() >= FOLLOWS_PER_SESSION || self.follows >= FOLLOWS || !has_room
             }
             None => {
                 !has_room(client.bytes, self.bytes, limits)
@@ -207,8 +225,10 @@ impl Sessions {
             client.passes.take(&open.ask, &mut self.passes);
         }
         let follows = usize::from(open.follower().is_some());
-        self.further_follows += follows * usize::from(client.follows >= FEW_FOLLOWS);
-        (client.bytes, client.follows) = (client.bytes + open.session_bytes(), client.follows + follows);
+        let had = client.follows.len();
+        client.follows.extend(open.follower().map(|_| open.ask.tag));
+        client.bytes += open.session_bytes();
+        self.count_follows(open.ask.asker.session, had, had + follows);
         (self.bytes, self.follows) = (self.bytes + open.bytes(), self.follows + follows);
     }
 
@@ -220,9 +240,13 @@ impl Sessions {
         if let Some(client) = self.clients.get_mut(&open.ask.asker.session)
             && client.first_order.is_some_and(|first| first <= open.order)
         {
-            (client.bytes, client.follows) = (client.bytes - open.session_bytes(), client.follows - follows);
-            self.further_follows -= follows * usize::from(client.follows >= FEW_FOLLOWS);
+            let had = client.follows.len();
+            if follows > 0 {
+                client.follows.remove(&open.ask.tag);
+            }
+            client.bytes -= open.session_bytes();
             client.passes.give_back(open);
+            self.count_follows(open.ask.asker.session, had, had - follows);
         }
     }
 
@@ -319,7 +343,7 @@ mod tests {
         let taken =
             Vec::from_iter((0..FOLLOWS / FOLLOWS_PER_SESSION).map(|_| fill(&mut sessions, Query::Follow)));
         assert_eq!((taken[0], fill(&mut sessions, Query::Follow)), (FOLLOWS_PER_SESSION, FEW_FOLLOWS));
-        assert_eq!(sessions.follows, FURTHER_FOLLOWS_BYTES / FOLLOW_BYTES + FEW_FOLLOWS * sessions.len());
+        assert_eq!(sessions.follows, FURTHER_FOLLOWS + FEW_FOLLOWS * sessions.len());
     }
 
     #[test]

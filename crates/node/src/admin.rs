@@ -1,11 +1,12 @@
 //! The admin port. Its status, metrics and probes are open to whoever can reach it. Commands, and questions
 //! about apps and policies, need a [`Token`].
 
+use crate::budget::{Account, keeping};
 use crate::config;
 use crate::driver::Driver;
 use crate::durable::{self, Readers};
-use crate::http::{Problem, Server, bearer, health, may_write};
-use axum::extract::{Request, State};
+use crate::http::{Problem, Server, bearer, health, may_write, read_body};
+use axum::extract::{Extension, Request, State};
 use axum::http::{StatusCode, header, uri::Authority};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -97,6 +98,7 @@ pub fn server(
         .route("/backup", crate::backup::route(founding, node))
         .route("/may-write", may_write(driver.clone(), trust, node))
         .route("/apps", get(async |State(driver): Node| Json(driver.apps())))
+        .route_layer(middleware::from_fn(charge_body))
         .route_layer(middleware::from_fn_with_state(token, require_token))
         .merge(health())
         .route("/status", get(async |State(driver): Node| Json(driver.status())))
@@ -149,6 +151,16 @@ async fn require_token(State(Token(token)): State<Token>, request: Request, next
         Problem::new(StatusCode::UNAUTHORIZED, "no_admin_token", why, hint),
     )
         .into_response()
+}
+
+async fn charge_body(
+    Extension(account): Extension<Arc<Account>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let ((parts, body), mut charge) = (request.into_parts(), account.hold(0));
+    let body = keeping(read_body(body, &mut charge).await?.into(), charge);
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
 
 /// A web page whose owner points its name at loopback could otherwise read a port that listens only there.

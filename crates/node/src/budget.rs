@@ -8,7 +8,8 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -29,6 +30,10 @@ const SHARES_BYTES: usize = 384 << 20;
 const WORK_BYTES: usize = 448 << 20;
 /// Past this, clients are dropped until the level of shares is reached.
 const ALL_BYTES: usize = 512 << 20;
+/// An address is modest while its connections hold no more than this.
+const MODEST_BYTES: usize = 24 << 20;
+/// Whatever others hold, modest addresses may hold this much in all to take a page, and twice as much to work on one.
+const KEPT_FOR_MODEST_BYTES: usize = 24 << 20;
 /// No share is smaller, and none is larger than a large message.
 pub const LEAST_SHARE_BYTES: usize = 16 << 10;
 
@@ -47,6 +52,10 @@ pub struct Budget {
     leaving_bytes: AtomicUsize,
     /// How many accounts hold anything.
     holders: AtomicUsize,
+    /// What the modest addresses hold.
+    modest_bytes: AtomicIsize,
+    /// What each address holds.
+    addresses: Mutex<HashMap<IpAddr, Weak<AtomicUsize>>>,
     opened: AtomicU64,
     accounts: Mutex<HashMap<u64, Weak<Account>>>,
     /// Those who wait for room take this lock in turn.
@@ -61,6 +70,9 @@ pub struct Account {
     budget: Arc<Budget>,
     number: u64,
     sessions: AtomicU64,
+    has_forged: AtomicBool,
+    /// What all the connections from its address hold.
+    address_bytes: Arc<AtomicUsize>,
     held: Mutex<Held>,
     dropped: CancellationToken,
 }
@@ -74,8 +86,9 @@ struct Held {
     since: Instant,
     moved_bytes: usize,
     is_slow: bool,
-    /// Whether it waits for room, which is no fault of the client's.
-    is_waiting: bool,
+    /// How many [`Waiting`]s it has, and since when it has had any.
+    waits: u32,
+    waits_since: Instant,
     is_dropped: bool,
 }
 
@@ -90,6 +103,9 @@ pub struct Hold {
 /// A charge for something that no one client's pace decides, which lasts as long as this value.
 pub struct Common(Arc<Budget>, usize);
 
+/// While this value lasts, an account waits for the node. That time does not count toward a stall.
+pub struct Waiting(Arc<Account>);
+
 impl Held {
     fn bytes(&self) -> usize {
         self.own_bytes + self.shared_bytes
@@ -100,12 +116,22 @@ impl Held {
     }
 
     fn age(&self, now: Instant) -> Duration {
-        if self.is_waiting { Duration::ZERO } else { now - self.since }
+        (if self.waits > 0 { self.waits_since } else { now }) - self.since
     }
 }
 
 impl Budget {
+    pub fn open_account_at(self: &Arc<Self>, address: IpAddr) -> Arc<Account> {
+        let address_bytes = crate::weak::entry(&mut self.addresses.lock(), address);
+        self.open(address_bytes)
+    }
+
+    #[cfg(test)]
     pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        self.open_account_at(std::net::Ipv4Addr::LOCALHOST.into())
+    }
+
+    fn open(self: &Arc<Self>, address_bytes: Arc<AtomicUsize>) -> Arc<Account> {
         let (budget, number) = (self.clone(), self.opened.fetch_add(1, Relaxed));
         let held = Held {
             own_bytes: 0,
@@ -113,11 +139,14 @@ impl Budget {
             since: Instant::now(),
             moved_bytes: 0,
             is_slow: false,
-            is_waiting: false,
+            waits: 0,
+            waits_since: Instant::now(),
             is_dropped: false,
         };
         let (held, dropped) = (Mutex::new(held), CancellationToken::new());
-        let account = Arc::new(Account { budget, number, sessions: AtomicU64::new(0), held, dropped });
+        let (sessions, has_forged) = Default::default();
+        let account =
+            Arc::new(Account { budget, number, sessions, has_forged, address_bytes, held, dropped });
         self.accounts.lock().insert(number, Arc::downgrade(&account));
         account
     }
@@ -135,6 +164,17 @@ impl Budget {
     pub fn common(self: &Arc<Self>, bytes: usize) -> Common {
         self.bytes.fetch_add(bytes, Relaxed);
         Common(self.clone(), bytes)
+    }
+
+    /// The charge for an answer to another node's client, if there is room. `is_behind` says that others wait before it.
+    pub fn for_peer(self: &Arc<Self>, bytes: usize, is_behind: bool) -> Option<Common> {
+        let level = match (is_behind, bytes <= LEAST_SHARE_BYTES) {
+            (false, true) => usize::MAX,
+            (false, false) => SHARES_BYTES,
+            (true, true) => WORK_BYTES,
+            (true, false) => ONE_PAGE_BYTES,
+        };
+        (self.bytes() + bytes <= level).then(|| self.common(bytes))
     }
 
     /// Resolves the next time that somebody finds no room.
@@ -187,6 +227,36 @@ impl Account {
         &self.budget
     }
 
+    /// Another account of the same client, which is dropped apart from this one.
+    pub fn beside(&self) -> Arc<Self> {
+        self.budget.open(self.address_bytes.clone())
+    }
+
+    pub fn note_forgery(&self) {
+        self.has_forged.store(true, Relaxed);
+    }
+
+    pub fn has_forged(&self) -> bool {
+        self.has_forged.load(Relaxed)
+    }
+
+    pub fn wait(self: &Arc<Self>) -> Waiting {
+        self.change(|held| {
+            if held.waits == 0 {
+                held.waits_since = Instant::now();
+            }
+            held.waits += 1;
+        });
+        Waiting(self.clone())
+    }
+
+    /// Whether these bytes leave its address modest, and all such addresses within `kept_bytes`.
+    fn is_modest(&self, bytes: usize, kept_bytes: usize) -> bool {
+        self.address_bytes.load(Relaxed) + bytes <= MODEST_BYTES
+            && bytes.saturating_add_signed(self.budget.modest_bytes.load(Relaxed)) <= kept_bytes
+            && self.budget.bytes() + bytes <= ALL_BYTES
+    }
+
     /// The connection's number, and how many sessions it has had before this one.
     pub fn next_session(&self) -> (u64, u64) {
         (self.number, self.sessions.fetch_add(1, Relaxed))
@@ -207,7 +277,8 @@ impl Account {
             () if is_light && !held.is_slow => ONE_PAGE_BYTES,
             () => SPARE_BYTES,
         };
-        let fits = self.budget.bytes() + bytes <= level;
+        let fits = self.budget.bytes() + bytes <= level
+            || (is_light && self.is_modest(bytes, KEPT_FOR_MODEST_BYTES));
         if !fits {
             self.budget.shortage.notify_waiters();
         }
@@ -225,14 +296,10 @@ impl Account {
 
     /// Waits in line for room to work on pages that are held.
     pub async fn hold_in_turn(self: &Arc<Self>, bytes: usize) -> Hold {
-        struct Waiting<'a>(&'a Account);
-        impl Drop for Waiting<'_> {
-            fn drop(&mut self) {
-                self.0.change(|held| (held.is_waiting, held.since) = (false, Instant::now()));
-            }
+        if self.is_modest(bytes, 2 * KEPT_FOR_MODEST_BYTES) {
+            return self.hold(bytes);
         }
-        self.change(|held| held.is_waiting = true);
-        let (_waiting, budget) = (Waiting(self), &self.budget);
+        let (_waiting, budget) = (self.wait(), &self.budget);
         let _turn = budget.line.lock().await;
         while budget.bytes() + bytes > WORK_BYTES {
             budget.shortage.notify_waiters();
@@ -288,6 +355,12 @@ impl Account {
         };
         adjust(&self.budget.holders, |held| usize::from(held.bytes() > 0));
         adjust(&self.budget.leaving_bytes, Held::leaving_bytes);
+        if held.bytes() != before.bytes() {
+            let more = held.bytes().wrapping_sub(before.bytes());
+            let had = self.address_bytes.fetch_add(more, Relaxed);
+            let modest = |bytes: usize| if bytes <= MODEST_BYTES { bytes as isize } else { 0 };
+            self.budget.modest_bytes.fetch_add(modest(had.wrapping_add(more)) - modest(had), Relaxed);
+        }
     }
 }
 
@@ -327,6 +400,18 @@ impl Hold {
         if bytes > self.own_bytes {
             self.own_bytes += std::mem::take(&mut self.account.hold(bytes - self.own_bytes).own_bytes);
         }
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.0.change(|held| {
+            if held.waits == 1 {
+                let now = Instant::now();
+                held.since = now - held.age(now);
+            }
+            held.waits -= 1;
+        });
     }
 }
 
@@ -417,7 +502,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn work_waits_for_room_and_is_not_dropped_for_waiting() {
         let budget = Arc::<Budget>::default();
-        let (page, others) = (budget.open_account().hold(PAGE), budget.common(WORK_BYTES));
+        let (page, others) = (budget.open_account().hold(MODEST_BYTES), budget.common(WORK_BYTES));
         tokio::spawn(budget.clone().drop_stalled_clients());
         let mut work = Box::pin(page.account.hold_in_turn(PAGE));
         assert!(tokio::time::timeout(2 * STALL, &mut work).await.is_err());
@@ -439,5 +524,39 @@ mod tests {
         assert_eq!(budget.bytes(), 1000);
         drop(part);
         assert_eq!(budget.bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_crowd_leaves_another_address_room_for_a_large_page_and_its_json() {
+        let budget = Arc::<Budget>::default();
+        let (pages, other) = (crowd(&budget), budget.open_account_at([10, 0, 0, 1].into()));
+        let _json = pages[0].account.hold(WORK_BYTES - ONE_PAGE_BYTES);
+        let mut first_in_line = Box::pin(pages[1].account.hold_in_turn(PAGE));
+        assert!((&mut first_in_line).now_or_never().is_none() && other.may_take(PAGE));
+        let _page = other.hold(PAGE);
+        assert!(!other.may_take(PAGE) && other.hold_in_turn(10 * PAGE).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn many_addresses_take_only_what_is_kept_for_the_modest() {
+        let budget = Arc::<Budget>::default();
+        let (_crowd, others) =
+            (crowd(&budget), (0..=255).map(|at| budget.open_account_at([10, 0, 0, at].into())));
+        let pages = Vec::from_iter(others.filter(|one| one.may_take(PAGE)).map(|one| one.hold(PAGE)));
+        assert_eq!(pages.len() * PAGE, KEPT_FOR_MODEST_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_puts_off_a_stall_and_does_not_excuse_it() {
+        let budget = Arc::<Budget>::default();
+        let holds = [budget.open_account().hold(SPARE_BYTES)];
+        tokio::spawn(budget.clone().drop_stalled_clients());
+        sleep(STALL / 2).await;
+        let waiting = holds[0].account.wait();
+        sleep(3 * STALL).await;
+        assert_eq!(dropped(&holds), [0; 0]);
+        drop(waiting);
+        sleep(STALL / 2 + 2 * SEARCH_EVERY).await;
+        assert_eq!(dropped(&holds), [0]);
     }
 }

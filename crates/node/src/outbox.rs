@@ -7,7 +7,6 @@
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
-use keelway_core::PeerMessage;
 use keelway_format::{NsId, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -32,16 +31,6 @@ pub trait Message: Send + 'static {
 
     /// The namespace and its size, if this is a live page.
     fn live(&self) -> Option<(NsId, Seq)>;
-}
-
-impl Message for PeerMessage {
-    fn encoded_len(&self) -> usize {
-        borsh::object_length(self).expect("a message has a length")
-    }
-
-    fn live(&self) -> Option<(NsId, Seq)> {
-        PeerMessage::live(self)
-    }
 }
 
 pub struct Outbox<T> {
@@ -216,6 +205,11 @@ impl<T: Message> Outbox<T> {
             Poll::Ready(taken)
         })
         .await
+    }
+
+    /// Whether more waits than one write takes.
+    pub fn is_behind(&self) -> bool {
+        self.queue.lock().bytes > WRITE_BYTES
     }
 
     /// Whether only what cannot be asked for again should be added.

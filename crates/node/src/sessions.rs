@@ -1,6 +1,6 @@
 //! Clients' sessions with the core, whatever carries them.
 
-use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, keeping};
+use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, Waiting, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
 use crate::outbox::{End, Message, Outbox, Writer};
@@ -39,6 +39,8 @@ struct Outlet {
     account: Arc<Account>,
     /// The mean size of an entry in the last range that came for it.
     entry_bytes: AtomicUsize,
+    /// The last write that came in a long message, while it has no answer. Its writer may send no more until then.
+    owed: Mutex<Option<(Tag, Waiting)>>,
 }
 
 /// A reply, with the charges that last as long as it is kept.
@@ -92,6 +94,35 @@ fn length(reply: &Reply) -> usize {
 }
 
 impl Outlet {
+    fn new(account: Arc<Account>) -> Self {
+        Self {
+            outbox: Arc::default(),
+            account,
+            entry_bytes: GUESSED_ENTRY_BYTES.into(),
+            owed: Mutex::default(),
+        }
+    }
+
+    fn note_request(&self, request: &Request, is_long: bool, incoming: &Arc<Account>) {
+        match request {
+            Request::Write { tag, .. } if is_long => {
+                self.owed.lock().get_or_insert_with(|| (*tag, incoming.wait())).0 = *tag
+            }
+            Request::Cancel { tag } | Request::Query { tag, .. } => {
+                self.owed.lock().take_if(|(owed, _)| owed == tag);
+            }
+            _ => {}
+        }
+    }
+
+    fn note_reply(&self, reply: &Reply) {
+        self.owed.lock().take_if(|(owed, _)| match reply {
+            Reply::Verdicts(batch) => batch.verdicts.iter().any(|one| one.tag == *owed),
+            Reply::Declined { tag, .. } => tag == owed,
+            _ => false,
+        });
+    }
+
     /// A member's disk is faster than a client's link, and a client that is reading must not lose its connection.
     fn has_room(&self, bytes: usize) -> bool {
         !self.outbox.is_crowded() && self.account.may_take(bytes)
@@ -125,6 +156,7 @@ impl Sessions {
     pub fn send(&self, session: Session, reply: Reply) -> Option<Writer> {
         let outlets = self.outlets.lock();
         let outlet = outlets.get(&session.0)?;
+        outlet.note_reply(&reply);
         let reply = outlet.admit(reply);
         let live = if let Reply::Live(page) = &reply { Some(self.share(page)) } else { None };
         let len = live.as_ref().map_or_else(|| length(&reply), |live| live.len);
@@ -172,24 +204,25 @@ impl OpenSession {
     fn numbered_from(first: u64, driver: Arc<Driver>, account: Arc<Account>) -> Self {
         let (connection, nth) = account.next_session();
         let Session(number) = Session(first + connection).nth(nth);
-        let outlet =
-            Arc::new(Outlet { outbox: Arc::default(), account, entry_bytes: GUESSED_ENTRY_BYTES.into() });
+        let outlet = Arc::new(Outlet::new(account));
         driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
         Self { driver, number, outlet }
     }
 
-    /// Feeds the core the requests in one message, waiting while it is behind.
-    pub async fn feed(&self, mut message: &[u8]) -> Result<(), DecodeError> {
+    /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
+    pub async fn feed(&self, mut message: &[u8], incoming: &Arc<Account>) -> Result<(), DecodeError> {
+        let is_long = message.len() > LEAST_SHARE_BYTES;
         while !message.is_empty() {
             let (mut inputs, mut bytes) = (Vec::new(), 0);
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
                 let (before, request) = (message.len(), Request::deserialize(&mut message)?);
                 bytes += memory_bytes(&request, before - message.len());
+                self.outlet.note_request(&request, is_long, incoming);
                 inputs.extend(self.fit(request));
             }
-            self.submit(inputs, bytes).await;
+            self.submit(inputs, bytes, incoming).await;
         }
         Ok(())
     }
@@ -197,7 +230,7 @@ impl OpenSession {
     /// Feeds the core a request from within this process.
     pub async fn request(&self, request: Request) {
         let bytes = memory_bytes(&request, borsh::object_length(&request).expect("a request has a length"));
-        self.submit(Vec::from_iter(self.fit(request)), bytes).await;
+        self.submit(Vec::from_iter(self.fit(request)), bytes, &self.outlet.account).await;
     }
 
     /// Shortens a range to the room that there is, or answers it with "busy".
@@ -217,10 +250,11 @@ impl OpenSession {
         Some(Input::Request(session, request))
     }
 
-    async fn submit(&self, mut inputs: Vec<Input>, bytes: usize) {
+    async fn submit(&self, mut inputs: Vec<Input>, bytes: usize, payer: &Arc<Account>) {
         let bytes = bytes + size_of_val(&inputs[..]);
-        let charge = self.outlet.account.hold(bytes);
+        let (charge, waiting) = (payer.hold(bytes), payer.wait());
         let room = self.driver.inbox.room(Source::Client, bytes).await;
+        drop(waiting);
         charge.release();
         self.driver.inbox.push_all(room, &mut inputs);
         self.driver.drive();
@@ -285,5 +319,33 @@ impl Drop for OpenSession {
         self.driver.sessions.outlets.lock().remove(&self.number);
         self.driver.inbox.push(Input::Closed(Session(self.number)));
         self.driver.drive();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, SecretKey, Time, WriteId};
+    use tokio::time::{Duration, timeout};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_writer_stalls_only_once_its_write_is_answered_or_cancelled() {
+        for is_answered in [true, false] {
+            let budget = Arc::<Budget>::default();
+            let (outlet, incoming) = (Outlet::new(budget.open_account()), budget.open_account());
+            let (_others, _buffer) = (budget.common(200 << 20), incoming.hold(1 << 20));
+            tokio::spawn(budget.drop_stalled_clients());
+            let body = Body::new(NsId::default(), WriteId::from_text("one", Time(1)), Action::data("a bid"));
+            let write = body.sign(&SecretKey::from_seed([1; 32]));
+            outlet.note_request(&Request::Write { tag: 7, write }, true, &incoming);
+            outlet.note_reply(&crowded(6));
+            assert!(timeout(Duration::from_secs(60), incoming.dropped()).await.is_err());
+            if is_answered {
+                outlet.note_reply(&crowded(7));
+            } else {
+                outlet.note_request(&Request::Cancel { tag: 7 }, false, &incoming);
+            }
+            assert!(timeout(Duration::from_secs(6), incoming.dropped()).await.is_ok());
+        }
     }
 }

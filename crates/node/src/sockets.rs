@@ -76,7 +76,8 @@ struct Counts {
 /// One connection's part in a port's count, freed on drop.
 pub struct Pass {
     admission: Arc<Admission>,
-    address: IpAddr,
+    /// For IPv6, its /64.
+    pub address: IpAddr,
     place: Arc<Place>,
 }
 

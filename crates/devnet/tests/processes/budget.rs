@@ -1,8 +1,8 @@
 //! What HTTP callers make a node hold or check counts against them.
 
-use crate::support::{Net, agent, eventually, parse, sign};
-use keelway_format::{Action, Change, Role, SecretKey, Signature, Signers, encode};
-use std::io::Write;
+use crate::support::{Net, agent, eventually, now, sign};
+use keelway_format::{Action, Change, Role, SecretKey, Signature, Signers, Ticket, Token, encode};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 fn metric(net: &Net, name: &str) -> u64 {
@@ -44,16 +44,46 @@ fn headers_are_charged_as_they_come() {
 }
 
 #[test]
-fn a_connection_that_has_posted_a_forgery_is_kept_apart() {
-    let (net, agent) = (Net::start(1), agent());
+fn headers_stay_charged_while_their_call_lasts() {
+    let net = Net::start(1);
+    let (ns, mut link, long) = (net.create("lot", true), connect(&net), "x".repeat(50_000));
+    write!(link, "GET /v1/ns/{ns}/entries HTTP/1.1\r\nAccept: text/event-stream\r\nLong: {long}\r\n\r\n")
+        .unwrap();
+    link.read_exact(&mut [0; 12]).unwrap();
+    assert!(metric(&net, "client_memory_bytes") >= 50_000);
+}
+
+#[test]
+fn a_tls_handshake_is_charged_as_it_comes() {
+    let net = Net::start(1);
+    let (mut link, mut hello) = (connect(&net), vec![0; 60_000]);
+    hello[..4].copy_from_slice(&[1, 0, 0xff, 0]);
+    for part in hello.chunks(15_000) {
+        link.write_all(&[&[0x16, 3, 1], &15_000_u16.to_be_bytes()[..], part].concat()).unwrap();
+    }
+    eventually("it is charged", || metric(&net, "client_memory_bytes") >= 50_000);
+}
+
+/// A reverse proxy would give the connection to its next caller.
+#[test]
+fn a_forgery_is_the_last_request_of_its_connection() {
+    let net = Net::start(1);
     let ns = net.create("lot", false);
     let mut forged = sign(ns, &net.owner, Action::data("a bid"));
+    let (honest, ticket) = (encode(&forged), Ticket::draft(net.owner.public(), now(), now()));
     forged.signers = Signers::Key(net.owner.public(), Signature([1; 64]));
-    for _ in 0..3 {
-        let url = net.url(0, &format!("/v1/ns/{ns}/writes"));
-        assert_eq!(parse(agent.post(url).send(encode(&forged))).1["code"], "bad_signature");
+    let token = Token::sign(&net.owner, net.devnet.network(), now().plus_ms(60_000));
+    for (call, body, expected) in [
+        (format!("POST /v1/ns/{ns}/writes?"), encode(&forged), "bad_signature"),
+        (format!("POST /v1/ns/{ns}/writes?ticket={ticket}&"), honest, "saved"),
+        (format!("GET /v1/ns/{ns}/head?token={token}&"), Vec::new(), "not_reader"),
+    ] {
+        let head = format!("{call}timeout=60s HTTP/1.1\r\nContent-Length: {}\r\n\r\n", body.len());
+        let (mut link, mut answer) = (connect(&net), String::new());
+        link.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+        link.read_to_string(&mut answer).unwrap();
+        assert!(answer.contains("connection: close") && answer.contains(expected), "{answer}");
     }
-    assert!(metric(&net, "quarantined_requests_total") >= 2);
 }
 
 #[test]

@@ -133,3 +133,10 @@ pub struct Event {
     pub name: String,
     pub data: Value,
 }
+
+/// The most that the node's process has had in memory.
+pub fn peak_bytes(net: &Net) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", net.devnet.pid(0).unwrap())).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    kib.trim().parse::<usize>().unwrap() << 10
+}

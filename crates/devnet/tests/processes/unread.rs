@@ -1,6 +1,6 @@
 //! What a node keeps for callers who do not take their answers.
 
-use crate::support::{Net, agent, eventually};
+use crate::support::{Net, agent, eventually, peak_bytes};
 use keelway_format::Action;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -23,13 +23,6 @@ fn http_callers_who_take_no_answer_are_dropped_once_they_hold_too_much() {
         !metrics.unwrap().body_mut().read_to_string().unwrap().contains("\nkeelway_slow_clients_total 0\n")
     });
     assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?to=2")).0, 200);
-}
-
-/// The most that the node's process has had in memory.
-fn peak_bytes(net: &Net) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", net.devnet.pid(0).unwrap())).unwrap();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
-    kib.trim().parse::<usize>().unwrap() << 10
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! One HTTP connection, and the memory that its caller holds.
 
-use crate::budget::Account;
+use crate::budget::{Account, Hold};
 use crate::driver::Driver;
 use axum::Router;
 use bytes::Bytes;
-use futures::TryFutureExt;
+use hyper::Request;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::{Service, service_fn};
-use hyper::{Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -20,6 +20,40 @@ use tokio_util::io::InspectReader;
 /// How long a connection may take over its handshake, or wait to send a request's headers.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 const HEADER_BYTES: usize = 64 << 10;
+/// Buffers of this size are part of what any connection takes.
+const USUAL_BUFFER_BYTES: usize = 8 << 10;
+/// How long the last call may take on a connection that must give up its buffers, unless its headers were long.
+const LAST_CALL: Duration = Duration::from_secs(2);
+/// So a caller gets 50 bad signatures checked in a second, as on a socket.
+const FORGERY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What a connection keeps of its requests. Its buffers never shrink, so their charge lasts as long as it does.
+struct Buffers {
+    /// What has come of the next request's headers, while those are awaited.
+    head_bytes: Option<usize>,
+    longest_head: usize,
+    longest_read: usize,
+    charge: Hold,
+}
+
+impl Buffers {
+    fn took_head(&mut self, request: &Request<Incoming>) {
+        let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+        (self.head_bytes, self.longest_head) = (None, self.longest_head.max(target + headers.sum::<usize>()));
+        self.took(0);
+    }
+
+    /// A call keeps its headers and copies of its parameters, while further bytes are read into another buffer.
+    fn took(&mut self, bytes: usize) {
+        self.head_bytes = self.head_bytes.map(|before| HEADER_BYTES.min(before + bytes));
+        self.longest_read = self.longest_read.max(self.head_bytes.unwrap_or(bytes));
+        let kept = 2 * self.longest_head + self.longest_read;
+        if kept > USUAL_BUFFER_BYTES {
+            self.charge.grow_to(kept);
+        }
+    }
+}
 
 /// Headers and bodies are charged to the caller's account. An answer that is streamed is left to its handler, which gets the account.
 pub async fn converse(
@@ -29,27 +63,36 @@ pub async fn converse(
     router: Router,
 ) {
     let router = TowerToHyperService::new(router);
-    // The charge for what has come of the next request's headers, while those are awaited.
-    let head = Arc::new(Mutex::new(Some((0, account.hold(0)))));
-    let (caller, reading) = (account.clone(), head.clone());
+    // They have an account of their own, so that they take nothing from the caller's share of pages.
+    let incoming = account.beside();
+    let buffers = Buffers { head_bytes: Some(0), longest_head: 0, longest_read: 0, charge: incoming.hold(0) };
+    let buffers = Arc::new(Mutex::new(buffers));
+    let (caller, reading, moving) = (account.clone(), Arc::downgrade(&buffers), incoming.clone());
     let stream = InspectReader::new(stream, move |read: &[u8]| {
-        if let Some((bytes, charge)) = &mut *reading.lock() {
-            *bytes = HEADER_BYTES.min(*bytes + read.len());
-            charge.grow_to(*bytes);
+        if let Some(buffers) = reading.upgrade() {
+            moving.note_moved(read.len());
+            buffers.lock().took(read.len());
         }
     });
+    let kept = buffers.clone();
     let service = service_fn(move |request: Request<Incoming>| {
-        head.lock().take();
+        buffers.lock().took_head(&request);
         let mut request = request.map(|body| Tracked { body, account: caller.clone() });
         request.extensions_mut().insert(caller.clone());
-        let (account, head) = (caller.clone(), head.clone());
-        router.call(request).map_ok(move |answer| {
-            *head.lock() = (answer.status() != StatusCode::SWITCHING_PROTOCOLS).then(|| (0, account.hold(0)));
-            answer.map(|body| match body.size_hint().exact() {
+        let (account, buffers, answer) = (caller.clone(), buffers.clone(), router.call(request));
+        async move {
+            let mut answer = answer.await?;
+            buffers.lock().head_bytes = Some(0);
+            // The core now slows this connection, which a reverse proxy would give to its other callers.
+            if account.has_forged() {
+                tokio::time::sleep(FORGERY_PAUSE).await;
+                answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, std::convert::Infallible>(answer.map(|body| match body.size_hint().exact() {
                 Some(_) => axum::body::Body::new(Tracked { body, account }),
                 None => body,
-            })
-        })
+            }))
+        }
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
@@ -57,11 +100,18 @@ pub async fn converse(
         .max_buf_size(HEADER_BYTES)
         // Or it might copy a body to a buffer of its own, which nothing counts.
         .writev(true)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    let mut connection = std::pin::pin!(connection);
     let ended = tokio::select! {
         biased;
         () = account.dropped() => None,
-        ended = connection.with_upgrades() => Some(ended),
+        ended = &mut connection => Some(ended),
+        () = incoming.dropped() => {
+            connection.as_mut().graceful_shutdown();
+            let is_usual = kept.lock().longest_head <= USUAL_BUFFER_BYTES;
+            tokio::time::timeout(if is_usual { LAST_CALL } else { Duration::ZERO }, connection).await.ok()
+        }
     };
     match ended {
         Some(Ok(())) => {}

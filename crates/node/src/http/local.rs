@@ -8,7 +8,7 @@ use super::Api;
 use crate::budget::{Account, Common, Hold};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::{Decline, NotYet, NsId, PolicyPage, wire::Reply};
+use keelway_format::{Decline, NotYet, NsId, PolicyPage, Refusal, wire::Reply};
 use keelway_protocol::{
     Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
     ReadError, Tuning, Written,
@@ -204,6 +204,9 @@ impl Local {
                     let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Busy)));
                     return self.outputs.push_back(Output::Event(ended));
                 }
+            }
+            Input::Reply(_, Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. }) => {
+                self.account.note_forgery()
             }
             Input::Reply(_, Reply::Page { .. } | Reply::Live(_)) => self.unavailable_since = None,
             // The client would wait for a predecessor of its own, but this one has only the one write.

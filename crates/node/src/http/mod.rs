@@ -3,6 +3,7 @@
 //! The HTTP API is a client like any other. Each request runs `keelway-protocol` over a session
 //! with this node's core, so retries, proofs and gap-free reading are not written a second time.
 
+mod body;
 mod certificate;
 mod connection;
 mod entries;
@@ -20,6 +21,7 @@ mod server;
 mod socket;
 mod writes;
 
+pub use body::read_body;
 pub use certificate::Certificate;
 pub use extract::bearer;
 pub use local::compute;

@@ -2,7 +2,7 @@
 
 use super::connection::{PATIENCE, converse};
 use super::{Certificate, Problem, certificate, health, overflow};
-use crate::budget::Account;
+use crate::budget::{Account, Hold};
 use crate::driver::Driver;
 use crate::sockets::{Admission, Pass, Share};
 use crate::tcp::{self, Patience};
@@ -119,14 +119,25 @@ impl Server {
         timeout_at(deadline, stream.peek(&mut first)).await.ok()?.ok()?;
         let insecure = self.insecure.as_ref().filter(|_| !from.to_canonical().is_loopback());
         let clear_text = insecure.unwrap_or(&self.router).clone();
-        let caller = self.driver.sessions.budget.open_account();
-        let admitted =
-            Admitted { stream, account: caller.clone(), lookout: Lookout::new(SILENCE), _pass: pass };
-        match self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]) {
+        let caller = self.driver.sessions.budget.open_account_at(pass.address);
+        let tls = self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]);
+        let admitted = Admitted {
+            stream,
+            account: caller.clone(),
+            handshake: tls.map(|_| (0, caller.hold(0))),
+            unsent: tls.map(|_| None),
+            lookout: Lookout::new(SILENCE),
+            _pass: pass,
+        };
+        match tls {
             // Boxed, so that a connection in clear text does not carry the handshake's large state.
             Some(tls) => {
                 let secured = async {
-                    let stream = timeout_at(deadline, tls.accept(admitted)).await.ok()?.ok()?;
+                    let mut stream = tokio::select! {
+                        stream = timeout_at(deadline, tls.accept(admitted)) => stream.ok()?.ok()?,
+                        () = caller.dropped() => return None,
+                    };
+                    stream.get_mut().0.handshake = None;
                     converse(&self.driver, caller, stream, self.router.clone()).await;
                     Some(())
                 };
@@ -142,12 +153,24 @@ impl Server {
 struct Admitted {
     stream: TcpStream,
     account: Arc<Account>,
+    /// What has come of a TLS handshake that is not over, and its charge.
+    handshake: Option<(usize, Hold)>,
+    /// Over TLS, the charge for the encrypted copies that the socket has yet to take.
+    unsent: Option<Option<Hold>>,
     lookout: Lookout,
     _pass: Pass,
 }
 
 impl Admitted {
-    fn note(&mut self, cx: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+    fn note(
+        &mut self,
+        cx: &mut Context,
+        offered: usize,
+        written: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        if let Some(unsent) = &mut self.unsent {
+            *unsent = written.is_pending().then(|| self.account.hold(offered));
+        }
         if let Poll::Ready(Ok(bytes)) = written {
             self.account.note_moved(bytes);
             self.lookout.wrote(cx, &self.stream)?;
@@ -162,14 +185,19 @@ impl AsyncRead for Admitted {
         lookout.poll(cx, stream)?;
         let before = buffer.filled().len();
         let read = Pin::new(&mut self.stream).poll_read(cx, buffer);
-        read.map_ok(|()| self.account.note_moved(buffer.filled().len() - before))
+        let came = buffer.filled().len() - before;
+        if let Some((bytes, charge)) = &mut self.handshake {
+            *bytes += came;
+            charge.grow_to(*bytes);
+        }
+        read.map_ok(|()| self.account.note_moved(came))
     }
 }
 
 impl AsyncWrite for Admitted {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
-        self.note(cx, written)
+        self.note(cx, bytes.len(), written)
     }
 
     fn poll_write_vectored(
@@ -178,7 +206,7 @@ impl AsyncWrite for Admitted {
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = Pin::new(&mut self.stream).poll_write_vectored(cx, parts);
-        self.note(cx, written)
+        self.note(cx, parts.iter().map(|part| part.len()).sum(), written)
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -68,7 +68,7 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
     let limits = Limits::default().max_payload_len(Some(MESSAGE_BYTES));
     // The library keeps a buffer as long as the longest message so far. It has an account of its own, so that it takes
     // nothing from the client's share of pages.
-    let (incoming, partial_bytes) = (account.budget().open_account(), AtomicUsize::new(0));
+    let (incoming, partial_bytes) = (account.beside(), AtomicUsize::new(0));
     let mut buffer = incoming.hold(0);
     let stream = InspectReader::new(TokioIo::new(stream), |read: &[u8]| {
         incoming.note_moved(read.len());
@@ -100,7 +100,7 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
             if message.is_text() {
                 return Some((CloseCode::UNSUPPORTED_DATA, "requests are binary messages"));
             }
-            if message.is_binary() && session.feed(message.as_payload()).await.is_err() {
+            if message.is_binary() && session.feed(message.as_payload(), &incoming).await.is_err() {
                 return Some((
                     CloseCode::INVALID_FRAME_PAYLOAD_DATA,
                     "a message must hold whole requests of protocol version 1",

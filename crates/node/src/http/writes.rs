@@ -8,16 +8,11 @@ use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json, extract::State};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use futures::TryStreamExt;
-use keelway_format::{Write, decode, limits};
+use keelway_format::{Ticket, Write, decode};
 use keelway_protocol::{Command, Doubt, Event, Outcome, Written};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{sync::Arc, time::Duration};
-
-/// Room for the largest write in Base64.
-const BODY_BYTES: usize = limits::WRITE_BYTES * 3 / 2;
-const BODY_PATIENCE: Duration = Duration::from_secs(30);
+use std::sync::Arc;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,11 +46,15 @@ pub async fn post(
         )));
     }
     let id = write.body.id;
-    let ticket = writing.ticket.map(|text| text.parse()).transpose();
+    let ticket = writing.ticket.map(|text| text.parse::<Ticket>()).transpose();
     let ticket =
         ticket.map_err(|_| Problem::bad_request("that is not a ticket: pass it whole, as it was printed"))?;
+    // The core answers no ticket.
+    if ticket.is_some_and(|ticket| !ticket.claim(api.trust.network()).holds()) {
+        account.note_forgery();
+    }
     // With an account of its own, a write that must give up its room still has a connection to be answered on.
-    let waiting = account.budget().open_account();
+    let waiting = account.beside();
     let _charge = waiting.hold(write.memory_bytes());
     let mut local = Local::start(&api, account, Command::Submit { write, timeout: writing.timeout.0 });
     ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
@@ -88,29 +87,8 @@ pub async fn post(
     Ok((status, Json(answer)))
 }
 
-/// Copies a body into one buffer, since each chunk that is kept keeps a whole buffer of the connection's.
-async fn collect(body: Body, charge: &mut Hold) -> Result<Vec<u8>, Problem> {
-    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-    while let Some(chunk) = chunks.try_next().await.map_err(Problem::bad_request)? {
-        if bytes.len() + chunk.len() > BODY_BYTES {
-            let why = "the body is too large";
-            return Err(Problem::new(
-                StatusCode::PAYLOAD_TOO_LARGE,
-                "too_large",
-                why,
-                "keep a payload within 1 MiB",
-            ));
-        }
-        bytes.extend_from_slice(&chunk);
-        charge.grow_to(bytes.capacity());
-    }
-    Ok(bytes)
-}
-
 async fn receive(headers: &HeaderMap, body: Body, mut charge: Hold) -> Result<Write, Problem> {
-    let slow =
-        |_| Problem::new(StatusCode::REQUEST_TIMEOUT, "timeout", "the body took too long", "send it again");
-    let mut bytes = tokio::time::timeout(BODY_PATIENCE, collect(body, &mut charge)).await.map_err(slow)??;
+    let mut bytes = super::read_body(body, &mut charge).await?;
     let not_a_write = |why: &dyn std::fmt::Display| {
         let hint = "post an encoded, signed write. `keelway proxy` signs plain payloads for you";
         Problem::new(
@@ -125,22 +103,4 @@ async fn receive(headers: &HeaderMap, body: Body, mut charge: Hold) -> Result<Wr
         bytes = STANDARD.decode(write_b64).map_err(|why| not_a_write(&why))?;
     }
     decode(&bytes).map_err(|why| not_a_write(&why))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::budget::{Budget, keeping};
-
-    #[tokio::test]
-    async fn no_chunk_of_a_body_is_kept_and_all_of_it_is_charged() {
-        let (budget, buffer) = (Arc::new(Budget::default()), Arc::new(()));
-        let chunks = (0..1000).map(move |_| {
-            assert_eq!(Arc::strong_count(&buffer), 1);
-            std::io::Result::Ok(keeping("x".into(), buffer.clone()))
-        });
-        let mut charge = budget.open_account().hold(0);
-        let bytes = collect(Body::from_stream(futures::stream::iter(chunks)), &mut charge).await;
-        assert!(bytes.is_ok_and(|bytes| bytes == [b'x'; 1000]) && budget.bytes() >= 1000);
-    }
 }

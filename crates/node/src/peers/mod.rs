@@ -9,6 +9,7 @@
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
 mod connection;
+mod letter;
 mod pulse;
 mod strangers;
 mod tls;
@@ -31,6 +32,7 @@ use futures::FutureExt;
 use futures::future::{Either, select, select_ok};
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
+use letter::Letter;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -116,7 +118,7 @@ struct Link {
 
 #[derive(Default)]
 struct Way {
-    outbox: Arc<Outbox<PeerMessage>>,
+    outbox: Arc<Outbox<Letter>>,
     dialled: AtomicBool,
     accepted: AtomicBool,
     /// Set by the one connection that sends for this channel.
@@ -166,10 +168,15 @@ impl Peers {
         let link = self.table.lock().link(peer);
         // A disk is faster than a link, and readers must not be able to break one.
         let channel = |message: &PeerMessage| if message.is_bulk() { Channel::Bulk } else { Channel::Main };
-        let busy = message.busy_instead().filter(|_| link.way(channel(&message)).outbox.is_crowded());
-        let message = busy.unwrap_or(message);
-        let channel = channel(&message);
-        let writer = link.way(channel).outbox.push(message);
+        let outbox = &link.way(channel(&message)).outbox;
+        let letter = match message.busy_instead() {
+            Some(busy) if outbox.is_crowded() => Letter::free(busy),
+            // Only catch-up is turned down on the bulk channel, and clients must not be able to stop that.
+            Some(busy) if !busy.is_bulk() => Letter::answer(message, busy, outbox, &driver.sessions.budget),
+            _ => Letter::free(message),
+        };
+        let channel = channel(&letter.message);
+        let writer = link.way(channel).outbox.push(letter);
         self.open(driver, link, channel);
         writer
     }

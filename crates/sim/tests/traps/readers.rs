@@ -140,6 +140,25 @@ fn so_does_one_that_is_revoked_just_after_its_follow_is_granted_again() {
 }
 
 #[test]
+fn arrears_wait_at_no_gateway() {
+    holds(|| {
+        let (mut stage, _) = audience(Plan { read: ms(100), ..three_sites() }, [])?;
+        let (key, reader) = new_reader(&mut stage, E)?;
+        stage.run_for(ms(1_000))?;
+        let (had, user) = (stage.reading(reader).at, stage.via(A));
+        stage.freeze(B);
+        (0..6).for_each(|_| _ = send_bid(&mut stage, user, vec![7; 300_000]));
+        stage.run_for(ms(100))?;
+        let revoked = revoke(&mut stage, &key)?;
+        stage.demand("the first page comes", |world| world.reading(reader).at > had)?;
+        stage.run_for(ms(50))?;
+        expect(stage.reading(reader).at < revoked - 1, "it has not waited for the second")?;
+        stage.demand("the rest comes", |world| world.reading(reader).at == revoked - 1)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_node_gets_no_old_entries_on_a_revoked_readers_token() {
     needs("core.arrears_are_recent", LEAKED, || {
         let (mut stage, _) = followed_at_d(B)?;

@@ -1,0 +1,77 @@
+//! A message that waits for a link. Answers for other nodes' clients count in the same budget as those for this node's.
+
+use crate::budget::{Budget, Common};
+use crate::outbox::{Message, Outbox};
+use keelway_core::PeerMessage;
+use keelway_format::{NsId, Seq};
+use std::sync::Arc;
+
+pub struct Letter<M = PeerMessage> {
+    pub message: M,
+    pub charge: Option<Common>,
+}
+
+impl Message for PeerMessage {
+    fn encoded_len(&self) -> usize {
+        borsh::object_length(self).expect("a message has a length")
+    }
+
+    fn live(&self) -> Option<(NsId, Seq)> {
+        PeerMessage::live(self)
+    }
+}
+
+impl<M: Message> Message for Letter<M> {
+    fn encoded_len(&self) -> usize {
+        self.message.encoded_len()
+    }
+
+    fn live(&self) -> Option<(NsId, Seq)> {
+        self.message.live()
+    }
+}
+
+impl<M: Message> Letter<M> {
+    pub fn free(message: M) -> Self {
+        Self { message, charge: None }
+    }
+
+    /// A query's answer, or `busy` if the node has no room for it.
+    pub fn answer(message: M, busy: M, outbox: &Outbox<Self>, budget: &Arc<Budget>) -> Self {
+        match budget.for_peer(message.encoded_len(), outbox.is_behind()) {
+            None => Self::free(busy),
+            charge => Self { message, charge },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Long(usize);
+
+    impl Message for Long {
+        fn encoded_len(&self) -> usize {
+            self.0
+        }
+
+        fn live(&self) -> Option<(NsId, Seq)> {
+            None
+        }
+    }
+
+    #[test]
+    fn slow_links_share_the_budget_and_leave_room_for_a_quick_one() {
+        let budget = Arc::<Budget>::default();
+        let answer = |link: &Outbox<_>| Letter::answer(Long(1 << 20), Long(0), link, &budget);
+        let slow = [(); 100].map(|()| Arc::<Outbox<_>>::default());
+        for link in &slow {
+            (0..24).for_each(|_| drop(link.push(answer(link))));
+        }
+        assert!((100 << 20..384 << 20).contains(&budget.bytes()));
+        assert_eq!([&*slow[0], &Outbox::default()].map(|link| answer(link).message.0), [0, 1 << 20]);
+        drop(slow);
+        assert_eq!(budget.bytes(), 0);
+    }
+}
