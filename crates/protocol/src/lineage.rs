@@ -8,7 +8,7 @@ use keelway_log::Eras;
 use std::{fmt, str::FromStr};
 
 /// How many eras are remembered. A recovery from a copy that is older than all of them keeps nothing for sure.
-const ERAS: usize = 4;
+const ERAS: usize = 16;
 
 /// The latest eras that wrote a history, oldest first, each with its first number. It is empty if they are unknown,
 /// or if the namespace has never been recovered.
@@ -21,7 +21,11 @@ pub struct Lineage {
 
 impl Lineage {
     /// That of entries which were all written in era 0.
-    pub(crate) const ORIGINAL: Self = Self { eras: [0; ERAS], firsts: [1, 0, 0, 0] };
+    pub(crate) const ORIGINAL: Self = {
+        let mut firsts = [0; ERAS];
+        firsts[0] = 1;
+        Self { eras: [0; ERAS], firsts }
+    };
 
     /// That of a log's entries up to `seq`.
     pub fn of(eras: &Eras, seq: Seq) -> Self {

@@ -28,6 +28,7 @@ impl From<&SecretKey> for Access {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a start is `Copy`")]
 pub enum Start {
     At(Seq),
     /// The first entry that has not been trimmed. Which one that is, is a node's word.

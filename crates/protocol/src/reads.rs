@@ -182,6 +182,10 @@ impl Reads {
         } else if cursor.root.is_none() {
             reader.read.from = Start::After(Cursor { era, lineage: Lineage::of(eras, cursor.seq), ..cursor });
             return self.ask_for_start(link, id);
+        } else if reader.height().era < era {
+            // Its root failed in an earlier era, and this one may have brought the entries back.
+            reader.enter(era);
+            return self.ask_for_start(link, id);
         } else {
             // The namespace was lost whole, and created again.
             0

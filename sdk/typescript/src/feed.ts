@@ -328,16 +328,19 @@ export class Feed {
   /** Ends the feed, unless its place had no root to go by and all its entries turn out to remain. */
   private weigh(): void {
     if (this.weighing || this.failure) return;
-    this.pauseFor(this.policy().then((policy) => this.weighBy(policy)));
+    const { era } = this;
+    this.pauseFor(this.policy().then((policy) => this.weighBy(policy, era)));
   }
 
-  private weighBy(policy: Policy): void {
+  private weighBy(policy: Policy, failedIn = policy.era): void {
     const [{ ns, place }, { era, size }, log] = [this, policy, lineageOf(policy)];
     const shared = Math.min(size, sharedEntries(log, place.era!, place.lineage));
     const at = Math.max(place.seq, this.promised);
     if (shared >= at && this.cutOff) return;
     if (shared >= at && place.root === undefined)
       return void (this.place = { ...place, era, lineage: upTo(log, place.seq) });
+    // Its root failed in an earlier era, and this one may have brought the entries back.
+    if (shared >= at && failedIn < era) return this.grow(policy);
     // If the entries before the `resume` differ, the namespace was lost whole and created again.
     const kept = shared < at ? Math.min(shared, place.seq) : 0;
     const root = kept > 0 && kept === size ? toHex(policy.head.root) : undefined;

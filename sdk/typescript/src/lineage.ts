@@ -12,7 +12,7 @@ import { namedEra } from "./format/write.js";
 export type Lineage = readonly { era: number; first: number }[];
 
 /** How many eras a cursor remembers. */
-const ERAS = 4;
+const ERAS = 16;
 
 /** That of entries which were all written in era 0. */
 export const ORIGINAL: Lineage = [{ era: 0, first: 1 }];

@@ -74,7 +74,7 @@ impl Committee {
 
     /// The steward decrees three new members, who start from this copy.
     pub fn recovered(mut self, era: Era) -> Self {
-        self.leader = 20 * era;
+        self.leader = 20 * era % 150;
         let seat = |number| (Member { number, node: node(number).key, disk: DiskId::default() }, [0; 16]);
         let members = (self.leader..self.leader + 3).map(seat).collect();
         let new = Decreed { committee: Prefix::default(), keeps: Vec::new(), members, seed: Hash::default() };

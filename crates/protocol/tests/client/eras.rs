@@ -463,3 +463,42 @@ fn a_trim_or_a_deletion_does_not_hide_a_loss() {
         assert_eq!(divergence(&world, lost, 1).1.seq, 5);
     }
 }
+
+#[test]
+fn a_reader_goes_on_if_a_second_recovery_brings_back_what_it_was_about_to_undo() {
+    let (mut world, short) = backed_up(&["bad"]);
+    let id = world.read(world.all().follow());
+    world.others_write(3);
+    world.run();
+    let mut whole = world.committee.clone();
+    world.intercept = Box::new(|request| match *request {
+        Request::Query { tag, query: Query::Policy { .. }, .. } => {
+            Some(vec![Reply::Declined { tag, why: Decline::Unavailable }])
+        }
+        _ => None,
+    });
+    recover(&mut world, &short, 1);
+    world.run();
+    world.intercept = Box::new(|_| None);
+    whole.decrees = world.committee.decrees.clone();
+    recover(&mut world, &whole, 2);
+    resume(&mut world, 2);
+    world.run();
+    assert_eq!((world.ended(id), world.entries(id).len()), (None, 9));
+}
+
+#[test]
+fn a_reader_keeps_what_the_first_era_wrote_after_fifteen_more() {
+    let (mut world, mut oldest) = backed_up(&["one"]);
+    let id = world.read(world.all().follow());
+    for era in 1..=15 {
+        let latest = world.committee.clone();
+        recover(&mut world, &latest, era);
+        resume(&mut world, era);
+        world.run();
+    }
+    oldest.decrees = world.committee.decrees.clone();
+    recover(&mut world, &oldest, 16);
+    world.run();
+    assert_eq!(divergence(&world, id, 16).1.seq, 5);
+}

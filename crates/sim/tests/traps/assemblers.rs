@@ -166,3 +166,30 @@ fn trap_13_a_follower_of_a_deposed_leader_gives_no_head() {
         stage.end()
     });
 }
+
+#[test]
+fn a_later_members_signature_is_in_no_earlier_batchs_certificate() {
+    needs("core.only_the_charter_signs", "lacks a majority", || {
+        let mut plan = plan();
+        plan.tuning.listen = ms(900);
+        let mut stage = Stage::with(plan)?;
+        stage.tell("the members and D restart, and sign nothing while they ask silent peers for decrees");
+        stage.cut(&[A, B, C, D], &[E, F, G]);
+        stage.restart(D);
+        stage.run_for(ms(100))?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.make_leader(root(), A)?;
+        stage.tell("a read waits for its certificate, while D learns of its batch and becomes a voter");
+        let (user, ns) = (stage.via(A), stage.app.ns);
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).into();
+        stage.command(A, keelway_core::Command::Move { committee: root(), nodes });
+        for _ in 0..50 {
+            let (access, question) = (Default::default(), Question::AnyHead);
+            stage.call(user, keelway_protocol::Command::Ask { ns, access, question, timeout: ms(9_000) });
+            stage.run_for(ms(1))?;
+        }
+        stage.tell("D is the first to give up on them");
+        stage.run_for(ms(5_000))?;
+        stage.end()
+    });
+}

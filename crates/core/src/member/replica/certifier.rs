@@ -204,6 +204,10 @@ impl Certifier {
         let needs_majority = batch.write_count() > 0 || rule("core.reads_need_majority");
         let is_ready = !raft.is_leader() || statement.index <= raft.commit();
         let votes = self.votes.get_mut(&statement.index).filter(|_| is_ready || !needs_majority)?;
+        // Once the log has dropped a batch, Raft knows only later configurations, whose voters may then sign it.
+        votes.retain(|vote| {
+            signers.everyone().any(|member| *member == vote.signer) || !rule("core.only_the_charter_signs")
+        });
         if 2 * votes.len() <= signers.members.len() && needs_majority {
             return None;
         }
