@@ -19,7 +19,7 @@ impl Output {
     pub fn open(path: &Path, replace: bool) -> Result<Self> {
         let is_special = path.metadata().is_ok_and(|found| !found.is_file());
         ensure!(!is_special, "{} is not a plain file: pick a path for one", path.display());
-        let path = durable::target(path);
+        let path = durable::target(path)?;
         let output = Self { file: durable::draft(&path, Readers::Owner)?, path, replace };
         output.check_place().map(|()| output)
     }

@@ -1,9 +1,10 @@
 //! Small files that are either whole or as they were, whatever happens to the process or the power.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::{fs::Mode, process::geteuid};
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
@@ -50,10 +51,22 @@ pub fn remove_abandoned(own: &NamedTempFile) {
         .for_each(|entry| _ = remove(entry));
 }
 
-/// The path that any links at `path` lead to, whether or not a file is there yet.
-pub fn target(path: &Path) -> PathBuf {
-    let follow = |link: &PathBuf| Some(link.with_file_name("").join(link.read_link().ok()?));
-    std::iter::successors(Some(path.into()), follow).take(MAX_LINKS).last().unwrap_or_default()
+/// The path that any links at `path` lead to, whether or not a file is there yet. It refuses a link that another
+/// user may have planted, by the rule of Linux's `fs.protected_symlinks`.
+pub fn target(path: &Path) -> Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..MAX_LINKS {
+        let Some(link) = path.symlink_metadata().ok().filter(fs::Metadata::is_symlink) else { break };
+        let folder = path.with_file_name(".").metadata()?;
+        let is_shared = Mode::from_raw_mode(folder.mode()).contains(Mode::SVTX | Mode::WOTH);
+        ensure!(
+            !is_shared || [geteuid().as_raw(), folder.uid()].contains(&link.uid()),
+            "{} is another user's link, in a folder that anybody can write to: pick another path",
+            path.display()
+        );
+        path = path.with_file_name("").join(path.read_link()?);
+    }
+    Ok(path)
 }
 
 pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
@@ -67,7 +80,7 @@ pub fn finish(draft: NamedTempFile, path: &Path) -> Result<()> {
 
 /// A link stays a link, and a file that need not be private keeps the permissions that it was given.
 pub fn replace(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> Result<()> {
-    let path = &target(path);
+    let path = &target(path)?;
     let mut file = draft(path, readers)?;
     if let (Readers::Anybody, Ok(old)) = (readers, fs::metadata(path)) {
         file.as_file().set_permissions(old.permissions())?;
@@ -105,6 +118,18 @@ pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Only root can make another user's link.
+    #[test]
+    fn in_a_shared_folder_only_ones_own_link_is_followed() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o1777)).unwrap();
+        let [file, link] = ["file", "link"].map(|name| folder.path().join(name));
+        std::os::unix::fs::symlink(&file, &link).unwrap();
+        assert_eq!(target(&link).unwrap(), file);
+        let is_anothers = std::os::unix::fs::lchown(&link, Some(geteuid().as_raw() + 1), None).is_ok();
+        assert_eq!(replace(&link, Readers::Owner, "new").is_err(), is_anothers);
+    }
 
     #[test]
     fn a_file_is_swapped_and_never_cut_short() {
