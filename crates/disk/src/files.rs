@@ -50,11 +50,11 @@ impl Folder {
         for folder in [&path, &notes_path] {
             fs::create_dir_all(folder).map_err(at(folder))?;
         }
-        Ok(Self { notes_path, may_write: true, ..Self::read_only(path, most_open, lock) })
+        Ok(Self { may_write: true, ..Self::read_only(path, most_open, notes_path, lock) })
     }
 
-    pub fn read_only(path: PathBuf, most_open: usize, lock: Held) -> Self {
-        let (notes_path, segments, notes) = Default::default();
+    pub fn read_only(path: PathBuf, most_open: usize, notes_path: PathBuf, lock: Held) -> Self {
+        let (segments, notes) = Default::default();
         Self { path, most_open, notes_path, segments, notes, may_write: false, _lock: lock }
     }
 

@@ -57,9 +57,10 @@ pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
 }
 
 /// Opens the data folder `data` only to read it, and keeps any node from running on it meanwhile.
-pub fn read(data: &Path) -> Result<Disk> {
+pub fn read(data: &Path, notes: &Path) -> Result<Disk> {
     let held = Arc::new((lock_to_read(data)?, migration::copy_if_due(data)?));
-    let folder = |path, most_open| Arc::new(files::Folder::read_only(path, most_open, held.clone()));
+    let folder =
+        |path, most_open| Arc::new(files::Folder::read_only(path, most_open, notes.into(), held.clone()));
     let disk = |tables: Arc<files::Folder>| {
         Ok(Disk { files: folder(data.join(JOURNAL), OPEN_SEGMENTS), index: Arc::new(Tree::open(tables)?) })
     };
@@ -76,6 +77,7 @@ pub fn is_cut_short(data: &Path) -> Result<bool> {
     keelway_store::is_cut_short(&files::Folder::read_only(
         data.join(JOURNAL),
         1,
+        PathBuf::new(),
         Arc::new(lock_to_read(data)?),
     ))
 }

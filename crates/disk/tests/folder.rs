@@ -238,9 +238,9 @@ fn a_start_waits_for_a_reader_but_no_reader_for_a_node() {
     let (data, notes) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let start = || keelway_disk::open(data.path(), notes.path());
     let running = start().unwrap();
-    assert!(matches!(keelway_disk::read(data.path()), Err(StoreError::Locked(_))));
+    assert!(matches!(keelway_disk::read(data.path(), notes.path()), Err(StoreError::Locked(_))));
     drop(running);
-    let readers = [(); 2].map(|()| keelway_disk::read(data.path()).unwrap());
+    let readers = [(); 2].map(|()| keelway_disk::read(data.path(), notes.path()).unwrap());
     std::thread::scope(|scope| {
         let starting = scope.spawn(start);
         std::thread::sleep(std::time::Duration::from_millis(300));

@@ -14,6 +14,7 @@ use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
 use keelway_store::StoreError;
 use serde::Deserialize;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 #[derive(Deserialize)]
@@ -66,7 +67,10 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
         folders::has_journal(&config.data),
         "{data} holds no node's data: name the node's settings with --config"
     );
-    let disk = match keelway_disk::read(&config.data) {
+    let user = config.data.join("journal").metadata().with_context(|| data.to_string())?.uid();
+    // A folder can be backed up on a host that has no notes.
+    let notes = folders::find_notes(config, node, user).ok().flatten();
+    let disk = match keelway_disk::read(&config.data, notes.as_deref().unwrap_or(&config.data)) {
         Err(StoreError::Locked(_)) => {
             let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
             let cure = "the running node did not finish the backup: see its log, and try again";

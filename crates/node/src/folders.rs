@@ -75,14 +75,7 @@ pub fn prepare_notes(config: &Config, node: PublicKey) -> Result<PathBuf> {
             [0, me].contains(&shared.uid()) && (is_sticky || !is_writable_by_all(&shared)),
             "another user could replace what is in it: set `notes` to /dev/shm, or to a tmpfs folder of this user's"
         );
-        let is_own = |entry: &fs::DirEntry| {
-            entry.path().as_os_str().as_encoded_bytes().starts_with(usual.as_os_str().as_encoded_bytes())
-                && entry
-                    .metadata()
-                    .is_ok_and(|found| found.is_dir() && found.uid() == me && !is_writable_by_all(&found))
-        };
-        let entries = fs::read_dir(notes)?.collect::<io::Result<Vec<_>>>()?;
-        if let Some(own) = entries.into_iter().filter(is_own).map(|entry| entry.path()).min() {
+        if let Some(own) = find_notes(config, node, me)? {
             return make_private(&own).map(|()| own);
         }
         let create = |folder: PathBuf| fs::DirBuilder::new().mode(PRIVATE).create(&folder).map(|()| folder);
@@ -90,6 +83,19 @@ pub fn prepare_notes(config: &Config, node: PublicKey) -> Result<PathBuf> {
         Ok(create(usual.clone()).or_else(|_| create(unguessable))?)
     };
     prepare().with_context(|| format!("cannot keep the restart note in {}", notes.display()))
+}
+
+/// The folder that [`prepare_notes`] has made for this user.
+pub fn find_notes(config: &Config, node: PublicKey, user: u32) -> io::Result<Option<PathBuf>> {
+    let usual = config.note_folder(node);
+    let is_own = |entry: &fs::DirEntry| {
+        entry.path().as_os_str().as_encoded_bytes().starts_with(usual.as_os_str().as_encoded_bytes())
+            && entry
+                .metadata()
+                .is_ok_and(|found| found.is_dir() && found.uid() == user && !is_writable_by_all(&found))
+    };
+    let entries = fs::read_dir(&config.notes)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.into_iter().filter(is_own).map(|entry| entry.path()).min())
 }
 
 fn is_writable_by_all(found: &fs::Metadata) -> bool {

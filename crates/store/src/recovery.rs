@@ -54,7 +54,10 @@ pub fn disk_id(disk: &Disk) -> Result<DiskId> {
 /// records is left for those who read them to find. It changes nothing.
 pub fn journal_tail(disk: &Disk, records: &mut Vec<(Pos, Bytes)>) -> Result<()> {
     let state = State::find(&*disk.index.view()?)?.ok_or(StoreError::Empty)?;
-    replay(disk, &state, state.replay_from, records)?.check_cut(&state, None)
+    let tail = replay(disk, &state, state.replay_from, records)?;
+    // Another user may be able to read the data and not the note.
+    let note = Flushed::read(disk, state.disk).ok().flatten();
+    tail.check_cut(&state, note.filter(|note| note.opening == tail.header.opening).as_ref())
 }
 
 /// Whether the journal ends as no node leaves it, but as an interrupted copy does. A node's last segment has no record,

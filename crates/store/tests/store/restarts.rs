@@ -322,3 +322,9 @@ fn a_refusal_outlasts_a_reboot() {
         is_damaged(&disk)
     });
 }
+
+#[test]
+fn a_reader_of_the_tail_is_told_of_damage_that_only_the_note_shows() {
+    let (_, disk) = with_lost_flushes(0xff);
+    assert!(matches!(journal_tail(&disk, &mut Vec::new()), Err(StoreError::Damaged(_))));
+}
