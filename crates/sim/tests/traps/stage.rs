@@ -178,10 +178,20 @@ impl Stage {
     }
 
     pub fn seeded(plan: Plan, seed: u64) -> Result<Self, Failure> {
+        Self::prepared(plan, seed, |_| {})
+    }
+
+    /// With no jitter from the start, so that no member has ever measured a lucky round trip.
+    pub fn steady(plan: Plan) -> Result<Self, Failure> {
+        Self::prepared(plan, SEED.get(), World::remove_jitter)
+    }
+
+    fn prepared(plan: Plan, seed: u64, prepare: fn(&mut World)) -> Result<Self, Failure> {
         let first = Prefix::nth(0, plan.committees.len().ilog2() as u16);
         let detail =
             if std::env::var_os("TRACE_MESSAGES").is_some() { Detail::Messages } else { Detail::Story };
         let mut world = World::new(plan, seed, detail);
+        prepare(&mut world);
         let (app, bidder) = (world.app_under(first), world.new_key());
         let mut stage = Self { world, app, bidder };
         stage.make_leader(first, A)?;

@@ -188,8 +188,7 @@ fn the_lead_does_not_chase_writers_whose_site_has_no_member() {
     needs("core.only_local_writers_draw_the_lead", CHURN, || {
         let mut plan = busy(Plan { link_delay: ms(10), ..plan() });
         plan.tuning.repair.balance = true;
-        let mut stage = Stage::with(plan)?;
-        stage.remove_jitter();
+        let mut stage = Stage::steady(plan)?;
         stage.tell("all are equally far apart, and D sends its writes through whichever follower it prefers");
         let (user, term) = (stage.via(D), stage.term(A));
         bid_everywhere(&mut stage, &[user], ms(40_000), |_, _| ms(10))?;
