@@ -56,8 +56,7 @@ member that asked for what was not its own, and nothing said that every kind of 
 ## What is left
 
 - Members are trusted. One can introduce any node, claim short round trips to draw the lead, or give a full member floors that are too high.
-- A parent's member can still list the IDs, sizes and floors of a child's namespaces at a node that sits on both.
-- A token is good in any hands until it expires, so a gateway or follower that has carried one can read with it.
+- A gateway or follower that has carried a query can [repeat it](bugs/relay-reuses-readers-token.md) until its token expires.
 
 ## The test
 

@@ -236,6 +236,9 @@ impl OpenSession {
     /// Shortens a range to the room that there is, or answers it with "busy".
     fn fit(&self, mut request: Request) -> Option<Input> {
         let session = Session(self.number);
+        if let Request::Query { token: Some(token), query, .. } = &mut request {
+            *token = token.sent_with(*query);
+        }
         if let Request::Query { tag, query, .. } = &mut request
             && let Query::Read { limit: limit @ 1.., .. }
             | Query::ReadOn { limit: limit @ 1.., .. }

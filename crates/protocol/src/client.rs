@@ -466,6 +466,7 @@ impl Client {
                     self.link.clock.certify(self.link.now, committee, page.head.item.time)
                 }
                 Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Head(page.head.clone())))),
+                Asker::Reader(id) => self.reads.sized(&mut self.link, id, tag, page.head.item.size),
                 _ => {}
             }
             self.reads.queries.calls.remove(tag);

@@ -54,6 +54,8 @@ pub(crate) struct Open {
     pub known: Height,
     /// The pages so far, if the whole policy is wanted.
     pub policy: Option<Box<PolicyFetch>>,
+    /// The start and the limit of the range to ask for once this has given the size.
+    pub range: Option<(u64, u32)>,
     /// Whether it is open past its time-out, because the link is busy with pages.
     pub is_overdue: bool,
     /// How long its page took to come.
@@ -78,12 +80,27 @@ impl Open {
             access,
             known: Height::default(),
             policy: None,
+            range: None,
             is_overdue: false,
             waited: Duration::ZERO,
             waits_for_clocks: false,
             floor: None,
             low_heads: Agreement::default(),
             replaces: None,
+        }
+    }
+
+    /// A token for a range past the head would give its carrier later entries. So a key's range ends at the `size`
+    /// that is known, and one that begins after that asks for the size first.
+    pub fn within_head(self, size: u64) -> Self {
+        match (self.query, &self.access) {
+            (Query::Read { from, limit }, Access::Key(_)) if from <= size => {
+                Self { query: within((from, limit), size), ..self }
+            }
+            (Query::Read { from, limit: limit @ 1.. }, Access::Key(_)) => {
+                Self { query: Query::TIME, range: Some((from, limit)), ..self }
+            }
+            _ => self,
         }
     }
 
@@ -145,6 +162,10 @@ impl Open {
         };
         if fits { Ok(()) } else { Err(Fault::lie("it sent other entries than those asked for")) }
     }
+}
+
+pub(crate) fn within((from, limit): (u64, u32), size: u64) -> Query {
+    Query::Read { from, limit: size.saturating_sub(from - 1).min(limit.into()) as u32 }
 }
 
 #[derive(Default)]
@@ -317,9 +338,12 @@ impl Queries {
             open.floor.take_if(|_| !rule("floor-of-first-sending"));
             open.floor.get_or_insert(view.height(open.ns));
             let token = match &open.access {
+                _ if open.range.is_some() => None,
                 Access::Public => None,
                 Access::Token(token) => Some(*token),
-                Access::Key(key) => Some(Token::sign(key, open.ns, link.clock.expiry(link.now, open.ns))),
+                Access::Key(key) => {
+                    Some(Token::sign_for(key, open.ns, link.clock.expiry(link.now, open.ns), open.query))
+                }
             };
             link.send(Request::Query { tag, ns: open.ns, token, query: open.query });
             if open.asker == Asker::Scout {

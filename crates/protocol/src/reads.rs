@@ -12,7 +12,7 @@ use crate::job::{Opened, Work};
 use crate::lineage::Lineage;
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
-use crate::queries::{Asker, HEAD, Open, Queries};
+use crate::queries::{Asker, HEAD, Open, Queries, within};
 use crate::read::{Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
@@ -104,7 +104,7 @@ impl Reads {
         if let Start::After(cursor) = reader.read.from {
             open.known = Height { era: cursor.era, size: cursor.seq };
         }
-        reader.opener = Some(self.queries.ask(link, open, give_up));
+        reader.opener = Some(self.queries.ask(link, open.within_head(self.view.height(ns).size), give_up));
         if matches!(query, Query::Read { limit: 1.., .. }) && !wait {
             self.budget.charge(&mut reader.share, allowance.min(PAGE_WEIGHT), &link.tuning);
         }
@@ -154,6 +154,15 @@ impl Reads {
             }
         }
         self.end(link, id, Err(error));
+    }
+
+    /// Takes the size that a reader's first range [waits for](Open::within_head).
+    pub fn sized(&mut self, link: &mut Link, id: Id, tag: Tag, size: u64) {
+        let range = self.queries.calls.get_mut(tag).and_then(|call| call.what.range.take());
+        if let Some((reader, range)) = self.readers.get_mut(&id).zip(range) {
+            reader.opener = self.queries.replace(link, tag, within(range, size));
+            link.progressed();
+        }
     }
 
     /// Takes the policy that a reader has asked for.

@@ -23,7 +23,7 @@ import {
 } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
-import type { Access, Queries } from "./queries.js";
+import { type Access, type Queries, TIME } from "./queries.js";
 import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
@@ -271,7 +271,7 @@ export class Feed {
     this.count(-this.heldBytes);
   }
 
-  private open(follow: boolean): Promise<OpenPage> {
+  private open(follow: boolean, size?: number): Promise<OpenPage> {
     if (this.failure) return Promise.reject(this.failure);
     const { ns, access } = this;
     const { from, floor, wait } = this.span;
@@ -280,8 +280,17 @@ export class Feed {
     if (!follow) {
       // Without room in the budget, only the head is asked for.
       const seq = typeof from === "object" ? from.seq : undefined;
+      const to = Math.min(this.to, size ?? Infinity);
       const limit =
-        seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, this.to - seq));
+        seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, to - seq));
+      // A token for a range past the head would give its carrier later entries.
+      if (limit > 0 && size === undefined && access.key && !access.token)
+        return new Promise<OpenPage>((resolve, fail) => {
+          this.withdraw = this.queries.start({
+            ...{ ns, query: TIME, access: {}, timeoutMs, fail },
+            answer: ({ head }) => resolve(this.open(follow, head.item.size)),
+          });
+        });
       const query = { kind: "read", from: limit > 0 ? seq! + 1 : 1, limit } as const;
       const stalled = limit > 0 ? this.reserve(limit) : undefined;
       return new Promise<OpenPage>((answer, fail) => {

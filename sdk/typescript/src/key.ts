@@ -6,7 +6,7 @@ import { base64urlnopad } from "@scure/base";
 import { checkFlag, type Codec, decode, encode, u64 } from "./format/codec.js";
 import { digitsOf, parseKey, printKey } from "./format/printed.js";
 import { isPoint, isUsable, message } from "./format/signature.js";
-import { Invitation, Ticket, Token } from "./format/types.js";
+import { Invitation, type Query, Ticket, Token } from "./format/types.js";
 import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
 
 /** What comes before the seed in an Ed25519 key's PKCS #8 form. */
@@ -92,8 +92,15 @@ export async function invite(issuer: Signer, ns: string, guest: string, terms: T
 
 /** Lets its holder read the namespace with this ID as `reader`, until `expires`: at most an hour ahead. */
 export async function token(reader: Signer, ns: string, expires: number): Promise<string> {
-  const signature = await reader.sign(message("token", tokenDigest(ns, expires)));
-  return base64urlnopad.encode(encode(Token, { key: reader.public, expires, signature }));
+  return base64urlnopad.encode(encode(Token, await signToken(reader, ns, expires)));
+}
+
+/** With a query, it gives whoever carries it nothing else. */
+export async function signToken(reader: Signer, ns: string, expires: number, query?: Query): Promise<Token> {
+  const signature = await reader.sign(message("token", tokenDigest(ns, expires, query)));
+  const scope = query ? "sent" : "any";
+  // A signer's faulty answer must throw here, and not when the request is sent.
+  return decode(Token, encode(Token, { scope, key: parseKey(reader.public), expires, signature }));
 }
 
 function parse<T>(codec: Codec<T>, text: string, what: string): T {

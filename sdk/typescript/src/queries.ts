@@ -12,7 +12,7 @@ import { lastOf, OpenPage } from "./format/page.js";
 import { ProofError } from "./format/tree.js";
 import type { Decline, Page, Query, ReplyOf, Token } from "./format/types.js";
 import type { Signer } from "./format/write.js";
-import { parseToken, token } from "./key.js";
+import { signToken } from "./key.js";
 import type { Link } from "./link.js";
 import { type Doubt, ReadError } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
@@ -509,12 +509,12 @@ export class Queries {
     this.token(question).then(sendWith, (error: Error) => this.end(open, error));
   }
 
-  private async token({ ns, access }: Question): Promise<Token | null> {
+  private async token({ ns, access, query }: Question): Promise<Token | null> {
     if (access.token || !access.key) return access.token ?? null;
     const challenge =
       this.challenges.size > 0 ? this.challenges.get(this.link.directory.committee(ns)) : undefined;
     const expires = this.clock.signingTime(ns) + TOKEN_LIFETIME_MS;
-    return parseToken(await token(access.key, ns, challenge ?? expires - (expires % TOKEN_STEP_MS)));
+    return signToken(access.key, ns, challenge ?? expires - (expires % TOKEN_STEP_MS), query);
   }
 
   /** Gives a follow's turn to the next. */

@@ -8,7 +8,7 @@ mod queue;
 
 use crate::outbox::Outbox;
 use crate::{Counters, Tuning};
-use keelway_format::wire::{Reply, Request, Tag};
+use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
 use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
 use quarantine::Quarantine;
@@ -158,12 +158,21 @@ fn decline(asker: Asker, committee: Option<Prefix>, tag: Tag, why: Decline, out:
     }
 }
 
+/// A gateway reads a revoked follower's arrears in its own name, with the follow's token.
+fn is_in_scope(asked: &Question, asker: Asker) -> bool {
+    let may_be_arrears = asker.session.is_own() && matches!(asked.query, Query::Read { .. });
+    asked
+        .token
+        .is_none_or(|token| token.covers(asked.query) || (may_be_arrears && token.covers(Query::Follow)))
+}
+
 /// The worker's part.
 pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
     let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared }| {
         let (tag, what) = match request {
             Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
             Request::Query { tag, ns, token, query } => {
+                let token = token.map(|token| token.sent_with(query));
                 (tag, What::Query(Arc::new(Question { ns, token, query })))
             }
             Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
@@ -184,6 +193,7 @@ pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
             What::Write(write) if write.is_stripped() => *validity = Err(Refusal::Malformed),
             What::Write(write) if !ask.is_checked => *validity = write.check_form(),
             What::Write(write) => writes.push((&**write, validity)),
+            What::Query(asked) if !is_in_scope(asked, ask.asker) => *validity = Err(Refusal::Malformed),
             What::Query(asked) => tokens.extend(asked.token.map(|token| (token.claim(asked.ns), validity))),
         }
     }

@@ -22,4 +22,5 @@ mod shell;
 mod signals;
 mod slips;
 mod tickets;
+mod tokens;
 mod tutorial;

@@ -145,6 +145,7 @@ impl Committee {
         let policy = self.logs.get(&ns).and_then(|(log, _)| log.policy());
         let floor = policy.map(|policy| policy.floor());
         let in_time = self.time..=self.time.plus_ms(limits::TOKEN_AHEAD_MS);
+        let token = token.map(|token| token.sent_with(query));
         let reader = token.filter(|token| token.claim(ns).holds()).map(|token| token.key);
         match query {
             Query::ReadOn { .. } | Query::Fill { .. } => self.answer(tag, ns, token, query.plain()),

@@ -93,7 +93,7 @@ fn a_charter_that_waits_behind_the_clients_own_pages_costs_no_connection() {
 fn a_node_that_keeps_naming_unknown_committees_is_left() {
     let mut world = World::new(&["bad", "other"]);
     world.intercept = Box::new(|request| matches!(request, Request::Query { .. }).then(Vec::new));
-    world.command(Command::Read(world.all()));
+    world.command(Command::Read(world.all().start(Start::Earliest)));
     world.run_for(Duration::from_millis(100));
     let Some(&Request::Query { tag, ns, token, query }) = world.requests.last() else { panic!("it asks") };
     for number in 0..10 {

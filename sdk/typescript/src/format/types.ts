@@ -154,7 +154,13 @@ export const Invitation: Codec<Invitation> = {
     Scoped.write(output, { ...rest, scope: app === undefined ? { kind } : { kind: "app", app, mayRead } });
   },
 };
-export const Token = struct({ key: PublicKey, expires: u64, signature: Signature });
+/** The scope `sent` is the query that it goes with. Only nodes make the third scope. */
+export const Token = struct({
+  scope: oneOf("any", "sent"),
+  key: keyBytes,
+  expires: u64,
+  signature: Signature,
+});
 export type Token = Value<typeof Token>;
 
 /** Held as its encoding: a client only passes it on, and its limits may be past what a number holds. */

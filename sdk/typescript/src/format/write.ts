@@ -13,6 +13,7 @@ import {
   type Owners,
   type Predecessor,
   PublicKey,
+  Query,
   type Refusal,
   ROLES,
   SETTING_NAMES,
@@ -159,8 +160,10 @@ export const invitationDigest = (
     .raw(expires)
     .digest();
 
-export const tokenDigest = (ns: string, expires: number): Hash =>
-  hashing(Domain.Token).put(NsId, ns).put(u64, expires).digest();
+export function tokenDigest(ns: string, expires: number, query?: Query): Hash {
+  const any = hashing(Domain.Token).put(NsId, ns).put(u64, expires);
+  return (query ? any.u8(2).put(Query, query) : any).digest();
+}
 
 /** Throws for what would share its ID with other values. UTF-8 spells all lone surrogates alike. */
 export function checkId(id: unknown): void {
