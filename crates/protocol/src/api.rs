@@ -185,6 +185,7 @@ impl Draft {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a command is passed once, and never stored")]
 pub enum Command {
     /// Sends these bytes until they have an outcome. Answered by [`Event::Written`].
     Submit { write: Write, timeout: Duration },
