@@ -56,3 +56,30 @@ def test_a_first_extension_counts_from_the_data_before_it(network: Network, conn
         [state] = network.cli("ns", "closing", ns)
         assert round(datetime.fromisoformat(state["closes_at"]).timestamp() * 1000) == owed
         assert len(network.log(ns)) == 3 + has_bid + (name == "late")
+
+
+def test_data_from_before_the_first_extension_counts_through_later_changes(
+    network: Network, connect: Connect
+) -> None:
+    def closes_at(**settings: int | None) -> int | None:
+        if settings:
+            assert client.call("set", ns, settings=settings)["outcome"] == "saved"
+        time = network.cli("ns", "closing", ns)[0]["closes_at"]
+        return round(datetime.fromisoformat(time).timestamp() * 1000) if time else None
+
+    client, close_at, day = connect(), after(3600), 86_400_000
+    ns = client.create()
+    client.write(ns, b"bid")
+    bid_at = network.log(ns)[-1]["time"]
+    assert closes_at(extend_ms=2 * day) is None
+    assert closes_at(close_at=close_at) == bid_at + 2 * day
+    assert closes_at(extend_ms=day) == bid_at + day
+    assert closes_at(extend_ms=None) == close_at
+
+    proposal = str(network.home / "proposal")
+    network.cli("ns", "set", ns, "--extend", "3d", "--propose", proposal)
+    network.cli("sign", proposal)
+    network.cli("submit", proposal)
+    assert closes_at() == bid_at + 3 * day
+    client.write(ns, b"a bid that counts")
+    assert closes_at(extend_ms=1000) == close_at

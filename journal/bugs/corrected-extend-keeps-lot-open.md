@@ -1,10 +1,14 @@
-# A first `--extend` that is corrected or taken back still keeps the lot open
+# A first `--extend` that is corrected or taken back still kept the lot open
 
 Scripts: `corrected-extend-keeps-lot-open`
-State: open
+State: fixed
 
 A model that tested the clients found it, and no release had it. A namespace closes at the later of `close_at` and its last data's time plus the extension, and `ns set` "changes the settings that are given, and no others".
 
 A lot closes in 5 s and has a bid. Its owner sets `--extend 2h`, and at once `--extend none`. Each command prints one saved entry. The lot then takes bids for two more hours. The same follows a correction to `--extend 2s`. Under 0.5.0 it closes at the owner's time.
 
 [The fix for earlier data](late-extend-ignores-last-bid.md) overwrites the owner's `close_at` with the last data's time plus the extension, in `crates/client/src/extension.rs` and `sdk/typescript/src/extension.ts`. The command does not say so, and no later change of the extension moves it back.
+
+An adjustment is now named `extension/N`, after its own number, so the log still shows the owner's time. After each change of the extension or of `close_at`, the client sets `close_at` to the later of that time and the uncounted data's extension, which may move it back. Once later data exists, that entry expects no number, or a busy lot would never let it land. It can then overwrite a `close_at` that another admin sets in the same round trip.
+
+It costs a read of the policy after each such change. The test is `test_data_from_before_the_first_extension_counts_through_later_changes`.

@@ -1,7 +1,7 @@
 # A first `--extend` ignored the data before it
 
 Scripts: `late-extend-ignores-last-bid`
-State: fixed, apart from proposals
+State: fixed
 
 A model that tested the soft close found it. A namespace closes in 8 s, a bid is saved, and `ns set --extend 10m` follows. A bid 9 s later was refused for good. A committee counts the time of data only once an extension has been set.
 
@@ -14,6 +14,6 @@ A model that tested the soft close found it. A namespace closes in 8 s, a bid is
 
 A client that has saved an extension now reads the policy. If the last data came before the first extension, and would have kept the lot open longer, it sets `close_at` to that data's time plus the extension. That entry expects the next number, so it undoes no other change. It follows from the log alone, so repeating an interrupted call finishes it.
 
-It costs a read of the policy for each extension that is set. Signed bytes that are submitted, such as a proposal's, get no second entry, since their sender need have no right to make one. Nor does a lot that closes between the two entries.
+It costs a read of the policy for each extension that is set. [Proposals](proposed-extend-ignores-last-bid.md) and [later changes](corrected-extend-keeps-lot-open.md) needed more. A lot that closes between the two entries stays closed.
 
 The test is `test_a_first_extension_counts_from_the_data_before_it`.

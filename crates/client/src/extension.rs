@@ -1,20 +1,20 @@
 //! A first extension that is set after the last data.
 //!
 //! A committee counts only later data. That cannot change, since logs have been judged by it and older clients work
-//! it out for themselves. So the client that sets the extension moves `close_at` as far as that data would have.
+//! it out for themselves. So after each change of the extension or of `close_at`, the client adjusts `close_at` to
+//! where that data would have moved it.
 
 use crate::Client;
 use futures::TryStreamExt;
-use keelway_format::{Action, Change, NsId, Refusal, SecretKey, Setting};
+use keelway_format::{Action, Change, NsId, Refusal, Setting, Time};
 use keelway_log::ClosingBounds;
 use keelway_protocol::{Access, Command, Doubt, Draft, Numbering, Outcome, Read, ReadError, Written};
-use std::sync::Arc;
 
-/// Each try is lost only to another change of policy, since new data settles the matter.
+/// A try is lost if another entry takes its number.
 const TRIES: usize = 16;
 
-pub(crate) fn extends(action: &Action) -> bool {
-    matches!(action, Action::Change(change) if change.settings().iter().any(|one| matches!(one, Setting::Extend(Some(_)))))
+pub(crate) fn needs_adjustment(action: &Action) -> bool {
+    matches!(action, Action::Change(change) if change.settings().iter().any(|one| matches!(one, Setting::Extend(_) | Setting::CloseAt(_))))
 }
 
 impl Client {
@@ -31,49 +31,59 @@ impl Client {
                 return finish(client, written);
             }
             tokio::spawn(async move {
-                let written = match client.count_earlier_data(ns, key).await {
-                    Ok(()) => written,
-                    Err(doubt) => Written { outcome: Outcome::Unknown(doubt), receipt: None, ..written },
+                let written = match client.adjust_closing(ns, Access::Key(key)).await {
+                    Ok(None) => written,
+                    unsettled => {
+                        let outcome = Outcome::Unknown(unsettled.err().unwrap_or(Doubt::Busy));
+                        Written { outcome, receipt: None, ..written }
+                    }
                 };
                 finish(client, written);
             });
         });
     }
 
-    async fn count_earlier_data(&self, ns: NsId, key: Arc<SecretKey>) -> Result<(), Doubt> {
-        let access = Access::Key(key.clone());
+    /// Makes data from before the first extension count. Call it after submitting a change of the extension or of
+    /// `close_at` that was signed elsewhere. It returns the `close_at` that is needed, if this key could not set it.
+    pub async fn adjust_closing(&self, ns: NsId, access: Access) -> Result<Option<Time>, Doubt> {
         for _ in 0..TRIES {
             let policy = match self.policy(ns, access.clone()).await {
                 Ok(policy) => policy,
                 Err(ReadError::Timeout(doubt)) => return Err(doubt),
                 Err(ReadError::Stopped) => return Err(Doubt::Stopped),
-                // This repeats an old call, and the key may no longer change anything.
-                Err(_) => return Ok(()),
+                // A key that may not read may not change anything either.
+                Err(_) => return Ok(None),
             };
             let (head, era) = (policy.head.item, policy.head.certificate.statement.era());
             let bounds = ClosingBounds::new(&policy.entries, &head, era);
-            let Some((seq, latest)) = bounds.uncounted().filter(|(_, time)| bounds.owed_for(*time).is_some())
-            else {
-                return Ok(());
+            let mut time = bounds.uncounted().map(|(_, latest)| latest);
+            if let Some((seq, _)) =
+                bounds.uncounted().filter(|_| bounds.owed_for(time) != bounds.owed_for(None))
+            {
+                let read = Read { access: access.clone(), ..Read::new(ns).from(seq).to(seq) };
+                let entry = async { self.read(read).await?.try_next().await }.await;
+                time = entry.ok().flatten().map(|entry| entry.time).or(time);
+            }
+            let (owed @ Some(_), Access::Key(key)) = (bounds.owed_for(time), &access) else {
+                return Ok(bounds.owed_for(time));
             };
-            let read = Read { access: access.clone(), ..Read::new(ns).from(seq).to(seq) };
-            let entry = async { self.read(read).await?.try_next().await }.await;
-            let Some(owed) = bounds.owed_for(entry.ok().flatten().map_or(latest, |entry| entry.time)) else {
-                return Ok(());
+            let draft = Draft::shared(ns, key.clone(), Action::change(Change::CloseAt(owed)));
+            // With no uncounted data it only restores the time that was asked for, and bids must not crowd it out.
+            let draft = match time {
+                Some(_) => draft.id(ClosingBounds::adjustment_id(head.size + 1)).expect_seq(head.size + 1),
+                None => draft,
             };
-            let draft = Draft::shared(ns, key.clone(), Action::change(Change::CloseAt(Some(owed))));
             let (moved, done) = crate::Pending::new();
             self.start_write(
-                Command::Write {
-                    draft: draft.expect_seq(head.size + 1).numbering(Numbering::Era(era)),
-                    timeout: self.timeout,
-                },
+                Command::Write { draft: draft.numbering(Numbering::Era(era)), timeout: self.timeout },
                 done,
             );
             match moved.await.outcome {
-                Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::Expired { .. }) => {}
-                Outcome::Saved(_) | Outcome::Refused(_) => return Ok(()),
-                Outcome::NotYet(_) => return Err(Doubt::Busy),
+                Outcome::Refused(
+                    Refusal::SeqPassed { .. } | Refusal::Expired { .. } | Refusal::Conflict { .. },
+                ) => {}
+                Outcome::Saved(_) | Outcome::Refused(_) => return Ok(None),
+                Outcome::NotYet(_) => return Ok(owed),
                 Outcome::Unknown(doubt) => return Err(doubt),
             }
         }

@@ -6,7 +6,9 @@
 //! All of it is concluded as of one head. An answer that was given later counts only if it is of the same history.
 
 use crate::Policy;
-use keelway_format::{Action, Change, Closing, Entry, Era, Hash, Head, Retention, Seq, Time};
+use keelway_format::{
+    Action, Change, Closing, Entry, Era, Hash, Head, Retention, Seq, Setting, Time, WriteId,
+};
 use serde::{Serialize, Serializer};
 
 /// How far a head's stamp may be behind the time by which a retention has dropped entries.
@@ -35,6 +37,8 @@ pub struct ClosingBounds {
     last: Seq,
     /// The last data entry, if it came before the first extension, and the latest time that it can have.
     uncounted: Option<(Seq, Time)>,
+    /// The `close_at` that was last asked for, which [an adjustment](ClosingBounds::adjustment_id) may have replaced.
+    asked: Option<Time>,
     /// A time that the log has reached with no later entry.
     now: Time,
     /// The era in which the log was last resumed, and that of its committee.
@@ -71,6 +75,12 @@ impl ClosingBounds {
         self.resumed = self.resumed.max(entry.write.resumed_era().unwrap_or(0));
         for change in entry.write.body.action.changes() {
             self.is_deleted |= matches!(change, Change::Delete);
+            let id = entry.write.body.id;
+            if change.settings().iter().any(|setting| matches!(setting, Setting::CloseAt(_)))
+                && id != WriteId::from_text(&Self::adjustment_id(entry.seq), id.deadline())
+            {
+                self.asked = self.latest.close_at;
+            }
             self.retention = self.retention.after(change).unwrap_or(self.retention);
         }
     }
@@ -130,10 +140,17 @@ impl ClosingBounds {
         self.uncounted
     }
 
-    /// The `close_at` that gives uncounted data of this time its extension, if the namespace is open and lacks that.
-    pub fn owed_for(&self, time: Time) -> Option<Time> {
-        let owed = time.plus_ms(self.latest.extend_ms?);
-        (self.latest.close_at? < owed && self.state().closed == Some(false)).then_some(owed)
+    /// The `close_at` that an open namespace should have and lacks: the one that was asked for, or the end of the
+    /// extension after uncounted data of this time.
+    pub fn owed_for(&self, uncounted: Option<Time>) -> Option<Time> {
+        let extended = uncounted.zip(self.latest.extend_ms).map_or(Time(0), |(time, ms)| time.plus_ms(ms));
+        let owed = self.asked?.max(extended).max(self.now);
+        (self.latest.close_at?.max(self.now) != owed && self.state().closed == Some(false)).then_some(owed)
+    }
+
+    /// The name of entry `seq`, if it only sets [`ClosingBounds::owed_for`].
+    pub fn adjustment_id(seq: Seq) -> String {
+        format!("extension/{seq}")
     }
 
     pub fn state(&self) -> ClosingState {

@@ -252,11 +252,12 @@ export class Client {
   change(ns: string, change: Change, options: WriteOptions = {}): Promise<Written> {
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     const writing = this.send(ns, { kind: "change", change: structuredClone(change) }, options);
-    if (!settingsOf(change).extendMs) return writing;
+    const { extendMs, closeAt } = settingsOf(change);
+    if (extendMs === undefined && closeAt === undefined) return writing;
     const [key, timeoutMs] = [this.signer(options), this.timeout(options)];
     const target = { session: this.session, ns: this.id(ns), access: { key: [key].flat()[0] }, timeoutMs };
-    const move = (time: number, expectSeq: number, era: number) =>
-      this.change(ns, { kind: "close_at", time }, { key, timeoutMs, expectSeq, era });
+    const move = (time: number, terms: WriteOptions) =>
+      this.send(ns, { kind: "change", change: { kind: "close_at", time } }, { key, timeoutMs, ...terms });
     return writing.then((written) => countEarlierData(written, target, move));
   }
 

@@ -2,18 +2,19 @@
  * A first extension that is set after the last data.
  *
  * A committee counts only later data. That cannot change, since logs have been judged by it and older clients work
- * it out for themselves. So the client that sets the extension moves `closeAt` as far as that data would have.
+ * it out for themselves. So after each change of the extension or of `closeAt`, the client adjusts `closeAt` to where
+ * that data would have moved it.
  */
 
-import { Bounds } from "./closing-bounds.js";
+import { adjustmentId, Bounds } from "./closing-bounds.js";
 import { ask, hasCode, type Target } from "./closing.js";
 import type { Written } from "./outcome.js";
 import { fetchPolicy } from "./policy.js";
 
-/** Each try is lost only to another change of policy, since new data settles the matter. */
+/** A try is lost if another entry takes its number. */
 const TRIES = 16;
 
-type Move = (closeAt: number, expectSeq: number, era: number) => Promise<Written>;
+type Move = (closeAt: number, terms: { id?: string; expectSeq?: number; era?: number }) => Promise<Written>;
 
 /** Gives `unknown` in place of `saved` if `closeAt` may still have to move. Repeating the call then moves it. */
 export async function countEarlierData(written: Written, target: Target, move: Move): Promise<Written> {
@@ -33,13 +34,14 @@ async function settle(target: Target, move: Move): Promise<boolean> {
     const { entries, head, era } = await fetchPolicy(session.queries, ns, access, timeoutMs);
     const bounds = new Bounds(entries, head, era);
     const last = bounds.uncounted;
-    if (!last || !bounds.owedFor(last.time)) return true;
-    const page = await ask(target, last.seq, 1).catch(() => undefined);
-    const owed = bounds.owedFor((page?.entries[0] ?? last).time);
+    const matters = last && bounds.owedFor(last.time) !== bounds.owedFor();
+    const page = matters ? await ask(target, last.seq, 1).catch(() => undefined) : undefined;
+    const [owed, expectSeq] = [bounds.owedFor((page?.entries[0] ?? last)?.time), head.size + 1];
     if (!owed) return true;
-    const moved = await move(owed, head.size + 1, era);
+    // With no uncounted data it only restores the time that was asked for, and bids must not crowd it out.
+    const moved = await move(owed, last ? { id: adjustmentId(expectSeq), expectSeq, era } : {});
     if (moved.outcome !== "refused") return moved.outcome === "saved";
-    if (moved.reason !== "seq_passed" && moved.reason !== "expired") return true;
+    if (!["seq_passed", "expired", "conflict"].includes(moved.reason)) return true;
   }
   return false;
 }

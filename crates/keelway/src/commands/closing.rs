@@ -39,6 +39,19 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
+/// Finishes a change of the close that a proposal has made.
+pub async fn adjust(context: &Context, ns: NsId) -> Result<()> {
+    match context.client()?.adjust_closing(ns, context.access().unwrap_or_default()).await {
+        Ok(None) => Ok(()),
+        Ok(Some(time)) => Err(Exit::NotYet.because(format!(
+            "it is saved, but data from before the first extension makes {time} the right closing time, which this \
+             key could not set: submit it again as an admin, or propose `keelway ns set {ns} --close-at {time}`"
+        ))),
+        Err(doubt) => Err(Exit::Unknown
+            .because(format!("it is saved, but the closing time may have to move ({doubt}): submit it again"))),
+    }
+}
+
 /// The close as of a trail's head.
 pub async fn state(context: &Context, trail: &PolicyTrail) -> Result<ClosingState> {
     Ok(context.client()?.closing_at(trail, context.access()?).await?.state())

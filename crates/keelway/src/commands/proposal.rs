@@ -250,6 +250,9 @@ impl Submit {
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
             }
+            if report.exit == Exit::Done && write.body.action.changes().iter().any(Change::sets_closing) {
+                closing::adjust(context, write.body.ns).await?;
+            }
             if (step > 0 && report.exit != Exit::Done) || (step < last && report.exit == Exit::Unknown) {
                 print::note(change::SOME_MAY_STAND);
             }
