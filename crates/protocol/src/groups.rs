@@ -6,6 +6,7 @@
 //! Verdicts queue behind pages, so a group also has a window: it asks for no more than the link carries in a short time.
 
 use crate::api::Id;
+use crate::read::Read;
 use crate::reader::PAGE_WEIGHT;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -30,7 +31,7 @@ pub(crate) struct Group {
     pub page_weight: usize,
     /// How many pages its members wait for, and how many they may.
     pub pages_asked: usize,
-    window: usize,
+    window: Option<usize>,
     seeking: BTreeSet<Id>,
     /// The members that wait to ask, in order: those that are seeking, and the others.
     waiting: [VecDeque<Id>; 2],
@@ -50,7 +51,7 @@ impl Groups {
                 early_bytes: 0,
                 page_weight: PAGE_WEIGHT,
                 pages_asked: 0,
-                window: FIRST_WINDOW,
+                window: (number != Read::UNRELATED).then_some(FIRST_WINDOW),
                 seeking,
                 waiting,
                 is_waiting,
@@ -95,7 +96,8 @@ impl Group {
         if is_seeking {
             self.seeking.len() < SEEKING
         } else {
-            self.pages_asked < self.window && (budget_has_room || self.used_bytes == self.early_bytes)
+            self.window.is_none_or(|window| self.pages_asked < window)
+                && (budget_has_room || self.used_bytes == self.early_bytes)
         }
     }
 
@@ -111,11 +113,30 @@ impl Group {
 
     /// One heavy page counts at once, and is forgotten slowly.
     pub fn measure(&mut self, page_weight: usize, waited: Duration) {
-        if waited > QUEUE_TIME && page_weight >= HEAVY_WEIGHT {
-            self.window = (self.window.min(self.pages_asked) * 3 / 4).max(1);
-        } else if self.window < 2 * self.pages_asked {
-            self.window += 1;
-        }
+        self.window = self.window.map(|window| {
+            if waited > QUEUE_TIME && page_weight >= HEAVY_WEIGHT {
+                (window.min(self.pages_asked) * 3 / 4).max(1)
+            } else {
+                window + usize::from(window < 2 * self.pages_asked)
+            }
+        });
         self.page_weight = (self.page_weight / 16 * 15).max(page_weight).max(LEAST_PAGE_WEIGHT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_pages_hold_up_only_reads_of_the_same_consumer() {
+        let mut groups = Groups::default();
+        for (number, may_ask) in [(Read::UNRELATED, true), (1, false)] {
+            groups.join(number);
+            let group = groups.get_mut(Some(number)).unwrap();
+            group.pages_asked = 2;
+            group.measure(PAGE_WEIGHT, 2 * QUEUE_TIME);
+            assert_eq!(group.may_ask(false, true), may_ask);
+        }
     }
 }

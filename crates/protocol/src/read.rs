@@ -60,6 +60,10 @@ pub struct Read {
 }
 
 impl Read {
+    /// The [`Read::group`] for reads that share the budget but have consumers of their own. A slow one does not
+    /// narrow the others' window.
+    pub const UNRELATED: u32 = 0;
+
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
         let (access, from) = (Access::Public, Start::At(1));

@@ -43,7 +43,7 @@ fn read_of(ns: NsId, call: &Call<Reading>) -> Result<Read> {
     let Reading { ref from, cursor, to, follow } = call.query;
     let from = from.as_deref().map_or(Ok(Start::Earliest), start).map_err(usage)?;
     let (from, access) = (cursor.map_or(from, Start::After), Access::Key(call.signer.key.clone()));
-    Ok(Read { access, from, to, follow: follow == Some(true), group: Some(0), ..Read::new(ns) })
+    Ok(Read { access, from, to, follow: follow == Some(true), group: Some(Read::UNRELATED), ..Read::new(ns) })
 }
 
 /// An entry, checked against its committee's signatures. A policy entry may have more fields.
