@@ -186,7 +186,8 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
     with get("from=4&era=0") as answer:
         problem = json.load(answer)
         assert (answer.status, problem["code"], problem["next"], problem["era"]) == (409, "diverged", 3, 0)
-    for query in "from=3&era=0", "from=3&era=1":
+        assert problem["lineage"] == "~0.1"
+    for query in "from=3&era=0", "from=3&era=0&lineage=~0.1", "from=3&era=1":
         with get(query) as answer:
             page = json.load(answer)
             assert ([entry["seq"] for entry in page["entries"]], page["era"]) == ([3, 4], 1)

@@ -78,7 +78,7 @@ async function lastPrice(client: Client, room: Room): Promise<{ price: Placed; s
 
 const isOvertaken = (error: unknown): boolean =>
   error instanceof WriteError &&
-  ["conflict", "seq_passed", "seq_ahead", "other_era"].includes(error.written.reason);
+  ["conflict", "seq_passed", "seq_ahead", "other_era", "frozen"].includes(error.written.reason);
 
 /** Folds bids into prices until the lot is closed, and returns the result. */
 export async function conduct(client: Client, room: Room): Promise<Price> {
@@ -119,7 +119,7 @@ async function foldBids(client: Client, room: Room, isAfresh: boolean): Promise<
         last = { price: now, seq: await insist(write) };
       } catch (error) {
         if (!isOvertaken(error)) throw error;
-        // A price that was on its way at a restart can land after this run has begun.
+        // A price that was on its way at a restart can land after this run has begun, and a recovery can lose some.
         last = await lastPrice(client, room);
       }
     }

@@ -26,3 +26,14 @@ test("an auctioneer passes over a change of policy, and folds afresh if its bids
   );
   assert.equal((await conduct(client, room)).leads[0]?.name, "Cat");
 });
+
+test("a running auctioneer waits for frozen prices to be resumed", async (t) => {
+  const client = await connect(options);
+  t.after(() => client.close());
+  const lot = { title: "", description: "", opening: 100, step: 10, closesAt: client.time() + 600_000 };
+  const room = await openLot(client, "frozen", lot, (await Key.generate()).public);
+  await hammer(client, room);
+  const frozen = { outcome: "not_yet", reason: "frozen", era: 1 } as const;
+  t.mock.method(client, "write", () => Promise.resolve(frozen), { times: 2 });
+  assert.equal((await conduct(client, room)).closed, true);
+});

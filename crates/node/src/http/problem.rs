@@ -73,11 +73,12 @@ impl From<ReadError> for Problem {
             ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
                 let Recovery { decree, cursor } = &**recovery;
-                let hint = "undo the entries from `next` on, and read again from `next`, in `era`";
+                let hint = "undo the entries from `next` on, and read again with `next`, `era` and `lineage`";
                 let problem = new(StatusCode::CONFLICT, "diverged", hint);
                 problem
                     .with("next", cursor.seq + 1)
                     .with("era", cursor.lineage.written_in())
+                    .with("lineage", cursor.lineage.to_string())
                     .with("decree", DecreeJson::new(decree))
             }
             ReadError::Behind { size, .. } => {
