@@ -177,7 +177,8 @@ fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_need
         stage.tell("the clocks are set right, and B returns in place of C");
         stage.hosts[A].clock_ms = 0;
         stage.kill(C);
-        stage.run_for(ms(10_000))?;
+        // Longer than B's own clock can make up before A steps down.
+        stage.run_for(ms(20_000))?;
         stage.start(B);
         stage.bid(A, "on A and B")?;
         stage.end()
