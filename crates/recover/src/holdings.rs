@@ -6,7 +6,7 @@
 use crate::backup::Entries;
 use crate::unapplied::{Committed, Unapplied};
 use borsh::BorshSerialize;
-use keelway_format::{Era, Hash, Hashed, NsId, Prefix, PrefixMap, Seq, Time};
+use keelway_format::{Certified, Era, Hash, Hashed, Head, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_log::Log;
 use keelway_store::{self as store, Disk, StoreError, Stored};
 use std::collections::{BTreeSet, VecDeque};
@@ -59,6 +59,8 @@ pub(crate) struct Local {
     /// How many of the entries the index holds, and the rest of them.
     pub indexed: Seq,
     pub later: VecDeque<Entries>,
+    /// The longest of its heads that is in the journal.
+    pub unfiled_head: Option<Certified<Head>>,
 }
 
 impl Local {
@@ -73,6 +75,7 @@ impl Local {
         // The network matters only to a log that judges writes.
         let mut log = Log::restore(NsId::default(), ns, stored.tree, stored.policy);
         let (indexed, mut later) = (log.size(), VecDeque::new());
+        let mut unfiled_head = unapplied.heads.longest_within(ns, indexed);
         for Committed { first, run, old_through, .. } in unapplied.within(ns..=ns) {
             let next = log.size() + 1;
             let Some(held) = next.checked_sub(*first).filter(|held| *held < run.count.into()) else {
@@ -86,9 +89,10 @@ impl Local {
                     last_old_use = Some(seq);
                 }
             }
+            unfiled_head = unapplied.heads.of(ns, log.tree()).or(unfiled_head);
             later.push_back(Entries { first: next, runs: vec![run], old_through: last_old_use });
         }
-        Ok(Self { log, is_damaged, indexed, later })
+        Ok(Self { log, is_damaged, indexed, later, unfiled_head: unfiled_head.cloned() })
     }
 
     pub fn holding(&self) -> Holding {

@@ -24,7 +24,7 @@ pub use holdings::{Range, holdings};
 pub use network::Network;
 pub use plan::{Findings, Options, PassedOver, Plan, Tail, Taken, Totals, Unsettled, is_plan, plan};
 pub use seed::{Piece, SeedPart};
-pub use unapplied::{Committed, Unapplied};
+pub use unapplied::{Committed, Unapplied, UnfiledHeads};
 
 use keelway_format::Hash;
 use sha2::{Digest, Sha256};

@@ -4,7 +4,7 @@
 //! So backups, archives and holdings take these entries from the batches. A plan checks them like any others.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{NsId, Run, Seq};
+use keelway_format::{Certified, Frontier, Head, NsId, Run, Seq};
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
@@ -19,20 +19,23 @@ pub struct Committed {
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Unapplied(BTreeMap<NsId, BTreeMap<Seq, Committed>>);
+pub struct Unapplied {
+    entries: BTreeMap<NsId, BTreeMap<Seq, Committed>>,
+    pub heads: UnfiledHeads,
+}
 
 impl Unapplied {
     pub fn add(&mut self, entries: Committed) {
-        self.0.entry(entries.ns).or_default().insert(entries.first, entries);
+        self.entries.entry(entries.ns).or_default().insert(entries.first, entries);
     }
 
     /// By namespace, and then in order.
     pub fn within(&self, ids: impl RangeBounds<NsId>) -> impl Iterator<Item = &Committed> {
-        self.0.range(ids).flat_map(|(_, all)| all.values())
+        self.entries.range(ids).flat_map(|(_, all)| all.values())
     }
 
     pub fn extract(&mut self, goes: impl Fn(NsId) -> bool) -> Vec<Committed> {
-        self.0.extract_if(.., |ns, _| goes(*ns)).flat_map(|(_, all)| all.into_values()).collect()
+        self.entries.extract_if(.., |ns, _| goes(*ns)).flat_map(|(_, all)| all.into_values()).collect()
     }
 }
 
@@ -41,5 +44,28 @@ impl FromIterator<Committed> for Unapplied {
         let mut unapplied = Self::default();
         all.into_iter().for_each(|entries| unapplied.add(entries));
         unapplied
+    }
+}
+
+/// Certified heads that the journal has, and that the index may lack.
+#[derive(Clone, Debug, Default)]
+pub struct UnfiledHeads(BTreeMap<(NsId, Seq), Certified<Head>>);
+
+impl UnfiledHeads {
+    pub fn add(&mut self, head: Certified<Head>) {
+        self.0.insert((head.item.ns, head.item.size), head);
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Certified<Head>> {
+        self.0.values()
+    }
+
+    /// The head of just this tree. A decree may have given the namespace another history since.
+    pub fn of(&self, ns: NsId, tree: &Frontier) -> Option<&Certified<Head>> {
+        self.0.get(&(ns, tree.size())).filter(|head| head.item.root == tree.root())
+    }
+
+    pub(crate) fn longest_within(&self, ns: NsId, size: Seq) -> Option<&Certified<Head>> {
+        self.0.range((ns, 0)..=(ns, size)).next_back().map(|(_, head)| head)
     }
 }

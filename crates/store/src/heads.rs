@@ -127,7 +127,11 @@ pub fn uncovered(
 }
 
 /// Keeps each head that is longer than the stored one, and no longer than its namespace is after this step.
-pub(crate) fn file(step: &mut Step, mut heads: Vec<Certified<Head>>) -> Result<()> {
+pub(crate) fn file(step: &mut Step, given: Vec<Certified<Head>>) -> Result<()> {
+    let mut heads = Vec::with_capacity(given.len());
+    for head in given {
+        heads.extend((head.item.size <= size_after(step, head.item.ns)?).then_some(head));
+    }
     heads.sort_by_key(|head| (head.item.ns, std::cmp::Reverse(head.item.size)));
     heads.dedup_by_key(|head| head.item.ns);
     let keys = Vec::from_iter(heads.iter().map(|head| Key::head(head.item.ns)));
@@ -138,8 +142,8 @@ pub(crate) fn file(step: &mut Step, mut heads: Vec<Certified<Head>>) -> Result<(
     {
         // A row that this step has changed was forgotten.
         let old = row.filter(|_| !step.changes.contains_key(&key.0)).as_deref().map(peek).transpose()?;
-        let Head { ns, size, root, policy_hash, time } = item;
-        if size <= old.map_or(0, |(size, _)| size) || size > size_after(step, ns)? {
+        let Head { size, root, policy_hash, time, .. } = item;
+        if size <= old.map_or(0, |(size, _)| size) {
             continue;
         }
         let id = CertificateId::of(&certificate);

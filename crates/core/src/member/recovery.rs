@@ -5,7 +5,7 @@
 
 use super::bodies::Bodies;
 use crate::admission::Standing;
-use crate::record::{Checkpoint, Origin, Record, Row, Step};
+use crate::record::{BatchHeads, Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
 use crate::roster::Folded;
 use crate::storage::Placed;
@@ -28,6 +28,7 @@ pub(crate) struct Recovered {
     pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
     pub bodies: Bodies,
+    pub heads: keelway_recover::UnfiledHeads,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
 }
@@ -131,6 +132,11 @@ impl Recovered {
                 return Err(damaged("the index has lost updates"));
             }
             Record::Needs { .. } | Record::Import | Record::Copy(..) => return Ok(()),
+            Record::Heads(filed, _) if filed == epoch => return Ok(()),
+            Record::Heads(_, batches) => {
+                batches.into_iter().flat_map(BatchHeads::unpack).for_each(|head| self.heads.add(head));
+                return Ok(());
+            }
             Record::Piece { offset, is_last } => {
                 // A crash can leave a record's first pieces behind.
                 self.pieces.truncate(offset as usize);

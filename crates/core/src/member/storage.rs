@@ -9,13 +9,14 @@ use crate::Tuning;
 use crate::host::Outbox;
 use crate::job::Work;
 use crate::member::heads::Signed;
-use crate::record::{Record, Row, Step};
+use crate::record::{BatchHeads, Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashMap;
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
 use keelway_marks::rule;
 use keelway_raft::{Index, Term};
+use keelway_recover::UnfiledHeads;
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,6 +52,11 @@ pub(crate) struct Placed {
 /// A namespace's size and time, as an update leaves them.
 pub(crate) type Grown = (NsId, Seq, Time);
 
+pub(crate) struct Updated {
+    pub needs_tending: bool,
+    pub heads: Vec<BatchHeads>,
+}
+
 struct Updating {
     /// Held until the journal is flushed as far as it refers to.
     held: Option<(Update, Vec<Signed>)>,
@@ -63,6 +69,8 @@ pub(crate) struct Storage {
     journal: Journal,
     pub flushed: Pos,
     bodies: Bodies,
+    /// The heads that the journal had at the start, and where it ended then. They wait for their entries to be applied.
+    replayed: (UnfiledHeads, Pos),
     /// The epoch of an update that listed stray entries, until the cleaner is told of it.
     pub has_strays_at: Option<u64>,
     /// No entry that waits to be applied is to stay before this segment.
@@ -72,8 +80,9 @@ pub(crate) struct Storage {
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
-    /// The commits that the journal does not show yet, and when they get a flush of their own.
+    /// The commits and heads that the journal does not show yet, and when they get a flush of their own.
     commits: BTreeMap<Prefix, (Index, Term)>,
+    filed_heads: Vec<Record>,
     commits_due: Option<Duration>,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
@@ -112,8 +121,10 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn new(journal: Journal, epoch: u64, bodies: Bodies) -> Self {
+    pub fn new(journal: Journal, epoch: u64, bodies: Bodies, heads: UnfiledHeads) -> Self {
+        let next = Update { heads: heads.all().cloned().collect(), ..empty_update(epoch + 1) };
         Self {
+            replayed: (heads, journal.end()),
             flushed: journal.end(),
             journal,
             bodies,
@@ -124,9 +135,10 @@ impl Storage {
             unflushed_bytes: 0,
             flushing_bytes: 0,
             commits: BTreeMap::new(),
+            filed_heads: Vec::new(),
             commits_due: None,
             renounced: None,
-            next: empty_update(epoch + 1),
+            next,
             next_heads: Vec::new(),
             next_entries: 0,
             next_grown: Vec::new(),
@@ -185,16 +197,23 @@ impl Storage {
     pub fn note_commit(&mut self, committee: Prefix, (index, term): (Index, Term), now: Duration) {
         if rule("core.commits_are_journalled") {
             self.commits.insert(committee, (index, term));
-            let lull = COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
-            let beats_checkpoint = lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon");
-            self.commits_due = self.commits_due.or(beats_checkpoint.then_some(now + lull));
+            self.flush_after_lull(now);
         }
+    }
+
+    fn flush_after_lull(&mut self, now: Duration) {
+        let lull = COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
+        let beats_checkpoint = lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon");
+        self.commits_due = self.commits_due.or(beats_checkpoint.then_some(now + lull));
     }
 
     fn journal_commits(&mut self) {
         self.commits_due = None;
         while let Some((committee, (index, term))) = self.commits.pop_first() {
             self.append(&Record::Replica(committee, Step::Commit { index, term }), Bytes::new());
+        }
+        for heads in std::mem::take(&mut self.filed_heads) {
+            self.append(&heads, Bytes::new());
         }
     }
 
@@ -233,8 +252,13 @@ impl Storage {
             Some(earlier) => *earlier = grown,
             None => self.next_grown.push(grown),
         }
+        self.next.heads.extend(self.replayed.0.of(growth.ns, &growth.tree).cloned());
         self.next.growths.push(growth);
         self.touch();
+    }
+
+    pub fn replayed_heads(&self) -> &UnfiledHeads {
+        &self.replayed.0
     }
 
     /// Stores the certified heads of an applied batch.
@@ -353,12 +377,16 @@ impl Storage {
         let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER);
         if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
             (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);
+            self.filed_heads.clear();
         }
         let mut grown = std::mem::take(&mut self.next_grown);
         self.places = HashMap::default();
         let whole = update.remains.iter().filter(|part| part.next.is_none());
         grown.extend(whole.map(|part| (part.ns, part.tree.size(), part.time)));
         let pinned = pinned.unwrap_or(update.replay_from);
+        if pinned >= self.replayed.1 {
+            self.replayed.0 = UnfiledHeads::default();
+        }
         let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
         self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
@@ -405,13 +433,16 @@ impl Storage {
         self.needs_tending |= needs_more;
     }
 
-    pub fn on_updated(&mut self, needs_tending: bool) -> Vec<Grown> {
+    pub fn on_updated(&mut self, Updated { needs_tending, heads }: Updated, now: Duration) -> Vec<Grown> {
         self.needs_tending |= needs_tending;
         let updating = self.updating.take().expect("an update was out");
         (self.indexed, self.pinned) = (self.indexed + 1, updating.pinned);
         if updating.sync {
             self.synced = self.indexed;
             self.append(&Record::Needs { epoch: self.synced }, Bytes::new());
+        } else if !heads.is_empty() && rule("core.heads_are_journalled") {
+            self.filed_heads.push(Record::Heads(self.indexed, heads));
+            self.flush_after_lull(now);
         }
         updating.grown
     }

@@ -5,9 +5,12 @@
 
 use super::ledger::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Charter, Era, Hash, Member, NsId, Prefix, PublicKey, Seq, Time};
+use keelway_format::{
+    Certificate, Certified, Charter, Era, Hash, Head, Member, NsId, Prefix, Proof, PublicKey, Seq, Time,
+};
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -26,6 +29,31 @@ pub(crate) enum Record {
     },
     /// A second copy of an entry's record. It counts only where a [`Checkpoint`] lists it.
     Copy(Prefix, Step),
+    /// The heads that the update of this epoch has filed. Only a majority could state them again.
+    Heads(u64, Vec<BatchHeads>),
+}
+
+/// Certified heads of one batch, each with its place among the batch's items.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchHeads(Arc<Certificate>, Vec<(Head, u32, Proof)>);
+
+impl BatchHeads {
+    pub fn pack(heads: &[Certified<Head>]) -> Vec<Self> {
+        let bare = |head: &Certified<Head>| (head.item, head.position, head.proof.clone());
+        let batches = heads.chunk_by(|a, b| Arc::ptr_eq(&a.certificate, &b.certificate));
+        batches.map(|heads| Self(heads[0].certificate.clone(), heads.iter().map(bare).collect())).collect()
+    }
+
+    pub fn unpack(self) -> impl Iterator<Item = Certified<Head>> {
+        let Self(certificate, heads) = self;
+        let whole = move |(item, position, proof)| Certified {
+            item,
+            position,
+            proof,
+            certificate: certificate.clone(),
+        };
+        heads.into_iter().map(whole)
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

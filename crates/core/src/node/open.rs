@@ -85,7 +85,7 @@ impl Node {
             viable: Default::default(),
             draining: false,
             restore: Restore::default(),
-            storage: Storage::new(opened.journal, opened.epoch, recovered.bodies),
+            storage: Storage::new(opened.journal, opened.epoch, recovered.bodies, recovered.heads),
             spaces: Default::default(),
             reads: Default::default(),
             catch_up: recovered.catch_up,

@@ -75,6 +75,7 @@ impl JournalTail {
         let recovered =
             crate::recovery::recover(disk, u64::MAX, &rows, records, &mut directory, &mut folded)?;
         self.unapplied = recovered.decrees.unapplied;
+        self.unapplied.heads = recovered.heads;
         for (committee, Saved { seat, origin, tail, commit, .. }) in recovered.replicas {
             let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
             let committed = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
@@ -96,7 +97,10 @@ impl JournalTail {
 pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> Unapplied {
     let stopped = host.restore.decrees.unapplied.within(range.prefix.ids()).cloned();
     let running = committees.iter().flat_map(|replica| unapplied_by(replica, host));
-    stopped.chain(running).filter(|entries| range.holds(entries.ns)).collect()
+    let mut unapplied =
+        Unapplied::from_iter(stopped.chain(running).filter(|entries| range.holds(entries.ns)));
+    unapplied.heads = host.storage.replayed_heads().clone();
+    unapplied
 }
 
 pub(crate) fn unapplied_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {

@@ -189,7 +189,8 @@ impl Backup {
         let is_damaged = local.is_damaged || !has_remains;
         let is_usable = !is_damaged && policy.is_some_and(|policy| policy.may_start_at(floor));
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
-        let head = head.filter(|head| head.item.size <= size);
+        let heads = head.into_iter().chain(local.unfiled_head).filter(|head| head.item.size <= size);
+        let head = heads.max_by_key(|head| head.item.size);
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable };
         if self.trimmed > 0 && (is_usable || is_damaged) {
             self.file.put(&Record::Overtaken);

@@ -167,3 +167,35 @@ fn a_member_stores_no_head_under_signatures_that_its_leader_has_made_up() {
         expect(stored_head(&stage, B, ns).is_some_and(|head| head.item.size == size - 1), SOUND)
     });
 }
+
+/// The longest wait puts a checkpoint close to the last bid.
+#[test]
+fn a_lone_survivor_of_a_power_cut_has_its_last_head_whether_or_not_it_starts() {
+    for wait_ms in [0, 4_000, 4_900] {
+        let script = || {
+            let mut stage = Stage::new()?;
+            stage.run_for(ms(12_000))?;
+            stage.bid(A, "earlier")?;
+            stage.run_for(ms(wait_ms))?;
+            let (ns, last) = (stage.app.ns, stage.bid(A, "the last")?);
+            stage.run_for(ms(700))?;
+            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+            let (disk, founding) = (stage.hosts[B].memory.disk(), stage.founding.clone());
+            let tail =
+                keelway_core::JournalTail::read(&disk, founding.clone(), root()).expect("the disk works");
+            let (node, time) = (stage.key_of(B), stage.time());
+            let mut backup =
+                keelway_core::begin_backup((&disk, tail.unapplied), founding, node, time, root())
+                    .expect("the disk works");
+            let file =
+                Vec::from_iter(std::iter::from_fn(|| backup.next(&disk).expect("the disk works")).flatten());
+            let exported =
+                keelway_recover::backup::export(stage.network(), std::io::Cursor::new(file), ns, Vec::new());
+            expect(exported.is_ok_and(|exported| exported.last == last), COVERED)?;
+            stage.start(B);
+            are_covered(&mut stage, &[B], &[ns], 2_000)?;
+            expect(stored_head(&stage, B, ns).is_some_and(|head| head.item.size == last), COVERED)
+        };
+        if wait_ms == 0 { needs("core.heads_are_journalled", COVERED, script) } else { holds(script) }
+    }
+}
