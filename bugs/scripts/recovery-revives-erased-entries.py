@@ -26,6 +26,5 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     net.ok("ns", "resume", "orders", "--shut")
     net.ok("ns", "set", "orders", "--max-age", "30d")
     served = read_at(net, survivor)
-    wait(lambda: not holders(net), 90)
     held = holders(net)
 finish(bool(served or held), f"{len(served)} erased entries are served again, and {held} have them on disk")

@@ -7,5 +7,7 @@ A model that tested recoveries found it. A retention drops ten entries after the
 
 Of copies that are equally long, the plan takes the one with the lowest floor. With the fresh backup alone, nothing comes back.
 
-It still does, since nothing proves a retention's floor, and one false backup could otherwise drop every entry. But the seed now carries the highest floor too, and each member drops as much as its own copy and clock explain (`recover.floors_stand`).
-The payloads are on the new disks until the next erasure, so the script now waits for that, as it does before the recovery.
+Nothing proves a retention's floor, and one false backup must not drop every entry. So the first fix only had the seed carry the highest floor too, and each member drops as much as its own copy and clock explain (`recover.floors_stand`).
+That left the payloads on the new disks until the next erasure.
+
+The plan now reads the fullest copy, and takes one with a higher floor if the retention explains that by the steward's clock. It costs a second read of that copy. A higher floor that only a shorter copy has is still left to the members. The test is `a_seed_leaves_out_what_one_backup_lacks_only_if_the_retention_has_let_it_go`.

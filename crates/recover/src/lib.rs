@@ -10,6 +10,7 @@ pub mod backup;
 mod error;
 mod frames;
 mod holdings;
+pub mod leave;
 mod network;
 mod plan;
 mod seed;

@@ -37,6 +37,11 @@ pub enum Piece {
         ns: NsId,
         floor: Seq,
     },
+    /// The [leave](crate::leave) for a floor that the namespace's own entries do not allow. Later backups need it.
+    Leave {
+        ns: NsId,
+        entries: Vec<keelway_format::Entry>,
+    },
 }
 
 impl SeedPart {

@@ -22,11 +22,19 @@ pub struct Committed {
 pub struct Unapplied {
     entries: BTreeMap<NsId, BTreeMap<Seq, Committed>>,
     pub heads: UnfiledHeads,
+    /// The floors that the log has agreed for retentions.
+    pub(crate) floors: BTreeMap<NsId, Seq>,
+    pub tickets: Vec<keelway_format::Ticket>,
 }
 
 impl Unapplied {
     pub fn add(&mut self, entries: Committed) {
         self.entries.entry(entries.ns).or_default().insert(entries.first, entries);
+    }
+
+    pub fn raise_floor(&mut self, ns: NsId, floor: Seq) {
+        let highest = self.floors.entry(ns).or_default();
+        *highest = floor.max(*highest);
     }
 
     /// By namespace, and then in order.

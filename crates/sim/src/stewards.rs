@@ -78,6 +78,7 @@ pub trait Scene {
             urls: Vec::new(),
             silent_urls: Vec::new(),
             awaited_url: None,
+            now: world.time(),
             replace: inputs.replace,
             earlier: inputs.earlier,
             only_signed: inputs.only_signed,

@@ -23,6 +23,7 @@ mod filter;
 mod heads;
 mod ids;
 mod journal;
+mod leave;
 #[cfg(feature = "memory")]
 pub mod memory;
 mod migration;
@@ -52,6 +53,7 @@ pub use extent::{Extent, skip as skip_entries};
 pub use heads::{End, certified_head, end_at, uncovered};
 pub use ids::find_ids;
 pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
+pub use leave::kept_leave;
 pub use migration::{migrate, skipped_0_3};
 pub use namespace::{Stored, last_old_use, list, load, read_policy, size};
 pub use note::{ClockNote, renounce_start};

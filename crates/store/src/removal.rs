@@ -58,6 +58,9 @@ fn forget(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
         step.delete(Key::trim(ns));
     }
     step.delete(Key::summary(ns));
+    if step.view.get(&Key::leave(ns).0)?.is_some() {
+        step.delete(Key::leave(ns));
+    }
     crate::heads::forget(step, ns)
 }
 

@@ -107,6 +107,10 @@ impl Key {
         Self::table(b'h')
     }
 
+    pub fn leave(ns: NsId) -> Self {
+        Self::table(b'l').bytes(&ns.0)
+    }
+
     pub fn meta(key: &[u8]) -> Self {
         Self::table(b'm').bytes(key)
     }

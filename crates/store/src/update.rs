@@ -47,6 +47,8 @@ pub struct Update {
     pub notes_refunds: bool,
     /// Each is kept if it is longer than the namespace's stored head, and the index then holds all that it covers.
     pub heads: Vec<Certified<Head>>,
+    /// For [`crate::kept_leave`].
+    pub leaves: Vec<(NsId, Vec<Entry>)>,
     /// These take effect before the growths.
     pub removals: Vec<Removal>,
     pub strays: Vec<Stray>,
@@ -89,6 +91,7 @@ impl Update {
             step.put(key, &summary);
         }
         heads::file(&mut step, self.heads)?;
+        self.leaves.into_iter().try_for_each(|(ns, leave)| crate::leave::file(&mut step, ns, leave))?;
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
         (step.state.epoch, step.state.replay_from) = (self.epoch, self.replay_from);
         step.commit(self.sync)?;

@@ -273,6 +273,12 @@ impl Storage {
         self.touch();
     }
 
+    /// Stores the changes that allow a trim, with the update that makes it.
+    pub fn keep_leave(&mut self, ns: NsId, leave: Vec<keelway_format::Entry>) {
+        self.next.leaves.push((ns, leave));
+        self.touch();
+    }
+
     /// Returns the epoch at which the index knows of it.
     pub fn remove(&mut self, removal: Removal) -> u64 {
         self.next.removals.push(removal);

@@ -1,13 +1,13 @@
 //! Begins a backup, and finds the committed entries that the index lacks, in a running node or a stopped folder.
 
 use crate::admission::Standing;
-use crate::batch::Batch;
+use crate::batch::{Batch, Op};
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::record::{Row, Seat};
 use crate::replica::{Replica, Saved};
 use crate::roster::Folded;
-use keelway_format::{Directory, FirstPolicy, Handover, Prefix, PublicKey, Time, decode};
+use keelway_format::{Directory, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode};
 use keelway_marks::rule;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
 use keelway_store::{Disk, StoreError};
@@ -19,7 +19,7 @@ fn damaged(error: impl ToString) -> StoreError {
 
 /// A backup of what `node` holds under `prefix`. It blocks while it reads, and changes nothing.
 pub fn begin_backup(
-    (disk, unapplied): (&Disk, Unapplied),
+    (disk, mut unapplied): (&Disk, Unapplied),
     founding: Arc<FirstPolicy>,
     node: PublicKey,
     time: Time,
@@ -32,6 +32,7 @@ pub fn begin_backup(
             Row::Handover(..) => handovers.push(decode(value)?),
             Row::Decree(_) => decrees.push(decode(value)?),
             Row::App(_) => tickets.extend(decode::<Standing>(value)?.tickets),
+            Row::Floor(ns) => unapplied.raise_floor(ns, decode(value)?),
             _ => {}
         }
         Ok(())
@@ -84,6 +85,7 @@ impl JournalTail {
                 if at < committed {
                     entries_of(&batch, (committee, seat), is_old, &directory)
                         .for_each(|one| self.unapplied.add(one));
+                    take_ops(&mut self.unapplied, &batch, (committee, seat), &directory);
                 } else {
                     self.unsettled += batch.entries_under(prefix);
                 }
@@ -100,6 +102,11 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
     let mut unapplied =
         Unapplied::from_iter(stopped.chain(running).filter(|entries| range.holds(entries.ns)));
     unapplied.heads = host.storage.replayed_heads().clone();
+    for replica in committees.iter() {
+        for batch in replica.committed_batches() {
+            take_ops(&mut unapplied, batch, (replica.committee, replica.seat), &host.directory);
+        }
+    }
     unapplied
 }
 
@@ -110,20 +117,37 @@ pub(crate) fn unapplied_by(replica: &Replica, host: &Host) -> impl Iterator<Item
         .flat_map(move |batch| entries_of(batch, place, host.spaces.skipped_0_3, &host.directory))
 }
 
-/// A committed batch's entries, less those of children that a decree has taken from the committee's history.
+/// Whether `ns` is of a child that a decree has taken from the committee's history.
+fn is_decreed_away(ns: NsId, (committee, seat): (Prefix, Seat), directory: &Directory) -> bool {
+    directory.decrees().map(|known| &known.decree).any(|decree| {
+        decree.era > seat.era() && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee)
+    })
+}
+
+/// Takes a committed batch's tickets and floors.
+fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Seat), directory: &Directory) {
+    for op in batch.header.ops.iter().filter(|_| rule("core.unapplied_ops_count")) {
+        match *op {
+            Op::Ticket(ref ticket) => unapplied.tickets.push(**ticket),
+            Op::Trim { ns, floor, .. } if !is_decreed_away(ns, place, directory) => {
+                unapplied.raise_floor(ns, floor)
+            }
+            _ => {}
+        }
+    }
+}
+
 fn entries_of(
     batch: &Batch,
-    (committee, seat): (Prefix, Seat),
+    place: (Prefix, Seat),
     is_old: bool,
     directory: &Directory,
 ) -> impl Iterator<Item = Committed> {
     batch.sections().filter_map(move |(section, at)| {
-        let (ns, mut decrees) = (section.ns, directory.decrees().map(|known| &known.decree));
-        let is_decreed_away = decrees.any(|decree| {
-            decree.era > seat.era() && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee)
-        });
-        let old_through = batch.old_through(ns, is_old);
-        (section.accepted.count > 0 && !is_decreed_away && rule("core.unapplied_entries_count"))
-            .then(|| Committed { ns, first: section.first, run: batch.entries((section, at)), old_through })
+        let (ns, old_through) = (section.ns, batch.old_through(section.ns, is_old));
+        (section.accepted.count > 0
+            && !is_decreed_away(ns, place, directory)
+            && rule("core.unapplied_entries_count"))
+        .then(|| Committed { ns, first: section.first, run: batch.entries((section, at)), old_through })
     })
 }

@@ -193,8 +193,8 @@ impl Subject {
             Step::End if self.remains_due != Some(true) && trimmed.size() < self.claim.floor => {
                 let (audit, _) = self.audit.take().expect("it was just used");
                 let size = audit.size();
-                let policy = audit.finish(self.claim.floor)?;
                 let Claim { resumed, floor, is_retained, .. } = self.claim;
+                let policy = audit.finish(if self.claim.has_leave_for(floor) { 0 } else { floor })?;
                 let fits =
                     (size, policy.era(), policy.floor() < floor) == (self.claim.size, resumed, is_retained);
                 if fits { Ok(()) } else { Err(None) }

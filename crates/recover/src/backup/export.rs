@@ -30,7 +30,7 @@ pub enum ExportError {
     )]
     Uncertified,
     #[error(
-        "no certificate in it covers that namespace's last trim, which an export needs: back the node up again"
+        "no certificate in it covers that namespace's last trim, which an export needs: back up this or another member again"
     )]
     UncertifiedTrim,
     #[error("the export cannot be written: {0}")]
@@ -58,7 +58,8 @@ pub fn export(
     let first = tree.size().min(last) + 1;
     let trimmed = policy.iter().filter(|entry| entry.seq < first).cloned();
     let log = Log::restore(network, ns, Frontier::default(), trimmed.chain(changes));
-    if last < copy.claim.size && log.policy().is_some_and(|policy| !policy.may_start_at(first)) {
+    let has_later_changes = last < copy.claim.size || !copy.claim.drops.leave.is_empty();
+    if has_later_changes && log.policy().is_some_and(|policy| !policy.may_start_at(first)) {
         return Err(ExportError::UncertifiedTrim);
     }
     let mut export = ExportWriter::new(out, &directory, head, first, &policy)?;

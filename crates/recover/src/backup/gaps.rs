@@ -8,7 +8,7 @@ use std::io::{Read, Seek};
 
 /// Works out the claim of the first part of a copy, from that part's data.
 pub(crate) struct Shortened<'a> {
-    whole: &'a Claim,
+    pub whole: &'a Claim,
     trimmed: (Frontier, Vec<Entry>),
     floor: Seq,
     log: Option<Log>,
@@ -19,7 +19,7 @@ impl<'a> Shortened<'a> {
         Self { whole, trimmed: Default::default(), floor: whole.floor, log: None }
     }
 
-    fn log(&mut self) -> &mut Log {
+    pub fn log(&mut self) -> &mut Log {
         self.log.get_or_insert_with(|| {
             let (tree, policy) = std::mem::take(&mut self.trimmed);
             Log::restore(Default::default(), self.whole.ns, tree, policy)
@@ -47,7 +47,8 @@ impl<'a> Shortened<'a> {
     pub fn claim(mut self) -> Option<Claim> {
         let (whole, floor, log) = (self.whole, self.floor, &*self.log());
         let (size, floor) = (log.size(), floor.min(log.size() + 1));
-        let policy = log.policy().filter(|policy| policy.may_start_at(floor))?;
+        let policy =
+            log.policy().filter(|policy| policy.may_start_at(floor) || whole.has_leave_for(floor))?;
         Some(Claim {
             size,
             root: log.tree().root(),
@@ -55,6 +56,7 @@ impl<'a> Shortened<'a> {
             floor,
             is_retained: policy.floor() < floor,
             head: whole.head.clone().filter(|head| head.item.size <= size),
+            drops: whole.drops.clone(),
             ..*whole
         })
     }

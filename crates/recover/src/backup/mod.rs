@@ -7,6 +7,7 @@
 //! A trim can overtake a backup that runs online. The namespace is then claimed again, and its last claim counts.
 
 pub(crate) mod check;
+pub(crate) mod expiry;
 mod export;
 pub(crate) mod gaps;
 pub(crate) mod read;
@@ -47,9 +48,18 @@ pub(crate) enum Record {
     Gap(Gap),
     /// The next claim is of the same namespace, and its remains go on from those so far.
     Overtaken,
+    /// In place of [`Record::Namespace`], for a claim that has [`Claim::drops`].
+    NamespaceWithDrops(Box<Claim>, Drops),
 }
 
 impl Record {
+    fn claiming(claim: Claim) -> Self {
+        match claim.drops.clone() {
+            drops if drops == Drops::default() => Self::Namespace(claim.into()),
+            drops => Self::NamespaceWithDrops(claim.into(), drops),
+        }
+    }
+
     /// Whether these bytes encode one of the first two kinds, which hold a namespace's data.
     fn is_data(encoded: &[u8]) -> bool {
         matches!(encoded, [0 | 1, ..])
@@ -97,6 +107,17 @@ pub(crate) struct Claim {
     /// False if the node was copying trimmed entries, and had not reached the trim that allows that. No data then
     /// follows. It is also false if the node could not read the policy or the remains.
     pub is_usable: bool,
+    #[borsh(skip)]
+    pub drops: Drops,
+}
+
+/// What a node knows of a namespace's dropped entries, beside its copy.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Drops {
+    /// The [leave](crate::leave) for its floor, if the copy's own entries do not allow that.
+    pub leave: Vec<keelway_format::Entry>,
+    /// A higher floor that the log has agreed for a retention, and that the node has yet to check and reach.
+    pub agreed: Option<Seq>,
 }
 
 /// The order of a backup's namespaces.

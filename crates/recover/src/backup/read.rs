@@ -100,6 +100,9 @@ impl<R: Read + Seek> Reader<R> {
     fn look_ahead(&mut self, record: Record) -> Result<(), FileError> {
         match record {
             Record::Namespace(claim) if claim.is_possible() => self.ahead = Some((claim, self.frames.end)),
+            Record::NamespaceWithDrops(claim, drops) => {
+                self.look_ahead(Record::Namespace(Claim { drops, ..*claim }.into()))?
+            }
             Record::End => self.frames.expect_end()?,
             _ => return Err(self.frames.damaged()),
         }
@@ -190,6 +193,10 @@ impl Claim {
         self.size < Seq::MAX / 2
             && (1..=self.size + 1).contains(&self.floor)
             && self.head.as_ref().is_none_or(|head| head.item.ns == self.ns && head.item.size <= self.size)
+    }
+
+    pub fn has_leave_for(&self, floor: Seq) -> bool {
+        crate::leave::allows(self.ns, &self.drops.leave, floor)
     }
 
     /// Its certified head, if `directory` knows the signers. A node stores a head a moment before it

@@ -2,7 +2,7 @@
 //!
 //! Damage costs only what is damaged, since this may be the last copy of all the rest.
 
-use super::{BACKUP, Claim, Entries, Gap, Origin, Record};
+use super::{BACKUP, Claim, Drops, Entries, Gap, Origin, Record};
 use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
@@ -65,7 +65,8 @@ impl Backup {
         let mut preface = vec![start];
         preface.extend(directory.decrees().map(|known| Record::Decree(known.proof.clone())));
         preface.extend(directory.handovers().map(|handover| Record::Handover(Box::new(handover.clone()))));
-        preface.extend(tickets.into_iter().map(|ticket| Record::Ticket(Box::new(ticket))));
+        let tickets = tickets.into_iter().chain(unapplied.tickets.iter().copied());
+        preface.extend(tickets.map(|ticket| Record::Ticket(Box::new(ticket))));
         let has_roster = range.holds(network);
         Self {
             file: FrameWriter::new(BACKUP),
@@ -187,15 +188,20 @@ impl Backup {
         let (Holding { size, root, resumed, .. }, policy) = (local.holding(), local.log.policy());
         let floor = floor.min(size + 1);
         let is_damaged = local.is_damaged || !has_remains;
-        let is_usable = !is_damaged && policy.is_some_and(|policy| policy.may_start_at(floor));
+        let needs_leave = policy.is_some_and(|policy| !policy.may_start_at(floor));
+        let leave = unless_damaged(needs_leave.then(|| store::kept_leave(disk, ns)).transpose())?;
+        let leave = leave.filter(|leave| crate::leave::allows(ns, leave, floor));
+        let is_usable = !is_damaged && policy.is_some() && needs_leave == leave.is_some();
+        let agreed = self.unapplied.floors.get(&ns).copied().filter(|agreed| *agreed > floor);
+        let drops = Drops { leave: leave.unwrap_or_default(), agreed };
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
         let heads = head.into_iter().chain(local.unfiled_head).filter(|head| head.item.size <= size);
         let head = heads.max_by_key(|head| head.item.size);
-        let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable };
+        let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable, drops };
         if self.trimmed > 0 && (is_usable || is_damaged) {
             self.file.put(&Record::Overtaken);
         }
-        self.file.put(&Record::Namespace(Box::new(claim)));
+        self.file.put(&Record::claiming(claim));
         (self.indexed, self.later) = (local.indexed, local.later);
         if first > 1 && !has_remains {
             self.file.put(&Record::Gap(Gap { first: 1, last: first - 1 }));
@@ -210,8 +216,17 @@ impl Backup {
     /// Notes that not even the size of a namespace can be read.
     fn put_unreadable(&mut self, ns: NsId) {
         let (size, root, resumed) = (1, Default::default(), 0);
-        let claim =
-            Claim { ns, size, root, resumed, floor: 1, is_retained: false, head: None, is_usable: false };
+        let claim = Claim {
+            ns,
+            size,
+            root,
+            resumed,
+            floor: 1,
+            is_retained: false,
+            head: None,
+            is_usable: false,
+            drops: Drops::default(),
+        };
         self.file.put(&Record::Namespace(Box::new(claim)));
         self.file.put(&Record::Gap(Gap { first: 1, last: size }));
     }

@@ -6,6 +6,7 @@
 //! A copy's gaps are filled from the others, and it ends at the first one that none fills.
 
 use crate::backup::check::{Checker, Fault};
+use crate::backup::expiry::Expiry;
 use crate::backup::gaps::Shortened;
 use crate::backup::read::{Copy, Data, Reader};
 use crate::backup::{BackupError, Claim, Entries, Gap, Origin, Spread};
@@ -14,7 +15,7 @@ use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use keelway_format::{
-    Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Run, Seq, Ticket, encode,
+    Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Run, Seq, Ticket, Time, encode,
 };
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
@@ -60,6 +61,7 @@ pub(super) struct Backups<R> {
     names: Vec<String>,
     readers: Vec<Reader<R>>,
     network: NsId,
+    now: Time,
     /// Each backup's next copy, and its copy of the roster until the merge reaches that.
     ahead: BTreeMap<NsId, Vec<(usize, Copy)>>,
 }
@@ -90,9 +92,10 @@ impl Claim {
 
 impl<R: Read + Seek> Backups<R> {
     /// Teaches `directory` the backups' decrees and handovers.
-    pub fn open(files: Vec<(String, R)>, directory: &mut Directory) -> Result<Self, Error> {
+    pub fn open(files: Vec<(String, R)>, directory: &mut Directory, now: Time) -> Result<Self, Error> {
         let network = directory.network();
-        let mut backups = Self { names: Vec::new(), readers: Vec::new(), network, ahead: BTreeMap::new() };
+        let mut backups =
+            Self { names: Vec::new(), readers: Vec::new(), network, now, ahead: BTreeMap::new() };
         for (at, (name, file)) in files.into_iter().enumerate() {
             backups.names.push(name);
             let reader = Reader::open(file, network).and_then(|(mut reader, _)| {
@@ -145,7 +148,9 @@ impl<R: Read + Seek> Backups<R> {
             offers.extend(self.offer((*at, copy), copies)?);
         }
         let merit = |one: &Offer| (one.claim.rank(), Reverse((one.patches.len(), one.claim.floor, one.at)));
-        let Some(best) = offers.into_iter().max_by_key(merit) else { return Ok(None) };
+        offers.sort_by_key(merit);
+        let Some(fullest) = offers.pop() else { return Ok(None) };
+        let best = self.without_expired(fullest, offers)?;
         let others = copies.iter().filter(|(at, _)| *at != best.at).map(|(at, copy)| (*at, &copy.claim));
         let prefixes = Vec::from_iter(others.filter(|(_, claim)| claim.is_meant_as_prefix_of(&best.claim)));
         checker.begin((best.at, &best.claim), &prefixes);
@@ -155,6 +160,29 @@ impl<R: Read + Seek> Backups<R> {
         best.read((names, readers), take)?;
         checker.end().map_err(|fault| explain(names, fault))?;
         Ok(Some((best.at, best.claim)))
+    }
+
+    /// Of the copies that differ from `fullest` only in what its retention has let go by now, the one that keeps least.
+    /// Payloads that were erased then stay off the new disks.
+    fn without_expired<'c>(
+        &mut self,
+        fullest: Offer<'c>,
+        mut others: Vec<Offer<'c>>,
+    ) -> Result<Offer<'c>, Error> {
+        let Claim { root, floor, .. } = fullest.claim;
+        others.retain(|Offer { claim, .. }| {
+            (claim.rank(), claim.root) == (fullest.claim.rank(), root) && claim.floor > floor
+        });
+        if others.is_empty() || !rule("recover.expired_entries_are_not_seeded") {
+            return Ok(fullest);
+        }
+        let mut expiry = Expiry::new(&fullest.claim, others.iter().map(|other| other.claim.floor));
+        fullest.read((&self.names, &mut self.readers), |data| {
+            expiry.take(data);
+            Ok(())
+        })?;
+        let floor = expiry.highest_at(self.now);
+        Ok(others.into_iter().rfind(|other| Some(other.claim.floor) == floor).unwrap_or(fullest))
     }
 
     fn offer<'c>(
@@ -218,6 +246,9 @@ impl<R: Read + Seek> Backups<R> {
                 }
                 if let Some((_, claim)) = best.filter(|(_, claim)| claim.is_retained) {
                     seeds.add(committee, Piece::Floor { ns, floor: claim.floor })?;
+                }
+                if let Some((_, claim)) = best.filter(|(_, claim)| !claim.drops.leave.is_empty()) {
+                    seeds.add(committee, Piece::Leave { ns, entries: claim.drops.leave.clone() })?;
                 }
                 if let Some(floor) = best.and_then(|(_, best)| higher_floor(&copies, best)) {
                     seeds.add(committee, Piece::ClaimedFloor { ns, floor })?;
@@ -343,10 +374,9 @@ impl Taken {
 /// The highest floor that a retention has reached in a copy of `best`'s history, if `best` is short of it.
 fn higher_floor(copies: &[(usize, Copy)], best: &Claim) -> Option<Seq> {
     let claims = copies.iter().map(|(_, copy)| &copy.claim);
-    let retained =
-        claims.filter(|claim| claim.is_usable && claim.is_retained && claim.is_meant_as_prefix_of(best));
-    retained
-        .map(|claim| claim.floor)
+    claims
+        .filter(|claim| claim.is_usable && claim.is_meant_as_prefix_of(best))
+        .filter_map(|claim| claim.drops.agreed.or(claim.is_retained.then_some(claim.floor)))
         .max()
         .filter(|floor| *floor > best.floor && rule("recover.floors_stand"))
 }

@@ -53,6 +53,8 @@ pub struct Options<'a> {
     pub earlier: Vec<Arc<DecreeProof>>,
     /// The couriers of those that this steward is known to have signed, and never to have applied.
     pub only_signed: Vec<PublicKey>,
+    /// The steward's time, by which a retention must explain what a backup lacks.
+    pub now: keelway_format::Time,
     pub spread: Spread<'a>,
 }
 
@@ -87,7 +89,7 @@ pub fn plan(
     seed: impl io::Write,
 ) -> Result<(Plan, Findings), Error> {
     let mut directory = Directory::new(options.founding.clone())?;
-    let mut backups = Backups::open(backups, &mut directory)?;
+    let mut backups = Backups::open(backups, &mut directory, options.now)?;
     let live = net.read_roster()?.map(|entries| RosterCopy::new(&entries, &directory));
     let saved_entries = backups.roster(&directory, options.spread)?;
     let saved = RosterCopy::new(&saved_entries, &directory);

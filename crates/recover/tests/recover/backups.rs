@@ -236,3 +236,35 @@ fn a_trim_past_the_certified_head_makes_no_false_export() {
         assert!(matches!(export(&holder.backup(), history.ns()), Err(ExportError::UncertifiedTrim)));
     }
 }
+
+#[test]
+fn a_gap_is_allowed_by_the_owners_later_trim_and_by_no_other() {
+    let held = History::created("lot").written(20, b"bid");
+    for (signer, floor, kept) in [(crate::paper::OWNER, 10, 12), (crate::paper::OWNER, 9, 0), (2, 10, 0)] {
+        let later = held.clone().with(signer, Action::change(Change::Trim { floor })).entries;
+        let mut holder = Holder::of(&[&held]);
+        let leaves = vec![(held.ns(), vec![later[0].clone(), later[21].clone()])];
+        holder.update(Update { leaves, ..Update::default() });
+        holder.trim(held.ns(), 10);
+        assert_eq!(counts(&holder.backup())[1], kept);
+    }
+}
+
+#[test]
+fn a_seed_leaves_out_what_one_backup_lacks_only_if_the_retention_has_let_it_go() {
+    use crate::paper::{Nodes, options};
+    for (max_age_ms, max_bytes, is_seeded) in [
+        (Some(900), None, false),
+        (Some(1000), None, true),
+        (None, Some(100), false),
+        (None, Some(9000), true),
+    ] {
+        let retention = Change::SetRetention(keelway_format::Retention { max_age_ms, max_bytes });
+        let history = History::created("lot").changed(retention).written(1, b"secret").written(2, b"kept");
+        let mut holder = Holder::of(&[&history]);
+        let nightly = holder.backup();
+        holder.trim(history.ns(), 4);
+        let seed = Nodes::emptied().plan(options(), &[nightly, holder.backup()]).unwrap().seed;
+        assert_eq!(seed.windows(6).any(|bytes| bytes == b"secret"), is_seeded);
+    }
+}

@@ -198,6 +198,7 @@ pub fn options() -> Options<'static> {
         urls,
         silent_urls,
         awaited_url: None,
+        now: Time(1000),
         replace,
         earlier,
         only_signed,

@@ -168,6 +168,20 @@ fn a_member_stores_no_head_under_signatures_that_its_leader_has_made_up() {
     });
 }
 
+pub fn stopped_backup(world: &World, node: usize) -> Vec<u8> {
+    let (disk, founding) = (world.hosts[node].memory.disk(), world.founding.clone());
+    let tail = keelway_core::JournalTail::read(&disk, founding.clone(), root()).expect("the disk works");
+    let begun = keelway_core::begin_backup(
+        (&disk, tail.unapplied),
+        founding,
+        world.key_of(node),
+        world.time(),
+        root(),
+    );
+    let mut backup = begun.expect("the disk works");
+    std::iter::from_fn(|| backup.next(&disk).expect("the disk works")).flatten().collect()
+}
+
 /// The longest wait puts a checkpoint close to the last bid.
 #[test]
 fn a_lone_survivor_of_a_power_cut_has_its_last_head_whether_or_not_it_starts() {
@@ -180,15 +194,7 @@ fn a_lone_survivor_of_a_power_cut_has_its_last_head_whether_or_not_it_starts() {
             let (ns, last) = (stage.app.ns, stage.bid(A, "the last")?);
             stage.run_for(ms(700))?;
             [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
-            let (disk, founding) = (stage.hosts[B].memory.disk(), stage.founding.clone());
-            let tail =
-                keelway_core::JournalTail::read(&disk, founding.clone(), root()).expect("the disk works");
-            let (node, time) = (stage.key_of(B), stage.time());
-            let mut backup =
-                keelway_core::begin_backup((&disk, tail.unapplied), founding, node, time, root())
-                    .expect("the disk works");
-            let file =
-                Vec::from_iter(std::iter::from_fn(|| backup.next(&disk).expect("the disk works")).flatten());
+            let file = stopped_backup(&stage, B);
             let exported =
                 keelway_recover::backup::export(stage.network(), std::io::Cursor::new(file), ns, Vec::new());
             expect(exported.is_ok_and(|exported| exported.last == last), COVERED)?;

@@ -410,3 +410,20 @@ fn a_member_that_is_down_stops_no_write() {
         Ok(())
     });
 }
+
+#[test]
+fn a_killed_nodes_backup_has_the_ticket_that_only_its_journal_holds() {
+    needs("core.unapplied_ops_count", "the ticket is saved", || {
+        let mut world = opened()?;
+        world.run_for(ms(12_000))?;
+        let (app, user) = (world.app_under(root()), world.user(&[A], false));
+        let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+        let ticket = draft.signed(&world.operator_keys[A], world.network());
+        world.request(A, Request::Ticket(Box::new(ticket)));
+        world.save(user, app.ns, &app.owner, app.creation())?;
+        world.run_for(ms(500))?;
+        world.kill(B);
+        let (file, ticket) = (crate::stored_heads::stopped_backup(&world, B), encode(&ticket));
+        expect(file.windows(ticket.len()).any(|bytes| bytes == ticket), "the ticket is saved")
+    });
+}

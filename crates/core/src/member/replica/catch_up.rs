@@ -99,6 +99,7 @@ impl Replica {
         let time = self.latest_time(host);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp
+            || matches!((stamp, &want), (0, Want::Leave(_)))
             || matches!(
                 want,
                 Want::Witness(..)

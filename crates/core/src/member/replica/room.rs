@@ -6,12 +6,14 @@
 //! A full follower takes no data that the committee can commit without it, but it takes every batch that has none. So a
 //! committee whose members are all full still answers reads, revocations and trims. Once it has been left
 //! behind, no trim reaches it through the log, so it asks the others what they have dropped, and drops what two have.
+//! It first fetches the signed changes that allow that, without which no recovery would take the rest of its copy.
 
 use super::Replica;
 use crate::Event;
 use crate::batch::Batch;
 use crate::host::{BUSY_RETRY_MS, Host};
 use crate::message::{Got, MemberMessage, Want};
+use crate::messages::copies::Leave;
 use keelway_format::{Decline, Member, NotYet, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Message, Term};
@@ -37,6 +39,12 @@ struct Owed {
     is_first: bool,
 }
 
+/// The floors that wait for their leave, and where the list of them goes on.
+struct Drops {
+    floors: BTreeMap<NsId, Seq>,
+    next: Option<NsId>,
+}
+
 #[derive(Default)]
 pub(super) struct Room {
     owed: Option<Owed>,
@@ -46,8 +54,10 @@ pub(super) struct Room {
     refused: Option<(Index, Duration)>,
     /// Whether the committee has committed entries that this member had no room for.
     is_left_behind: bool,
-    /// The token of the question about dropped entries that each member has.
-    asked: BTreeMap<Member, u64>,
+    /// The question about dropped entries that each member has, by its token.
+    asked: BTreeMap<Member, (u64, Drops)>,
+    /// The floors that it has dropped up to since it has been full.
+    dropped: BTreeMap<NsId, Seq>,
     /// The highest floor that has been named for each namespace, and by whom.
     highest: BTreeMap<NsId, (Seq, PublicKey)>,
     /// Whether the committee has no second member to ask.
@@ -130,6 +140,7 @@ impl Replica {
         if !host.is_full() {
             (self.room.refused, self.room.is_left_behind, self.room.needed_bytes) = (None, false, 0);
             self.room.highest.clear();
+            self.room.dropped.clear();
             return true;
         }
         if let Message::Append { term, prev_index, prev_term, commit, .. } = *message
@@ -202,39 +213,80 @@ impl Replica {
             others.retain(|member| member.node != self.seat.member.node);
             self.room.has_one_source = others.len() == 1 || !rule("core.drops_have_a_witness");
             for member in others {
-                self.ask_what_is_dropped(member, *self.committee.ids().start(), host);
+                let all = Drops { floors: BTreeMap::new(), next: Some(*self.committee.ids().start()) };
+                self.ask_about(member, all, host);
             }
         }
     }
 
-    fn ask_what_is_dropped(&mut self, member: Member, from: NsId, host: &mut Host) {
+    fn ask_about(&mut self, member: Member, drops: Drops, host: &mut Host) {
+        let want = match drops.next {
+            _ if !drops.floors.is_empty() => Want::Leave(drops.floors.keys().copied().collect()),
+            Some(from) if host.is_full() => Want::Dropped(from),
+            _ => return,
+        };
         let token = host.out.token();
-        self.room.asked.insert(member, token);
+        self.room.asked.insert(member, (token, drops));
         self.room.ask_at = host.now.elapsed + host.tuning.retain_every;
-        host.out
-            .post(self.envelope(member), MemberMessage::Fetch { stamp: 0, token, want: Want::Dropped(from) });
+        host.out.post(self.envelope(member), MemberMessage::Fetch { stamp: 0, token, want });
     }
 
     pub(super) fn awaits_dropped(&self, from: Member, token: u64) -> bool {
-        self.room.asked.get(&from) == Some(&token)
+        self.room.asked.get(&from).is_some_and(|(asked, _)| *asked == token)
     }
 
-    /// Drops what two other nodes have dropped.
+    /// Drops what two other nodes have dropped, even if no leave for it comes.
     pub(super) fn on_dropped(&mut self, member: Member, got: Got, host: &mut Host) {
-        self.room.asked.remove(&member);
-        let Got::Floors { mut floors, next } = got else { return };
-        floors.retain(|(ns, _)| self.owns(*ns));
+        let Some((_, mut drops)) = self.room.asked.remove(&member) else { return };
+        match got {
+            Got::Floors { floors, next } if drops.floors.is_empty() => {
+                drops = Drops { floors: self.seconded(member, floors), next }
+            }
+            Got::Leave(leave, _) if leave.iter().any(|one| drops.floors.contains_key(&one.ns)) => {
+                for Leave { ns, entries, .. } in leave {
+                    if let Some(floor) = drops.floors.remove(&ns) {
+                        self.drop_below(ns, floor, entries, host);
+                    }
+                }
+            }
+            _ if drops.floors.is_empty() => return,
+            _ => {
+                for (ns, floor) in std::mem::take(&mut drops.floors) {
+                    self.drop_below(ns, floor, Vec::new(), host);
+                }
+            }
+        }
+        self.ask_about(member, drops, host);
+    }
+
+    /// Takes one member's floors, and returns the new ones that another has reached too.
+    fn seconded(&mut self, member: Member, floors: Vec<(NsId, Seq)>) -> BTreeMap<NsId, Seq> {
+        let mut due = BTreeMap::new();
         for (ns, floor) in floors {
+            if !self.owns(ns) {
+                continue;
+            }
             let highest = self.room.highest.entry(ns).or_insert((floor, member.node));
             let seconded = (highest.1 != member.node).then_some(floor.min(highest.0));
             *highest = (floor, member.node).max(*highest);
-            if let Some(floor) = self.room.has_one_source.then_some(floor).or(seconded) {
-                mark("core.trimmed_while_left_behind");
-                host.upkeep.trim(ns, floor, &mut host.storage);
-            }
+            let floor = self.room.has_one_source.then_some(floor).or(seconded);
+            due.extend(
+                floor.filter(|floor| self.room.dropped.get(&ns) < Some(floor)).map(|floor| (ns, floor)),
+            );
         }
-        if let Some(next) = next.filter(|_| host.is_full()) {
-            self.ask_what_is_dropped(member, next, host);
+        due
+    }
+
+    /// With no leave, the next round asks for it again.
+    fn drop_below(&mut self, ns: NsId, floor: Seq, leave: Vec<keelway_format::Entry>, host: &mut Host) {
+        if !self.owns(ns) || self.room.dropped.get(&ns) >= Some(&floor) {
+            return;
         }
+        mark("core.trimmed_while_left_behind");
+        if !leave.is_empty() && rule("core.full_members_keep_their_leave") {
+            self.room.dropped.insert(ns, floor);
+            host.storage.keep_leave(ns, leave);
+        }
+        host.upkeep.trim(ns, floor, &mut host.storage);
     }
 }

@@ -7,7 +7,7 @@
 
 use super::changes;
 use crate::messages::copies::Leave;
-use keelway_format::{Action, Change, Entry, Hashed, NsId, Retention, Seq, Setting, Time, check_writes};
+use keelway_format::{Change, Entry, NsId, Retention, Seq, Setting, Time};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_store::{self as store, Disk, StoreError};
@@ -139,15 +139,8 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
         let (mut last, mut known, mut policy) = (store::size(disk, ns)?, bearing(disk, ns, &mut 0)?, None);
         known.iter().for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq));
         for entry in entries {
-            let is_entitled = match (&policy, &entry.write.body.action) {
-                (None, Action::Create(first)) => first.id() == ns,
-                (Some(policy), Action::Change(_)) => policy.entitles(&entry.write),
-                _ => false,
-            };
-            let is_signed = || check_writes([&Hashed::new(entry.write.clone())].into_iter()) == [Ok(())];
-            let is_new =
-                entry.write.body.ns == ns && known.iter().all(|one| one.write.body != entry.write.body);
-            if last < entry.seq && ((is_entitled && is_new && is_signed()) || !rule("core.leave_is_signed")) {
+            let is_signed = || keelway_recover::leave::may_follow(ns, (&known, policy.as_deref()), &entry);
+            if last < entry.seq && (is_signed() || !rule("core.leave_is_signed")) {
                 last = entry.seq;
                 Policy::fold(&mut policy, &entry.write, entry.seq);
                 known.push(entry);

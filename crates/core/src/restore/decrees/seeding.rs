@@ -34,6 +34,7 @@ impl Loading {
     pub fn new(id: RangeId, part: SeedPart, mut time: Time, host: &mut Host) -> Result<Self, &'static str> {
         let (mut header, mut writes) = (Header::default(), Writes::default());
         let (mut remains, mut floors, mut claimed) = (VecDeque::<Remains>::new(), Vec::new(), Vec::new());
+        let mut leaves = Vec::new();
         for piece in part.pieces {
             match piece {
                 Piece::Remains(part) => remains.push_back(*part),
@@ -49,18 +50,21 @@ impl Loading {
                 }
                 Piece::Floor { ns, floor } => floors.push((ns, floor)),
                 Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
+                Piece::Leave { ns, entries } => leaves.push((ns, entries)),
                 Piece::Ticket(ticket) => _ = host.apps.keep(*ticket, &mut host.storage),
             }
         }
         let range = decreed(&host.directory, id).expect("a range has its decree");
         let stamps = header.sections.iter().map(|section| (section.ns, section.time));
         let stamps = stamps.chain(remains.iter().map(|part| (part.ns, part.time)));
+        let stamps = stamps.chain(leaves.iter().map(|(ns, _)| (*ns, Time(0))));
         for (ns, stamp) in stamps.chain(floors.iter().chain(&claimed).map(|(ns, _)| (*ns, Time(0)))) {
             if !range.replaces(&Prefix::whole(ns)) {
                 return Err("it holds a namespace of another committee");
             }
             time = time.max(stamp);
         }
+        leaves.into_iter().for_each(|(ns, leave)| host.storage.keep_leave(ns, leave));
         for part in &remains {
             host.spaces.want(part.ns, id.1, part.time, host.now.elapsed, &mut host.storage);
         }

@@ -110,6 +110,7 @@ impl PlanArgs {
             urls: [self.at, greeted].concat(),
             silent_urls,
             awaited_url: context.global.node.clone(),
+            now: (keelway_node::Host::default().wall)(),
             replace: self.give_up,
             earlier,
             only_signed,

@@ -2,6 +2,7 @@
 
 mod clearing;
 mod crashes;
+mod drops;
 mod freezing;
 mod histories;
 mod latecomers;

@@ -1,0 +1,81 @@
+//! What a member has dropped, or has been told to drop, costs a recovery nothing else and stays dropped.
+
+use super::*;
+use crate::full::{RESERVE, leave_free};
+use keelway_format::{Action, Change, Retention};
+use keelway_recover::backup::{in_turn, verify};
+
+#[test]
+fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
+    const WHOLE: &str = "the backup leaves out no namespace";
+    needs("core.full_members_keep_their_leave", WHOLE, || {
+        let mut plan = two_committees(7);
+        plan.tuning.reserve_bytes = RESERVE;
+        let mut stage = staged(plan, right())?;
+        let floor = stage.bid(A, "kept")?;
+        stage.settle()?;
+        leave_free(&mut stage, C, RESERVE / 3);
+        for _ in 0..4 {
+            let other = stage.app_under(left());
+            stage.create(A, &other)?;
+            let user = stage.via(A);
+            stage.save(user, other.ns, &other.owner, Action::data("more"))?;
+            stage.settle()?;
+        }
+        expect(stage.replica(C, left()).is_some_and(|c| c.too_full), "C is left behind")?;
+        stage.change(Change::Trim { floor })?;
+        stage.run_for(ms(20_000))?;
+        expect(
+            keelway_store::trim_floor(&stage.hosts[C].memory.disk(), stage.app.ns) == Ok(floor),
+            "C trims",
+        )?;
+        let expect_whole = |stage: &mut Stage, node| {
+            let file = std::io::Cursor::new(stage.take_backup(node)?.bytes);
+            expect(verify(stage.network(), file, &in_turn).is_ok_and(|found| found.unfinished == 0), WHOLE)
+        };
+        expect_whole(&mut stage, C)?;
+        stage.lose(&[A, B])?;
+        leave_free(&mut stage, C, 100 * RESERVE);
+        stage.settle()?;
+        let plan = stage.recover()?;
+        stage.settle()?;
+        stage.heirs(&plan, left()).into_iter().try_for_each(|node| expect_whole(&mut stage, node))?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        stage.expect_log(G, &stage.app.clone(), &["kept"])
+    });
+}
+
+#[test]
+fn a_floor_that_only_a_stopped_nodes_journal_has_stands() {
+    const STANDS: &str = "the floor stands";
+    for rule in ["core.unapplied_ops_count", "recover.floors_stand"] {
+        needs(rule, STANDS, || {
+            let mut stage = staged(two_committees(7), right())?;
+            let retention = |max_age_ms| Change::SetRetention(Retention { max_age_ms, max_bytes: None });
+            stage.change(retention(Some(30_000)))?;
+            stage.run_for(ms(10_000))?;
+            let (last, app) = (stage.bid(A, "aged")?, stage.app.clone());
+            let has_dropped = |world: &World| {
+                keelway_store::trim_floor(&world.hosts[A].memory.disk(), app.ns)
+                    .is_ok_and(|floor| floor > last)
+            };
+            expect(stage.run_until(ms(60_000), has_dropped)?, "the bid ages out")?;
+            stage.change(retention(None))?;
+            stage.run_for(ms(500))?;
+            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+            let backups = vec![Kwb {
+                name: "stopped".into(),
+                bytes: crate::stored_heads::stopped_backup(&stage, A).into(),
+            }];
+            expect(!has_dropped(&stage), "no checkpoint has the floor")?;
+            stage.renew(&[A, B, C])?;
+            stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+            stage.judge_afresh();
+            stage.reopen(G, 1)?;
+            stage.settle()?;
+            let user = stage.via(G);
+            expect(stage.floor(user, &app)? > last, STANDS)
+        });
+    }
+}
