@@ -156,7 +156,7 @@ fn a_doubt_that_has_narrowed_keeps_entries_only_as_much_longer_as_it_is_now_wide
 
 #[test]
 fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_needs_it() {
-    let script = || {
+    needs("core.fast_logs_may_run_on", STUCK, || {
         let mut plan = plan();
         plan.tuning.batches_in_flight = 1;
         let mut stage = Stage::with(plan)?;
@@ -182,11 +182,6 @@ fn a_member_that_has_missed_a_log_time_that_ran_ahead_follows_a_leader_that_need
         stage.start(B);
         stage.bid(A, "on A and B")?;
         stage.end()
-    };
-    holds(script);
-    // The rule matters here only if the first kills cost the members their heads.
-    keelway_marks::without_rule("core.heads_are_journalled", || {
-        needs("core.fast_logs_may_run_on", STUCK, script)
     });
 }
 
