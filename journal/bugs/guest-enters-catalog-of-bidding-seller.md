@@ -1,0 +1,10 @@
+# An app's guest can list in a nested catalog whose seller also bids in the app
+
+Scripts: `guest-enters-catalog-of-bidding-seller`
+State: open
+
+A model that tested the clients found it. Listed namespaces take an app's invitations, except catalogs that hold roles or listings.
+
+A seller with `writer,reader` in a nested catalog lists a lot there. The house gives that key the same roles in its app, and then invites a guest. The guest lists a namespace of its own in the catalog.
+
+This is a case that [the fix for sellers' catalogs](outer-guest-enters-sellers-catalog.md) misses. `Rights::is_seller` takes a grant for a copy whenever the app gives that key the same role, even if the catalog's grant came first.
