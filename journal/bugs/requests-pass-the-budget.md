@@ -13,9 +13,11 @@ A model that tested the limits found them. In each a node grew past 1.5 GiB, whi
 | A posted write that waited for its outcome | It is charged until then. If it must give up its room, it is answered `unknown` |
 | Follows | Those past a connection's first 16 share 256 MiB |
 | Tables and queues that a burst had grown | They shrink as they empty |
-| A policy's whole history, and three more copies in its replay | Each page is charged as it comes, and the replay goes in parts |
+| A policy's whole history, and three more copies in its replay | Each page is folded as it comes, and the keys are charged |
 | Decoded requests that waited for the core | They are charged by their size in memory |
 
 The tests are `budget::` on real processes, the two `a_burst_of_` scripts in the simulator, and unit tests beside each table and queue.
 
-It costs this. Bursts get more "busy" answers. A few connections can hold 262,144 follows between them, where they could hold three times as many. HTTP cannot show a policy whose entries take over 176 MiB, nor read its recovered namespace from a bare number. The SDKs can. Folding the pages as they come would lift that, and needs a client that hands them on.
+It costs this. Bursts get more "busy" answers. A few connections can hold 262,144 follows between them, where they could hold three times as many.
+
+The first fix for policies kept the history, and so refused one of over 176 MiB. It also made one namespace's callers wait for a replay each. Now no entry is kept past its page, callers who wait share a later replay, and a policy of one page waits for no long one. A reader that only needs the eras keeps only the `Resume` entries. The test is `a_crowd_is_shown_a_policy_of_200_mb`.

@@ -7,7 +7,10 @@
 mod support;
 
 use keelway_format::wire::{self, Query, Reply, Request};
-use keelway_format::{Action, Change, NsId, PublicKey, Role, SecretKey, Ticket, Time, decode_all, encode};
+use keelway_format::{
+    Action, Change, NsId, Placement, PublicKey, Role, SecretKey, Ticket, Time, decode_all, encode,
+};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -26,7 +29,9 @@ fn turn() -> MutexGuard<'static, ()> {
 }
 
 fn dial(net: &Net) -> TcpStream {
-    TcpStream::connect(net.url(0, "").trim_start_matches("http://")).unwrap()
+    let stream = TcpStream::connect(net.url(0, "").trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(support::PATIENCE)).unwrap();
+    stream
 }
 
 /// A node with a public namespace that has a large policy and large entries.
@@ -126,7 +131,7 @@ fn connections_that_have_all_the_follows_give_some_up_to_a_newcomer() {
         for tags in (0..steps).map(|step| step * 1024..(step + 1) * 1024) {
             let ask = |tag| Request::Query { tag, ns, token: None, query: Query::Follow };
             socket.get_mut().write_all(&framed(tags.clone().map(ask))).unwrap();
-            let mut open = std::collections::BTreeSet::from_iter(tags);
+            let mut open = BTreeSet::from_iter(tags);
             while !open.is_empty() {
                 for reply in decode_all(&socket.read().unwrap().into_data()).unwrap() {
                     match reply {
@@ -141,6 +146,42 @@ fn connections_that_have_all_the_follows_give_some_up_to_a_newcomer() {
     };
     let _heavy = [64; 5].map(follow);
     assert_eq!(follow(1).1, 1024);
+}
+
+#[test]
+fn a_crowd_is_shown_a_policy_of_200_mb() {
+    const SETTINGS: u64 = 100_000;
+    let (_turn, (net, ns)) = (turn(), flooded());
+    let sites = Vec::from_iter(('a'..='g').map(|letter| letter.to_string().repeat(255)));
+    let action = Action::change(Change::SetPlacement(Placement { sites, ..Placement::default() }));
+    let mut socket = socket(&net);
+    for first in (0..SETTINGS).step_by(500) {
+        let mut open =
+            BTreeMap::from_iter((first..first + 500).map(|tag| (tag, sign(ns, &net.owner, action.clone()))));
+        while !open.is_empty() {
+            let writes = open.iter().map(|(tag, write)| Request::Write { tag: *tag, write: write.clone() });
+            socket.get_mut().write_all(&framed(writes)).unwrap();
+            let mut unanswered = open.len();
+            while unanswered > 0 {
+                for reply in decode_all(&socket.read().unwrap().into_data()).unwrap() {
+                    unanswered -= match reply {
+                        Reply::Verdicts(batch) => {
+                            batch.verdicts.iter().filter_map(|one| open.remove(&one.tag)).count()
+                        }
+                        reply => usize::from(matches!(reply, Reply::Declined { .. })),
+                    };
+                }
+            }
+        }
+    }
+    std::thread::scope(|scope| {
+        for _ in 0..100 {
+            scope.spawn(|| {
+                let (status, policy) = net.get(0, &format!("/v1/ns/{ns}/policy?timeout=60s"));
+                assert_eq!((status, &policy["key_count"]), (200, &16_385.into()), "{policy}");
+            });
+        }
+    });
 }
 
 fn in_tiny_chunks(head: &str, bytes: usize) -> Vec<u8> {

@@ -53,10 +53,16 @@ pub struct ClosingBounds {
 impl ClosingBounds {
     /// From all the policy entries up to a head of `era`.
     pub fn new(policy_entries: &[Entry], head: &Head, era: Era) -> Self {
-        let mut bounds = Self { era, policy_hash: head.policy_hash, ..Self::default() };
+        let mut bounds = Self::default();
         policy_entries.iter().for_each(|entry| bounds.see(entry));
-        bounds.skip_to(head.size, head.time);
-        bounds
+        bounds.at(head, era)
+    }
+
+    /// The same, for bounds that have [seen](Self::see) just those entries.
+    #[must_use]
+    pub fn at(mut self, head: &Head, era: Era) -> Self {
+        self.skip_to(head.size, head.time);
+        Self { era, policy_hash: head.policy_hash, ..self }
     }
 
     /// Takes in a later entry. Any that come between must be data. One that was seen before is passed over.

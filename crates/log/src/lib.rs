@@ -5,6 +5,7 @@
 //! for those who may not see the data, and [`audit`] over a file, for those who trust no node.
 
 mod accept;
+mod around;
 pub mod audit;
 mod closing;
 mod cost;
@@ -21,6 +22,7 @@ mod trail;
 mod writers;
 
 pub use accept::{Decision, Known};
+pub use around::{Around, MayWrite};
 pub use closing::{ClosingBounds, ClosingState};
 pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use eras::Eras;
@@ -30,5 +32,5 @@ pub use policy::Policy;
 pub use replay::{BadEntry, Fault};
 pub use roster::harms_roster;
 pub use summary::{Holder, Summary};
-pub use trail::{MayWrite, PolicyTrail, TrailError};
+pub use trail::{PolicyStream, PolicyTrail, TrailError};
 pub use writers::Limits;

@@ -3,11 +3,11 @@
 //! The node that serves them is not trusted. Each entry's signatures and rights are checked, and
 //! their running hash must be the one in a certified head, so none is forged, altered or left out.
 
-use crate::closing::ClosingBounds;
+use crate::around::{Around, MayWrite};
 use crate::policy::Policy;
 use crate::replay::{BadEntry, Replay, prepare};
 use keelway_format::{
-    Author, Directory, Entry, Era, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, Time, wire::Query,
+    Directory, Entry, Era, Head, NsId, PolicyPage, ProofError, PublicKey, Seq, wire::Query,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,32 +18,6 @@ pub enum TrailError {
     Entry(#[from] BadEntry),
     #[error("the head is older than policy entries that are already known: ask another node")]
     Stale,
-}
-
-/// Whether a key may write data at some number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MayWrite {
-    Yes,
-    /// If the entry is stamped before this closing time, which policy entries cannot tell.
-    Before(Time),
-    /// If the soft close has not come, which depends on the time of a data entry.
-    WhileOpen,
-    NotWriter,
-    /// The namespace was recovered in `era`, and takes nothing but its owners' `Resume`.
-    Frozen {
-        era: Era,
-    },
-    /// Its owners have resumed it in `era` for themselves alone. Grants stand, and count again once it is opened.
-    Shut {
-        era: Era,
-    },
-    Revoked {
-        at: Seq,
-    },
-    Closed,
-    Deleted {
-        at: Seq,
-    },
 }
 
 #[derive(Clone, Debug)]
@@ -140,47 +114,34 @@ impl PolicyTrail {
 
     /// Whether `key` may write data as entry `seq`. None if no known policy governs that number.
     pub fn may_write_at(&self, key: &PublicKey, seq: Seq) -> Option<MayWrite> {
-        let (policy, head) = (self.policy_at(seq)?, self.head()?);
-        let (before, after) =
-            self.entries().split_at(self.entries().partition_point(|entry| entry.seq < seq));
-        let this = after.first().filter(|entry| entry.seq == seq);
-        let invited = this.is_some_and(|entry| {
-            entry.write.body.action.invitation().is_some() && entry.write.author() == Author::Key(*key)
-        });
-        let (earliest, latest) = if seq > head.size {
-            (head.time, Time(u64::MAX))
-        } else {
-            (this.or(before.last())?.time, after.first().map_or(head.time, |entry| entry.time))
-        };
-        let changes =
-            after.iter().filter(|entry| entry.write.body.action.invitation().is_none()).count() as Seq;
-        let is_soft = policy.closing.extend_ms.is_some();
-        let is_closed = if seq + changes <= head.size {
-            // No data follows a close.
-            Some(false)
-        } else {
-            ClosingBounds::new(before, &Head { size: seq - 1, time: earliest, ..head }, 0).state().closed
-        };
-        // A freeze is no entry. It shows in the head's certificate, or in the `Resume` that ended it.
-        let era = match this.and_then(|entry| entry.write.resumed_era()) {
-            Some(era) => era,
-            _ if seq > head.size => self.era,
-            _ => policy.era(),
-        };
-        Some(if let Some(at) = policy.deleted_at() {
-            MayWrite::Deleted { at }
-        } else if policy.is_frozen(era) {
-            MayWrite::Frozen { era }
-        } else if let Some(at) = policy.revoked_at(key) {
-            MayWrite::Revoked { at }
-        } else if is_closed == Some(true) {
-            MayWrite::Closed
-        } else if !invited && !policy.may_write(key, Time(0)) {
-            if policy.is_shut() { MayWrite::Shut { era } } else { MayWrite::NotWriter }
-        } else if is_soft {
-            is_closed.map_or(MayWrite::WhileOpen, |_| MayWrite::Yes)
-        } else {
-            policy.closing_time().filter(|closing| *closing <= latest).map_or(MayWrite::Yes, MayWrite::Before)
-        })
+        let mut around = Around::new(Some(seq));
+        self.entries().iter().for_each(|entry| around.see(entry));
+        around.may_write(key, self.head()?, self.era)
+    }
+}
+
+/// A trail up to one head that keeps no entries, so that its memory is only the policy's.
+pub struct PolicyStream(PolicyTrail);
+
+impl PolicyStream {
+    pub fn new(network: NsId, ns: NsId) -> Self {
+        Self(PolicyTrail::new(network, ns))
+    }
+
+    /// The number to ask from.
+    pub fn next(&self) -> Seq {
+        self.0.replay.last + 1
+    }
+
+    /// As [`PolicyTrail::add`]. The entries are proved once it returns true, and it takes no more after that.
+    pub fn add(&mut self, page: &PolicyPage, directory: &Directory) -> Result<bool, TrailError> {
+        let is_whole = self.0.add(page, directory);
+        (self.0.entries, self.0.proved) = (Vec::new(), None);
+        is_whole
+    }
+
+    /// The policy after the entries so far.
+    pub fn policy(&self) -> Option<&Policy> {
+        self.0.replay.policy.as_deref()
     }
 }

@@ -22,7 +22,7 @@ const CALM_BYTES: usize = 128 << 20;
 const SPARE_BYTES: usize = 160 << 20;
 /// Up to here it may hold one, unless it was slow to take its last.
 const ONE_PAGE_BYTES: usize = 256 << 20;
-/// Up to here, the entries of a policy may be gathered.
+/// Up to here, any number of policies may be replayed.
 const HISTORY_BYTES: usize = 352 << 20;
 /// Up to here a client may hold its [share](Budget::share).
 const SHARES_BYTES: usize = 384 << 20;
@@ -376,14 +376,14 @@ pub fn keeping(bytes: Bytes, charge: impl Send + 'static) -> Bytes {
 }
 
 impl Common {
-    /// Raises the charge, unless that would leave no room for the clients' shares.
-    pub fn try_grow(&mut self, bytes: usize) -> bool {
-        let fits = self.1 + bytes <= self.0.share() || self.0.bytes() + bytes <= HISTORY_BYTES;
-        if fits {
-            self.0.bytes.fetch_add(bytes, Relaxed);
-            self.1 += bytes;
-        }
-        fits
+    /// Whether a larger charge would leave room for the clients' shares.
+    pub fn may_grow(&self, bytes: usize) -> bool {
+        self.0.bytes() + bytes <= HISTORY_BYTES
+    }
+
+    pub fn grow(&mut self, bytes: usize) {
+        self.0.bytes.fetch_add(bytes, Relaxed);
+        self.1 += bytes;
     }
 }
 

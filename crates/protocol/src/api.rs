@@ -219,6 +219,10 @@ pub enum Question {
     AnyHead,
     Head,
     Policy,
+    /// As `Policy`, but the answer keeps only the entries that begin an era.
+    Resumptions,
+    /// One page of the policy entries from this number on. Only its head is proved.
+    PolicyFrom(Seq),
     Locate,
     /// Answered by a fresh head of a namespace that does not exist, whose time is that of the one asked about.
     Time,

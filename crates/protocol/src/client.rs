@@ -231,6 +231,10 @@ impl Client {
                     Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
                     Question::AnyHead => Open::new(Asker::Caller(id), ns, Query::TIME, Access::Public),
                     Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
+                    Question::Resumptions => Open::resumptions(Asker::Caller(id), ns, access, Some(timeout)),
+                    Question::PolicyFrom(from) => {
+                        Open::new(Asker::Caller(id), ns, Query::Policy { from }, access)
+                    }
                     Question::Locate => Open::new(Asker::Caller(id), ns, Query::Locate, access),
                     Question::Time => Open::fresh_time(Asker::Caller(id), ns, HEAD, link),
                     Question::Doubt => Open::fresh_time(Asker::Caller(id), ns, Query::DOUBT, link),
@@ -469,6 +473,12 @@ impl Client {
                 Asker::Reader(id) => self.reads.sized(&mut self.link, id, tag, page.head.item.size),
                 _ => {}
             }
+            self.reads.queries.calls.remove(tag);
+            return Ok(());
+        }
+        if let (Asker::Caller(id), Query::Policy { .. }, None) = (open.asker, open.query, &open.policy) {
+            page.head.check_inclusion().map_err(Fault::lie)?;
+            self.link.emit(Event::Answered(id, Ok(Answer::Policy(page.clone()))));
             self.reads.queries.calls.remove(tag);
             return Ok(());
         }

@@ -14,6 +14,8 @@ pub(crate) struct PolicyFetch {
     pub timeout: Option<Duration>,
     /// Whether some of the pages came from an earlier connection, so that a mismatch blames no node.
     pub is_mixed: bool,
+    pub keeps_only_resumptions: bool,
+    last: Seq,
     /// How often it has begun again.
     restarts: u8,
     entries: Vec<Entry>,
@@ -27,7 +29,11 @@ impl PolicyFetch {
     }
 
     pub fn start_over(&mut self) {
-        *self = Self { restarts: self.restarts.saturating_add(1), ..Self::new(self.timeout) };
+        *self = Self {
+            restarts: self.restarts.saturating_add(1),
+            keeps_only_resumptions: self.keeps_only_resumptions,
+            ..Self::new(self.timeout)
+        };
     }
 
     /// Whether a page earns the next one its own time-out. Nodes that keep lying must not hold the caller for ever.
@@ -37,7 +43,7 @@ impl PolicyFetch {
 
     /// The number to ask from.
     pub fn next(&self) -> Seq {
-        self.entries.last().map_or(1, |entry| entry.seq + 1)
+        self.last + 1
     }
 
     /// Adds a page whose certificate's signatures are checked. After the last, gives the whole.
@@ -52,7 +58,11 @@ impl PolicyFetch {
                 return Err(Fault::lie("it passed a policy entry off as data"));
             }
             self.hash = next_policy_hash(&self.hash, &entry.leaf());
-            self.entries.push(entry.clone());
+            self.last = entry.seq;
+            let era = |entry: &Entry| entry.write.resumed_era();
+            if !self.keeps_only_resumptions || era(entry) > self.entries.last().and_then(era) {
+                self.entries.push(entry.clone());
+            }
         }
         if page.more && !page.entries.is_empty() {
             Ok(None)

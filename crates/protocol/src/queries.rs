@@ -110,6 +110,13 @@ impl Open {
         Self { policy, ..Self::new(asker, ns, Query::Policy { from: 1 }, access) }
     }
 
+    /// The same, for one who needs only the eras. It takes no memory for the other entries.
+    pub fn resumptions(asker: Asker, ns: NsId, access: Access, timeout: Option<Duration>) -> Self {
+        let mut open = Self::whole_policy(asker, ns, access, timeout);
+        open.policy.iter_mut().for_each(|fetch| fetch.keeps_only_resumptions = true);
+        open
+    }
+
     /// Whether its answer may be large, and so be slow on a link that works.
     pub fn is_paged(&self) -> bool {
         matches!((self.asker, self.query), (Asker::Reader(_), _) | (Asker::Caller(_), Query::Policy { .. }))

@@ -671,7 +671,7 @@ impl Reads {
 fn ask_for_policy(queries: &mut Queries, link: &mut Link, id: Id, reader: &Reader) -> Tag {
     let (Read { ns, access, .. }, timeout) = (&reader.read, reader.timeout());
     let give_up = timeout.map_or(NEVER, |timeout| link.after(timeout));
-    queries.ask(link, Open::whole_policy(Asker::Reader(id), *ns, access.clone(), timeout), give_up)
+    queries.ask(link, Open::resumptions(Asker::Reader(id), *ns, access.clone(), timeout), give_up)
 }
 
 fn cancel_queries(queries: &mut Queries, link: &mut Link, reader: &mut Reader) {

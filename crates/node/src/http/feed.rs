@@ -7,10 +7,9 @@ use crate::budget::Account;
 use bytes::Bytes;
 use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
 use keelway_log::Eras;
-use keelway_protocol::{Command, Cursor, Doubt, Event, Lineage, Read, ReadError, Start};
+use keelway_protocol::{Answer, Command, Cursor, Doubt, Event, Lineage, Question, Read, ReadError, Start};
 use std::io::Write;
 use std::sync::Arc;
-use tokio::time::{Instant, timeout_at};
 
 /// Entries of up to this size in all are turned into JSON in place.
 const SMALL_BYTES: usize = 32 << 10;
@@ -195,16 +194,15 @@ async fn look_up_era(
     present: Era,
 ) -> Result<Era, ReadError> {
     let timeout = read.timeout.expect("every read over HTTP has one");
-    let (deadline, busy) = (Instant::now() + timeout, |_| ReadError::Timeout(Doubt::Busy));
-    let mut first = timeout_at(deadline, api.replays.line_up(read.ns)).await.map_err(busy)?;
-    if !first.shown.as_ref().is_some_and(|shown| shown.era == present && shown.size >= seq) {
-        let _place = timeout_at(deadline, first.place()).await.map_err(busy)?;
-        let (policy, _charge) = Local::policy(api, account, read.ns, read.access, timeout).await?;
+    let mut first = api.replays.line_up(read.ns, timeout).await?;
+    if !first.found.eras.as_ref().is_some_and(|shown| shown.era == present && shown.size >= seq) {
+        let answer = Local::ask(api, account, read.ns, read.access, Question::Resumptions, timeout).await?;
+        let Answer::Policy(policy) = answer else { unreachable!("the policy was asked for") };
         let (era, size) = (policy.head.certificate.statement.era(), policy.head.item.size);
-        *first.shown = Some(Shown { eras: Eras::of(&policy.entries), era, size });
+        first.found.eras = Some(Shown { eras: Eras::of(&policy.entries), era, size });
     }
     // Another recovery may have come between the two answers.
-    let shown = first.shown.as_ref().filter(|shown| shown.era == present);
+    let shown = first.found.eras.as_ref().filter(|shown| shown.era == present);
     Ok(Lineage::of(&shown.ok_or(ReadError::Timeout(Doubt::Unavailable))?.eras, seq).written_in())
 }
 

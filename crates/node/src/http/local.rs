@@ -5,10 +5,10 @@
 //! no page before the node's budget has room for all that can be made of it.
 
 use super::Api;
-use crate::budget::{Account, Common, Hold};
+use crate::budget::{Account, Hold};
 use crate::driver::Driver;
 use crate::sessions::OpenSession;
-use keelway_format::{Decline, NotYet, NsId, PolicyPage, Refusal, wire::Reply};
+use keelway_format::{Decline, NotYet, NsId, Refusal, wire::Reply};
 use keelway_protocol::{
     Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
     ReadError, Tuning, Written,
@@ -41,8 +41,6 @@ pub struct Local {
     room: Option<Hold>,
     /// The size of those that have come ahead of their turn.
     early_bytes: usize,
-    /// The charge for the policy entries that the client has gathered since its last event.
-    history: Option<Common>,
 }
 
 impl Local {
@@ -72,7 +70,6 @@ impl Local {
             account,
             room: None,
             early_bytes: 0,
-            history: None,
         };
         local.command(command);
         local
@@ -87,20 +84,6 @@ impl Local {
         timeout: Duration,
     ) -> Result<Answer, ReadError> {
         Self::start(api, account.clone(), Command::Ask { ns, access, question, timeout }).answer().await
-    }
-
-    /// All of a policy's entries, with a charge that covers their replay too.
-    pub async fn policy(
-        api: &Api,
-        account: &Arc<Account>,
-        ns: NsId,
-        access: Access,
-        timeout: Duration,
-    ) -> Result<(PolicyPage, Option<Common>), ReadError> {
-        let ask = Command::Ask { ns, access, question: Question::Policy, timeout };
-        let mut local = Self::start(api, account.clone(), ask);
-        let Answer::Policy(page) = local.answer().await? else { unreachable!("the policy was asked for") };
-        Ok((page, local.history.take()))
     }
 
     async fn answer(&mut self) -> Result<Answer, ReadError> {
@@ -143,10 +126,7 @@ impl Local {
                 self.outputs = outputs.into();
             }
             match self.outputs.pop_front()? {
-                Output::Event(event) => {
-                    self.history.take_if(|_| matches!(event, Event::Started(..) | Event::Entries(..)));
-                    return Some(event);
-                }
+                Output::Event(event) => return Some(event),
                 Output::Connect(conn, _) => {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
                     self.session = Some((conn, open(self.driver.clone(), self.account.clone())));
@@ -195,14 +175,6 @@ impl Local {
                 if self.outage_limit.is_some_and(|limit| now.elapsed - since >= limit) {
                     let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Unavailable)));
                     self.outputs.push_back(Output::Event(ended));
-                }
-            }
-            Input::Reply(_, Reply::Policy { page, .. }) => {
-                let encoded = borsh::object_length(page).expect("a page has a length");
-                let history = self.history.get_or_insert_with(|| self.account.budget().common(0));
-                if !history.try_grow(2 * (encoded + size_of_val(&page.entries[..]))) {
-                    let ended = Event::Ended(ONLY_COMMAND, Err(ReadError::Timeout(Doubt::Busy)));
-                    return self.outputs.push_back(Output::Event(ended));
                 }
             }
             Input::Reply(_, Reply::Declined { why: Decline::Invalid(Refusal::BadSignature), .. }) => {

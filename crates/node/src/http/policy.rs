@@ -4,17 +4,25 @@ use super::extract::{Namespace, Params, access};
 use super::feed::{Feed, Form};
 use super::local::{Local, compute};
 use super::lookups::Asking;
+use super::replays::Fold;
 use super::{Api, Problem};
 use crate::budget::Account;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
-use keelway_format::PolicyPage;
-use keelway_log::{ClosingBounds, ClosingState, PolicyTrail};
-use keelway_protocol::{Answer, Command, Doubt, Event, Question, Read, ReadError, Start};
+use keelway_format::Entry;
+use keelway_log::{ClosingBounds, ClosingState};
+use keelway_protocol::{Answer, Command, Event, Question, Read, ReadError, Start};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
-const ENTRIES_PER_PART: usize = 256;
 const LISTED_KEYS: usize = 100;
+
+impl Fold for ClosingBounds {
+    const POLICIES: usize = 0;
+
+    fn take(&mut self, entry: &Entry) {
+        self.see(entry);
+    }
+}
 
 pub async fn get(
     State(api): State<Arc<Api>>,
@@ -25,7 +33,9 @@ pub async fn get(
 ) -> Result<Json<Value>, Problem> {
     let access = access(token.as_deref(), &headers)?;
     // A caller who may not read, or whose committee is down, takes nobody's turn.
-    Local::ask(&api, &account, ns, access.clone(), Question::Head, timeout.0).await?;
+    let ask_for_head = || Local::ask(&api, &account, ns, access.clone(), Question::Head, timeout.0);
+    let Answer::Head(own) = ask_for_head().await? else { unreachable!("a head was asked for") };
+    let (own_era, own) = (own.certificate.statement.era(), own.item);
     // A retention raises the floor with no policy entry.
     let read =
         Read { access: access.clone(), from: Start::Earliest, timeout: Some(timeout.0), ..Read::new(ns) };
@@ -33,49 +43,46 @@ pub async fn get(
         Err(ReadError::Deleted { .. }) => None,
         opened => Some(opened?.before.0 + 1),
     };
-    let turn = async {
-        let first = api.replays.line_up(ns).await;
-        (first.place().await, first)
-    };
-    let turn = tokio::time::timeout(timeout.0, turn).await.map_err(|_| Doubt::Busy)?;
-    let (page, charge) = Local::policy(&api, &account, ns, access.clone(), timeout.0).await?;
-    let closing =
-        closing(&api, account, &page, Read { access, timeout: Some(timeout.0), ..Read::new(ns) }).await?;
-    let replay = move || {
-        let (_held, trail) = ((turn, charge), replay(&api, page)?);
-        let (policy, head) = trail.policy().zip(trail.head()).ok_or(ReadError::NotFound)?;
-        let mut answer = json!(policy.summary(&head, closing));
-        answer["first_seq"] = floor.unwrap_or(policy.floor()).into();
-        answer["key_count"] = policy.holders().count().into();
-        answer["keys"] = policy.holders().take(LISTED_KEYS).map(|key| json!(policy.holder(key))).collect();
-        Ok(Json(answer))
-    };
-    compute(false, replay).await
-}
-
-/// Checks and folds a whole policy. It goes in parts, since a check makes several copies of what it is given.
-pub fn replay(api: &Api, mut part: PolicyPage) -> Result<PolicyTrail, ReadError> {
-    let directory = api.trust.directory().expect("a node knows its network");
-    let mut trail = PolicyTrail::new(directory.network(), part.head.item.ns);
-    let mut rest = std::mem::take(&mut part.entries).into_iter();
-    loop {
-        part.entries = rest.by_ref().take(ENTRIES_PER_PART).collect();
-        part.more = rest.len() > 0;
-        if trail.add(&part, &directory).map_err(ReadError::BadPolicy)? {
-            return Ok(trail);
+    let mut first = api.replays.line_up(ns, timeout.0).await?;
+    let mut answer = match first.found.summary.clone() {
+        Some((era, head, answer)) if (era, head.size, head.time) >= (own_era, own.size, own.time) => {
+            drop(first);
+            // A later policy may have ended this caller's right.
+            if (era, head.policy_hash) != (own_era, own.policy_hash) {
+                ask_for_head().await?;
+            }
+            answer
         }
-    }
+        _ => {
+            let (replay, head, era) = first.replay(&api, &account, &access, ClosingBounds::default()).await?;
+            let read = Read { access, timeout: Some(timeout.0), ..Read::new(ns) };
+            let closing = closing(&api, account, replay.fold.at(&head, era), read).await?;
+            let describe = move || {
+                let replay = replay;
+                let policy = replay.stream.policy()?;
+                let mut answer = json!(policy.summary(&head, closing));
+                answer["first_seq"] = policy.floor().into();
+                answer["key_count"] = policy.holders().count().into();
+                answer["keys"] =
+                    policy.holders().take(LISTED_KEYS).map(|key| json!(policy.holder(key))).collect();
+                Some(answer)
+            };
+            let answer = compute(false, describe).await.ok_or(ReadError::NotFound)?;
+            first.found.summary = Some((era, head, answer.clone()));
+            answer
+        }
+    };
+    floor.inspect(|floor| answer["first_seq"] = (*floor).into());
+    Ok(Json(answer))
 }
 
 /// Reads the last data entry, if the close depends on it.
 async fn closing(
     api: &Api,
     account: Arc<Account>,
-    policy: &PolicyPage,
+    mut bounds: ClosingBounds,
     read: Read,
 ) -> Result<ClosingState, ReadError> {
-    let mut bounds =
-        ClosingBounds::new(&policy.entries, &policy.head.item, policy.head.certificate.statement.era());
     let Some(seq) = bounds.unread() else { return Ok(bounds.state()) };
     let mut local = Local::start(api, account.clone(), Command::Read(read.clone().from(seq).to(seq)));
     loop {

@@ -4,15 +4,15 @@
 //! and their running hash against a certified head.
 
 use super::extract::{Params, Span};
-use super::local::{Local, compute};
+use super::replays::Fold;
 use super::{Api, Problem};
 use crate::budget::Account;
 use crate::driver::Driver;
 use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
 use axum::{Extension, Json, extract::State};
-use keelway_format::{NsId, PublicKey, Seq};
-use keelway_log::MayWrite;
+use keelway_format::{Entry, NsId, PublicKey, Seq};
+use keelway_log::{Around, MayWrite};
 use keelway_protocol::{Access, Trust};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -29,6 +29,14 @@ struct Asking {
     timeout: Span,
 }
 
+impl Fold for Around {
+    const POLICIES: usize = 1;
+
+    fn take(&mut self, entry: &Entry) {
+        self.see(entry);
+    }
+}
+
 pub fn may_write<S>(driver: Arc<Driver>, trust: Trust, node: PublicKey) -> MethodRouter<S> {
     get(answer).with_state(Arc::new(Api { is_admin: true, ..Api::new(driver, trust, node) }))
 }
@@ -38,14 +46,11 @@ async fn answer(
     Extension(account): Extension<Arc<Account>>,
     Params(Asking { ns, key, at, timeout }): Params<Asking>,
 ) -> Result<Json<Value>, Problem> {
-    let (page, charge) = Local::policy(&api, &account, ns, Access::Public, timeout.0).await?;
-    let next = page.head.item.size + 1;
+    let first = api.replays.line_up(ns, timeout.0).await?;
+    let (replay, head, era) = first.replay(&api, &account, &Access::Public, Around::new(at)).await?;
+    let next = head.size + 1;
     let at = at.unwrap_or(next);
-    let replay = move || {
-        let _charge = charge;
-        super::policy::replay(&api, page).map(|trail| trail.may_write_at(&key, at))
-    };
-    let Some(answer) = compute(false, replay).await? else {
+    let Some(answer) = replay.fold.may_write(&key, head, era) else {
         let why = format!("the policy so far governs entries 2 to {next}");
         return Err(Problem::new(StatusCode::BAD_REQUEST, "bad_request", why, "pick `at` among them"));
     };
