@@ -13,7 +13,7 @@ In `restless-crowd.toml`, 1,000 late readers of 10,000 entries ask the members f
 | Ranges share a fresh head, as a crowd's follows do | Not built. Clients of 0.4.0 would gain too, but it still takes batches, and each kept page must be tied to each new head |
 | Answer any `Read` from memory if the connection also follows | Wrong. A new read on that connection would get an old head |
 | A query of its own, `Fill`, which the follow's grant stands for | Built, and wrong: [it outlasted revocations and trims](bugs/fills-outlast-rights.md) |
-| **`Fill`, which the leader judges, with its entries from the gateway's memory** | Built |
+| **`Fill`, which a member judges after hearing from a majority, with its entries from the gateway's memory** | Built |
 
 Fills wait in lines, and each line has one query out. Those that want the same missing entries share one fetch. Those whose entries are in memory share a read of one entry, if they have the same token or none.
 So a public crowd costs one query for each gateway and round trip. A private reader costs one for each fill, and a single entry on the link.
@@ -34,7 +34,7 @@ Two first attempts failed in the simulator:
 
 ## Measured
 
-These figures are from before the leader judged each fill. 200 late readers behind four gateways each read 5,000 private entries of 64 bytes, and then follow. Three pairs of runs took turns on a host at a load of 70. The new build had the `dev` profile and the old one `quick`, so only the bytes are exact.
+These figures are from before a member judged each fill. 200 late readers behind four gateways each read 5,000 private entries of 64 bytes, and then follow. Three pairs of runs took turns on a host at a load of 70. The new build had the `dev` profile and the old one `quick`, so only the bytes are exact.
 
 | | Before | After |
 |---|---|---|

@@ -23,7 +23,7 @@ mod watchers;
 
 pub use watchers::Watchers;
 
-use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey};
+use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey, Seq};
 use keelway_marks::rule;
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use pulses::Pulses;
@@ -38,6 +38,15 @@ pub struct Feed {
     namespaces: BTreeMap<NsId, Subscribers>,
     pulses: Pulses,
     deserted: Vec<NsId>,
+}
+
+/// What a namespace's subscribers may have of its earlier entries.
+#[derive(Default)]
+pub struct Past {
+    /// The policy's floor and greatest age after the last checked section. None while it awaits its owners.
+    pub kept: Option<(Seq, Option<u64>)>,
+    /// An empty page at the last certified head.
+    pub end: Option<Arc<Page>>,
 }
 
 /// What one section of a batch means for its namespace's subscribers.
@@ -91,6 +100,15 @@ impl Feed {
         let subscribers = self.namespaces.entry(ns).or_insert_with(|| Subscribers::new(tree.clone()));
         assert_eq!(subscribers.tree.size(), tree.size(), "a feed is shown every section");
         subscribers.add(gateway, is_own, reader);
+    }
+
+    /// None unless the gateway follows for this reader.
+    pub fn past_for(&self, gateway: PublicKey, ns: NsId, reader: Reader) -> Option<&Past> {
+        self.namespaces.get(&ns).filter(|known| known.serves(gateway, reader)).map(|known| &known.past)
+    }
+
+    pub fn past(&mut self, ns: NsId) -> Option<&mut Past> {
+        self.namespaces.get_mut(&ns).map(|known| &mut known.past)
     }
 
     /// Pages do not reach `leaf`, which blames `relay`.

@@ -1,5 +1,6 @@
 //! One namespace's subscribers.
 
+use crate::Past;
 use crate::tree::Tree;
 use keelway_format::{Frontier, PublicKey};
 use keelway_marks::rule;
@@ -9,13 +10,14 @@ use std::collections::BTreeSet;
 pub(crate) struct Subscribers {
     /// The Merkle tree after the last section that the feed has seen.
     pub tree: Frontier,
+    pub past: Past,
     pub gateways: Tree,
     readers: BTreeSet<(PublicKey, Reader)>,
 }
 
 impl Subscribers {
     pub fn new(tree: Frontier) -> Self {
-        Self { tree, gateways: Tree::default(), readers: BTreeSet::new() }
+        Self { tree, past: Past::default(), gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
     pub fn add(&mut self, gateway: PublicKey, is_own: bool, reader: Reader) {
@@ -23,6 +25,10 @@ impl Subscribers {
             self.gateways.add(gateway, is_own);
         }
         self.readers.insert((gateway, reader));
+    }
+
+    pub fn serves(&self, gateway: PublicKey, reader: Reader) -> bool {
+        [reader, None].iter().any(|reader| self.readers.contains(&(gateway, *reader)))
     }
 
     pub fn remove(&mut self, gateway: PublicKey) {

@@ -1,6 +1,6 @@
 //! Brings a late, slow or returning follower the entries that it lacks, with one copy of them for the whole gateway.
 //!
-//! The leader judges every fill as it does a read: by a query with the same token, which left after the fill came and
+//! A member judges every fill, by a query with the same token, which left after the fill came and
 //! starts no later. Only the entries are shared. Fills wait in lines, and each line has one query out at a time. That
 //! asks for a single entry if the [recent pages](crate::recent) hold the rest.
 
@@ -29,7 +29,7 @@ type Right = Option<(PublicKey, Time)>;
 enum Need {
     /// The entries from this one on, which are not here.
     Entries(Seq),
-    /// Only the leader's word.
+    /// Only the member's word.
     Judgement(Right),
 }
 
@@ -60,7 +60,7 @@ struct Sent {
 }
 
 impl Sent {
-    /// Whether the leader's word on this query's token holds for `open` too.
+    /// Whether the member's word on this query's token holds for `open` too.
     fn speaks_for(&self, open: &Open) -> bool {
         (open.order < self.tag || !rule("gateway.fills_are_judged_afresh"))
             && (right(open) == self.right || !rule("gateway.fills_are_judged_by_their_tokens"))
@@ -97,6 +97,15 @@ fn range(open: &Open) -> Option<(Seq, Seq)> {
     }
 }
 
+/// Turns a fill into a read, which the leader judges.
+fn make_read(open: &mut Open) {
+    if let What::Query(asked) = &mut open.ask.what
+        && let Query::Fill { .. } = asked.query
+    {
+        *asked = Arc::new(Question { query: asked.query.plain(), ..**asked });
+    }
+}
+
 fn right(open: &Open) -> Right {
     open.token().map(|token| (token.key, token.expires))
 }
@@ -106,11 +115,12 @@ impl Gateway {
     pub(crate) fn takes_fill(&mut self, call: Call) -> bool {
         let (recent, fills) = (&self.follows.recent, &mut self.follows.fills);
         let Some(open) = self.sessions.get_mut(call) else { return false };
-        let Some((first, _)) = range(open) else { return false };
         let ns = open.ask.ns();
-        if !(recent.is_followed(ns) && rule("gateway.fills_share_entries")) {
+        let is_shared = |_: &_| recent.is_followed(ns) && rule("gateway.fills_share_entries");
+        let Some((first, _)) = range(open).filter(is_shared) else {
+            make_read(open);
             return false;
-        }
+        };
         open.sent_to = self.routes.of(open.committee).assign(Kind::Query, &mut self.out);
         let Some(member) = open.sent_to else { return true };
         open.way = Way::Fills;
@@ -153,7 +163,7 @@ impl Gateway {
             let open = self.sessions.get_mut(call).expect("a fill leaves its line when it is closed");
             let (first, last) = range(open).expect("it is a fill");
             let limit = if let Need::Entries(_) = id.need { (last - first + 1) as u32 } else { 1 };
-            let (token, query) = (open.token().copied(), Query::Read { from: first, limit });
+            let (token, query) = (open.token().copied(), Query::Fill { from: first, limit });
             let what = What::Query(Arc::new(Question { ns: id.ns, token, query }));
             let ask = Ask { asker: Asker::direct(self.out.me, FILLER), tag, what, ..open.ask.clone() };
             let route = self.routes.of(open.committee);
@@ -208,9 +218,11 @@ impl Gateway {
                     }
                 }
                 (Some(_), _) if goes_on => {
-                    self.send_fill_again(call, |same| same, cx);
+                    self.send_fill_again(call, |_| (), cx);
                     continue;
                 }
+                // The member leaves it to the leader.
+                (_, Reply::Declined { why: Decline::Unavailable, .. }) => None,
                 (_, &Reply::Declined { why, .. })
                     if (is_judged && first == sent.first) || matches!(why, Decline::Busy { .. }) =>
                 {
@@ -219,17 +231,15 @@ impl Gateway {
                 _ => None,
             };
             if !answer.is_some_and(|answer| self.on_answer(from, session, answer, cx)) {
-                self.send_fill_again(call, Query::plain, cx);
+                self.send_fill_again(call, make_read, cx);
             }
         }
     }
 
-    fn send_fill_again(&mut self, call: Call, change: fn(Query) -> Query, cx: Context<'_>) {
+    fn send_fill_again(&mut self, call: Call, change: fn(&mut Open), cx: Context<'_>) {
         let open = self.sessions.get_mut(call).expect("a fill leaves its line when it is closed");
         let was = open.clone();
-        if let What::Query(asked) = &mut open.ask.what {
-            *asked = Arc::new(Question { query: change(asked.query), ..**asked });
-        }
+        change(open);
         (open.way, open.sent_to, open.sent_at) = (Way::Direct, None, None);
         self.recall(&was);
         self.send(call, cx);

@@ -9,7 +9,7 @@
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
-//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once the leader allows it.
+//! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
 mod abandoned;

@@ -47,6 +47,8 @@ pub(crate) enum Reason {
     Read,
     /// See [`arrears`]. They hold no old entry.
     Arrears,
+    /// No leader has judged it, so an entry that seems to have aged out may not have.
+    Fill,
 }
 
 /// What a gateway may read for a revoked reader whose follow it carried: the part of a range that is before the revocation.
@@ -295,7 +297,12 @@ impl Reading {
             Self::Page { to, range } => {
                 let (reason, aged, page) = (range.reason, range.aged, range.read(disk)?);
                 if page.runs.first().is_some_and(|run| run.time < aged) {
-                    return Ok(Served::Overdue(to, page.head.item.ns));
+                    return Ok(match reason {
+                        Reason::Fill => {
+                            Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::Unavailable })
+                        }
+                        Reason::Read | Reason::Arrears => Served::Overdue(to, page.head.item.ns),
+                    });
                 }
                 let is_old =
                     page.runs.first().is_some_and(|run| run.time.plus_ms(ARREARS_MS) < page.head.item.time);

@@ -92,3 +92,13 @@ pub(crate) struct TicketCursor {
     pub process: [u8; 16],
     pub version: u64,
 }
+
+/// How far a member's log and clock have come.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extent {
+    pub nonce: u64,
+    pub term: Term,
+    pub index: keelway_raft::Index,
+    pub standing: keelway_raft::Standing,
+    pub time: Time,
+}

@@ -294,6 +294,9 @@ pub(crate) enum MemberMessage {
     Restate(Vec<NsId>),
     /// From the leader, in order: the certificates of the latest heads that it has stated since it last sent any.
     Heads(Vec<Arc<Certificate>>),
+    /// From a member that has fills to judge. Answered by `ThisFar`, with the same nonce.
+    HowFar(u64),
+    ThisFar(super::notes::Extent),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

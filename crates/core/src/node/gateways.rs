@@ -8,7 +8,7 @@ use crate::frontend::Forward;
 use crate::host::Notice;
 use crate::intake::Unchecked;
 use crate::message::{Envelope, MemberMessage, Message};
-use keelway_format::wire::Request;
+use keelway_format::wire::{Query, Request};
 use keelway_format::{NsId, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, Forwarded, NAMESPACES_PER_SEEK, ToMember};
@@ -109,7 +109,7 @@ impl Node {
         }
     }
 
-    fn on_ask(&mut self, gateway: PublicKey, committee: Prefix, requests: Vec<Forwarded>) {
+    fn on_ask(&mut self, gateway: PublicKey, committee: Prefix, mut requests: Vec<Forwarded>) {
         self.ask_for_birth(gateway, committee);
         let host = &mut self.host;
         let replica = self.committees.touch(&committee);
@@ -123,7 +123,11 @@ impl Node {
         if replica.raft.is_leader() {
             self.take_forwarded(committee, (None, gateway), requests);
         } else {
+            let is_fill =
+                |one: &mut Forwarded| matches!(one.request, Request::Query { query: Query::Fill { .. }, .. });
+            let fills = Vec::from_iter(requests.extract_if(.., is_fill));
             requests.into_iter().for_each(|request| replica.frontend.forward(gateway, request, host));
+            self.take_forwarded(committee, (None, gateway), fills);
         }
     }
 

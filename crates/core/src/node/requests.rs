@@ -97,7 +97,11 @@ impl Node {
     /// Gives a request to the leader here, or sends its gateway on.
     pub(super) fn lead(&mut self, committee: Prefix, ask: Ask) {
         let host = &mut self.host;
-        match self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut()) {
+        let mut replica = self.committees.touch(&committee);
+        if replica.as_mut().is_some_and(|replica| replica.takes_fill(&ask, host)) {
+            return;
+        }
+        match replica.and_then(|replica| replica.lead.as_mut()) {
             Some(_) if !committee.covers(ask.ns()) => {
                 host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
             }

@@ -1,4 +1,4 @@
-//! A follower's gaps are filled from its gateway's recent pages, and only with what the leader allows after they were asked for.
+//! A follower's gaps are filled from its gateway's recent pages, and only with what a member allows after they were asked for.
 
 use crate::audience::*;
 use crate::bare::{LEAKED, bare_reader, followed_at_d};
@@ -75,12 +75,46 @@ fn any_range_of_old_and_live_entries_is_filled_from_one_copy() {
         });
         let entries = Vec::from_iter(entries);
         expect(entries.len() as u64 <= size * (size + 1) / 2, "a fill takes at most one answer")?;
-        expect(
-            entries.iter().max() == Some(&1),
-            "the member sends only the entry that shows the leader's leave",
-        )?;
+        expect(entries.iter().max() == Some(&1), "the member sends only the entry that shows its leave")?;
         stage.end()
     });
+}
+
+#[test]
+fn a_fill_takes_no_batch() {
+    holds_at_each_member(|member| {
+        let (mut stage, _) = followed_at_d(member)?;
+        let reader = bare_reader(&mut stage, 60_000)?;
+        for pause_ms in [0, 20, 21_000] {
+            let seq = stage.bid(A, "a bid")?;
+            stage.run_for(ms(5 + pause_ms))?;
+            let batches = |stage: &Stage| crate::overload::counters(stage, A).batches;
+            let (before, token) = (batches(&stage), token(&stage, &reader, 60_000));
+            expect(fill(&mut stage, token, seq, 1)?.is_some(), "the reader gets it")?;
+            expect(batches(&stage) == before, "the leader makes no batch")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_has_not_heard_of_a_revocation_or_a_trim_fills_nothing() {
+    for revokes in [true, false] {
+        needs("core.fills_wait_for_a_majority", LEAKED, || {
+            let (mut stage, _) = followed_at_d(B)?;
+            let reader = bare_reader(&mut stage, 60_000)?;
+            let (seq, token) = (stage.bid(A, "a secret")?, token(&stage, &reader, 60_000));
+            stage.run_for(ms(100))?;
+            stage.cut(&[B], &[A]);
+            if revokes {
+                revoke(&mut stage, &reader)?
+            } else {
+                stage.change(Change::Trim { floor: seq + 1 })?
+            };
+            expect(fill(&mut stage, token, seq, 1)?.is_none(), LEAKED)?;
+            stage.end()
+        });
+    }
 }
 
 #[test]
@@ -168,13 +202,14 @@ fn a_fill_is_not_allowed_by_anothers_token() {
         let (mut stage, _) = followed_at_d(B)?;
         let (reader, stranger) = (bare_reader(&mut stage, 60_000)?, stage.new_key());
         stage.run_for(ms(21_000))?;
-        stage.tell("both fills wait for a member, and then join one line");
-        stage.cut(&[D], &[B]);
+        stage.tell("both fills are checked together, and join one line");
+        stage.freeze(D);
         for (tag, key) in [(2, &reader), (3, &stranger)] {
             let (ns, token) = (stage.app.ns, token(&stage, key, 60_000));
             stage.request(D, Request::Query { tag, ns, token, query: Query::Fill { from: 1, limit: 1 } });
             stage.run_for(ms(5))?;
         }
+        stage.thaw(D);
         stage.run_for(ms(3_000))?;
         expect(stage.entries_on_bare_connection() == 1, LEAKED)?;
         stage.end()

@@ -41,7 +41,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
     (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue", "Borrow", "Loan"], &[]),
-    (Member, &["ReadClock", "Reading"], &[]),
+    (Member, &["ReadClock", "Reading", "HowFar", "ThisFar"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),

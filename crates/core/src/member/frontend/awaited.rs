@@ -88,6 +88,10 @@ impl Awaited {
                     feed.subscribe(*gateway, *gateway == host.out.me, ns, reader, tree);
                 }
             }
+            if let Some(past) = feed.past(ns) {
+                let open = policy.filter(|policy| !policy.awaits_owners(era));
+                past.kept = open.map(|policy| (policy.floor(), policy.retention().max_age_ms));
+            }
             if follows.is_some() || publication.is_some() {
                 let (head, tree) = (tip.log.head(section.time), tree.clone());
                 let terms = Terms { era: self.statement.era(), is_public, latest: head.time };
@@ -188,6 +192,9 @@ impl Awaited {
                 right: Vec::new(),
                 head: head.clone(),
             });
+            if let Some(past) = feed.past(head.item.ns) {
+                past.end = Some(end.clone());
+            }
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
                 let section = (self.batch.entries(sections[*at as usize]), &end, *terms);

@@ -9,6 +9,7 @@
 //! and the gateways are told to ask again.
 
 mod awaited;
+mod fills;
 mod forwarder;
 mod lag;
 mod locate;
@@ -73,6 +74,7 @@ pub(crate) struct Frontend {
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
     awaited: VecDeque<Awaited>,
     pub feed: Feed,
+    fills: fills::Fills,
     /// They outlast a reset, since a committed size holds in every term.
     pub watchers: Watchers,
     /// Subscriptions to namespaces that have been carved out.
@@ -125,6 +127,7 @@ impl Frontend {
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
             feed: Feed::default(),
+            fills: Default::default(),
             watchers: Watchers::default(),
             parked: Parked::default(),
             locator: Locator::default(),
@@ -170,7 +173,7 @@ impl Frontend {
         self.forwarder.reset();
         self.doubted = self.doubted.map(|(doubted, _)| (doubted, false));
         self.feed.take(self.committee.ids());
-        (self.manifests, self.awaited, self.parked, self.locator) = Default::default();
+        (self.manifests, self.awaited, self.parked, self.locator, self.fills) = Default::default();
     }
 
     fn outlook(&self) -> Option<Outlook> {

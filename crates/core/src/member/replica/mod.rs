@@ -249,6 +249,8 @@ impl Replica {
             MemberMessage::Echo(sent_us) => {
                 host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))
             }
+            MemberMessage::HowFar(nonce) => self.tell_extent(from, nonce, host),
+            MemberMessage::ThisFar(extent) => self.hear_extent(from, extent, now),
             MemberMessage::Echoed(sent_us) => self.on_echoed(from, sent_us, host),
             MemberMessage::Distance(to, took_us) if self.raft.config().is_voter(to) => {
                 if let Some(lead) = &mut self.lead {

@@ -138,6 +138,9 @@ impl Replica {
         if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
             self.wake_by(at);
         }
+        if let Some(at) = self.drive_fills(checked, host) {
+            self.wake_by(at);
+        }
         let awaited = self.frontend.awaited().next().map(|awaited| awaited.statement.index - 1);
         self.certifier.settle(awaited.unwrap_or(progress.checked));
     }
