@@ -104,7 +104,7 @@ impl Entries {
     }
 }
 
-pub(super) fn runs(entries: &[Entry]) -> Vec<Run> {
+pub(crate) fn runs(entries: &[Entry]) -> Vec<Run> {
     let run = |entries: &[Entry]| {
         let mut writes = Vec::new();
         entries.iter().for_each(|entry| keelway_format::encode_into::<Write>(&entry.write, &mut writes));

@@ -104,8 +104,8 @@ pub(crate) struct Claim {
     /// Whether a retention has set that floor, and not an entry.
     pub is_retained: bool,
     pub head: Option<Certified<Head>>,
-    /// False if the node was copying trimmed entries, and had not reached the trim that allows that. No data then
-    /// follows. It is also false if the node could not read the policy or the remains.
+    /// False if the node was copying trimmed entries, and had not reached the trim that allows that.
+    /// It is also false if the node could not read the policy or the remains.
     pub is_usable: bool,
     #[borsh(skip)]
     pub drops: Drops,

@@ -43,7 +43,12 @@ pub(crate) struct Copy {
 
 impl Copy {
     pub fn is_damaged(&self) -> bool {
-        !(self.gaps.is_empty() && (self.claim.is_usable || self.data.is_empty()))
+        !(self.gaps.is_empty() && (self.claim.is_usable || self.data.is_empty()) || self.lacks_its_trim())
+    }
+
+    /// Whether it has data, but had not got as far as the trim that allows its floor.
+    pub fn lacks_its_trim(&self) -> bool {
+        self.gaps.is_empty() && !self.claim.is_usable && self.claim.is_retained && !self.data.is_empty()
     }
 }
 

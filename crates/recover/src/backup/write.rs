@@ -198,7 +198,8 @@ impl Backup {
         let heads = head.into_iter().chain(local.unfiled_head).filter(|head| head.item.size <= size);
         let head = heads.max_by_key(|head| head.item.size);
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable, drops };
-        if self.trimmed > 0 && (is_usable || is_damaged) {
+        let has_data = policy.is_some() || is_damaged;
+        if self.trimmed > 0 && has_data {
             self.file.put(&Record::Overtaken);
         }
         self.file.put(&Record::claiming(claim));
@@ -207,7 +208,7 @@ impl Backup {
             self.file.put(&Record::Gap(Gap { first: 1, last: first - 1 }));
         }
         Ok(match remains {
-            _ if !(is_usable || is_damaged) => Stage::Done,
+            _ if !has_data => Stage::Done,
             Some(remains) => self.put_remains(remains),
             None => Stage::Entries(first),
         })

@@ -3,11 +3,12 @@
 //! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
 //! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
 //!
-//! A copy's gaps are filled from the others, and it ends at the first one that none fills.
+//! A copy's gaps are filled from the others, and it ends at the first one that none fills. A copy that lacks
+//! the trim for its floor can only add to another, as far as it has the entries that come next.
 
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
-use crate::backup::gaps::Shortened;
+use crate::backup::gaps::{Shortened, runs};
 use crate::backup::read::{Copy, Data, Reader};
 use crate::backup::{BackupError, Claim, Entries, Gap, Origin, Spread};
 use crate::error::Error;
@@ -67,11 +68,16 @@ pub(super) struct Backups<R> {
 }
 
 /// A usable copy, as far as it can be read.
+#[derive(Clone)]
 struct Offer<'c> {
+    /// The backup that its last entries come from.
     at: usize,
-    copy: &'c Copy,
+    /// The copy that it begins with, unless that is one of `sequels`.
+    base: Option<(usize, &'c Copy)>,
     /// Its first gaps, each with the copy that fills it.
     patches: Vec<(Gap, &'c (usize, Copy))>,
+    /// The unfinished copies that go on from it, each with its first entry that is taken.
+    sequels: Vec<(Seq, &'c (usize, Copy))>,
     claim: Claim,
 }
 
@@ -147,6 +153,13 @@ impl<R: Read + Seek> Backups<R> {
         for (at, copy) in copies {
             offers.extend(self.offer((*at, copy), copies)?);
         }
+        let mut unfinished = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.lacks_its_trim()));
+        unfinished.sort_by_key(|(_, copy)| copy.claim.size);
+        for sequel in unfinished.into_iter().filter(|_| rule("recover.unfinished_copies_are_joined")) {
+            for base in Vec::from_iter(offers.iter().cloned().map(Some).chain([None])) {
+                offers.extend(self.join(base, sequel, &offers)?);
+            }
+        }
         let merit = |one: &Offer| (one.claim.rank(), Reverse((one.patches.len(), one.claim.floor, one.at)));
         offers.sort_by_key(merit);
         let Some(fullest) = offers.pop() else { return Ok(None) };
@@ -185,22 +198,46 @@ impl<R: Read + Seek> Backups<R> {
         Ok(others.into_iter().rfind(|other| Some(other.claim.floor) == floor).unwrap_or(fullest))
     }
 
+    /// `base` with the entries of `sequel` that follow it, if that is none of the `known` offers.
+    fn join<'c>(
+        &mut self,
+        base: Option<Offer<'c>>,
+        sequel @ (at, Copy { claim: whole, .. }): &'c (usize, Copy),
+        known: &[Offer],
+    ) -> Result<Option<Offer<'c>>, Error> {
+        let mut offer =
+            base.unwrap_or_else(|| Offer::new(*at, None, Claim { size: 0, floor: 1, ..whole.clone() }));
+        let Claim { size, floor, resumed, .. } = offer.claim;
+        if size >= whole.size {
+            return Ok(None);
+        }
+        offer.sequels.push((size + 1, sequel));
+        let lowered = Claim { floor, ..whole.clone() };
+        let mut shortened = Shortened::new(&lowered);
+        offer.read((&self.names, &mut self.readers), |data| {
+            shortened.take(data);
+            Ok(())
+        })?;
+        let is_of_one_history = resumed == whole.resumed && size != 1;
+        let fits = |claim: &Claim| {
+            (is_of_one_history || claim.root == whole.root)
+                && known.iter().all(|one| one.claim.root != claim.root)
+        };
+        Ok(shortened.claim().filter(fits).map(|claim| Offer { at: *at, claim, ..offer }))
+    }
+
     fn offer<'c>(
         &mut self,
         (at, copy): (usize, &'c Copy),
         copies: &'c [(usize, Copy)],
     ) -> Result<Option<Offer<'c>>, Error> {
-        let whole = Offer { at, copy, patches: Vec::new(), claim: copy.claim.clone() };
+        let whole = Offer::new(at, Some(copy), copy.claim.clone());
         if !copy.is_damaged() {
             return Ok(copy.claim.is_usable.then_some(whole));
         }
         let mut patched = |donors: &[&'c (usize, Copy)]| {
             let patch = |gap: &Gap| Some((*gap, *donors.iter().find(|(_, other)| other.fills(*gap))?));
-            let offer = Offer {
-                patches: copy.gaps.iter().map_while(patch).collect(),
-                claim: whole.claim.clone(),
-                ..whole
-            };
+            let offer = Offer { patches: copy.gaps.iter().map_while(patch).collect(), ..whole.clone() };
             let mut shortened = Shortened::new(&copy.claim);
             offer.read((&self.names, &mut self.readers), |data| {
                 shortened.take(data);
@@ -301,15 +338,46 @@ impl<R: Read + Seek> Backups<R> {
     }
 }
 
-impl Offer<'_> {
+impl<'c> Offer<'c> {
+    fn new(at: usize, copy: Option<&'c Copy>, claim: Claim) -> Self {
+        Self { at, base: copy.map(|copy| (at, copy)), patches: Vec::new(), sequels: Vec::new(), claim }
+    }
+
     fn read(
         &self,
         (names, readers): (&[String], &mut [Reader<impl Read + Seek>]),
         mut take: impl FnMut(Data) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (mut rest, own) = (self.copy.clone(), |why| blame(&names[self.at], why));
+        self.base.map_or(Ok(()), |base| self.read_patched(base, (names, readers), &mut take))?;
+        for &(mut next, (at, copy)) in &self.sequels {
+            let take_next = |data| {
+                let (mut entries, old_through) = match data {
+                    Data::Remains(part) => (part.policy, Some(Seq::MAX)),
+                    Data::Entries(more) => (more.open().unwrap_or_default(), more.old_through),
+                };
+                let first = next;
+                entries.retain(|entry| {
+                    let is_next = entry.seq == next;
+                    next += Seq::from(is_next);
+                    is_next
+                });
+                let entries = Entries { first, runs: runs(&entries), old_through };
+                entries.within(Gap { first, last: next - 1 }).map(Data::Entries).map_or(Ok(()), &mut take)
+            };
+            readers[*at].read(copy, |why| blame(&names[*at], why), take_next)?;
+        }
+        Ok(())
+    }
+
+    fn read_patched(
+        &self,
+        (base, copy): (usize, &Copy),
+        (names, readers): (&[String], &mut [Reader<impl Read + Seek>]),
+        mut take: impl FnMut(Data) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut rest, own) = (copy.clone(), |why| blame(&names[base], why));
         for (gap, (at, other)) in &self.patches {
-            readers[self.at].read_on(&mut rest, own, &mut take)?;
+            readers[base].read_on(&mut rest, own, &mut take)?;
             let mut unread = other.clone();
             for _ in 0..=other.gaps.len() {
                 readers[*at].read_on(
@@ -325,7 +393,7 @@ impl Offer<'_> {
                 )?;
             }
         }
-        readers[self.at].read(&rest, own, take)
+        readers[base].read(&rest, own, take)
     }
 }
 

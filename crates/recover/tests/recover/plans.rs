@@ -77,6 +77,28 @@ fn an_unfinished_copy_is_passed_over_for_a_shorter_one() {
 }
 
 #[test]
+fn an_unfinished_copy_adds_all_that_follows_another_copy_or_begins_the_log() {
+    let plan = |whole: &History, floor, earlier: &[&History]| {
+        let mut survivor = Holder::of(&[whole]);
+        survivor.trim(whole.ns(), floor);
+        let (backups, mut nodes) = ([survivor.backup(), Holder::of(earlier).backup()], Nodes::emptied());
+        nodes.holders[0] = Some(survivor);
+        let planned = nodes.plan(options(), &backups).unwrap();
+        (entries(&planned), planned.findings.taken.passed_over.len())
+    };
+    let revoke = Change::Revoke { keys: vec![key(2).public()], grants: Grants::Fall };
+    let longer = lot().changed(revoke.clone()).written(9, b"more");
+    assert_eq!(plan(&longer, 4, &[&lot()]), (14, 0));
+    assert_eq!(plan(&longer, 6, &[&lot()]), (14, 0));
+    assert_eq!(plan(&longer, 8, &[&lot()]), (5, 1));
+    assert_eq!(plan(&History::created("lot").changed(revoke).written(5, b"bid"), 5, &[]), (2, 1));
+    let resumed = lot().changed(Change::Resume { era: 1, open: true }).written(9, b"new era");
+    assert_eq!(plan(&resumed, 6, &[&lot()]).0, 14);
+    assert_eq!(plan(&resumed, 6, &[&lot().written(2, b"lost")]), (6, 1));
+    assert_eq!(without_rule("recover.unfinished_copies_are_joined", || plan(&longer, 4, &[&lot()])), (4, 1));
+}
+
+#[test]
 fn a_node_that_holds_more_than_its_backup_must_be_backed_up_again() {
     let (mut nodes, survivor) = (Nodes::emptied(), Holder::of(&[&lot().written(1, b"later")]));
     let (old, fresh) = (Holder::of(&[&lot()]).backup(), survivor.backup());
