@@ -39,6 +39,8 @@ struct Run<'a, N, R> {
     /// Who holds something in each range that this run has asked about, and how much of that the seed keeps.
     held: BTreeMap<Prefix, BTreeMap<PublicKey, Coverage>>,
     unfinished: BTreeSet<PublicKey>,
+    /// The new committees that have changed their members since an earlier run began them.
+    moved: BTreeSet<Prefix>,
 }
 
 /// Returns once each new committee has a majority of its members, and the roster holds the decree.
@@ -55,8 +57,8 @@ pub fn apply(net: &mut impl Network, plan: &Plan, seed: impl Read + Seek) -> Res
         refusals: None,
     };
     let nodes = plan.nodes().iter().collect();
-    let (held, unfinished) = Default::default();
-    let mut run = Run { caller, plan, decree, directory, seeds, nodes, held, unfinished };
+    let (held, unfinished, moved) = Default::default();
+    let mut run = Run { caller, plan, decree, directory, seeds, nodes, held, unfinished, moved };
 
     let roster = Prefix::whole(plan.network());
     let (first, rest): (Vec<_>, Vec<_>) = decree.committees.iter().partition(|new| new.replaces(&roster));
@@ -142,8 +144,19 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         })?;
         if has_begun {
             self.unfinished.extend(self.nodes.iter().filter(|node| !has_stored(node)).map(|node| node.key));
+            self.find_moves(&surveys)?;
         }
         Ok(has_begun)
+    }
+
+    fn find_moves(&mut self, surveys: &BTreeMap<PublicKey, Survey>) -> Result<(), Error> {
+        let mut known = self.directory.clone();
+        known.learn_decree(&self.plan.proof())?;
+        let nodes = Vec::from_iter(self.nodes.iter().copied().filter(|node| surveys.contains_key(&node.key)));
+        self.caller.charters(&nodes, |_, handover| Ok(_ = known.learn(handover)))?;
+        let moved = known.charters().filter(|latest| latest.era() == self.decree.era && !latest.is_first());
+        self.moved = moved.map(|latest| latest.committee).collect();
+        Ok(())
     }
 
     /// Stops every node of the plan, and checks that the plan lacks nothing.
@@ -403,6 +416,10 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
     fn seed(&mut self, new: &Decreed) -> Result<(), Error> {
         if !self.held.contains_key(&new.committee) {
             self.ask_what_is_left(new)?;
+        }
+        // First members that are back from older images would found it a second time.
+        if self.moved.contains(&new.committee) && rule("recover.moved_committees_get_no_seed") {
+            return Ok(());
         }
         let members = self.members(new);
         let is_source = |node: &&NodeInfo| {

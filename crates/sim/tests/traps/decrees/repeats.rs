@@ -72,3 +72,34 @@ fn a_member_with_no_room_for_the_seed_holds_up_no_other() {
         stage.reopen(A, 1)
     });
 }
+
+#[test]
+fn a_repeat_does_not_found_a_committee_again_once_it_has_moved() {
+    needs("recover.moved_committees_get_no_seed", "founded once", || {
+        let mut stage = staged(Plan::calm(9, &[&[A, B, C]]), root())?;
+        let mut images = Vec::from_iter(stage.hosts.iter().map(|host| host.memory.backup()));
+        stage.lose(&[B, C])?;
+        let plan = stage.recover()?;
+        let first = stage.heirs(&plan, root());
+        images[first[0]] = stage.hosts[first[0]].memory.backup();
+        let next = Vec::from_iter((D..=I).filter(|node| !first.contains(node)).take(3));
+        stage.move_to(root(), &next)?;
+        stage.settle()?;
+        stage.isolate(&first);
+        for node in &first {
+            stage.cut_power(*node);
+            stage.restore_image(*node, &images[*node]);
+            stage.start(*node);
+        }
+        stage.settle()?;
+        // The tool may ask them for the roster, and give up.
+        _ = stage.world.apply_plan(&plan)?;
+        expect(
+            first[1..].iter().all(|node| stage.replica(*node, root()).is_none_or(|one| one.last_index == 0)),
+            "the era is founded once",
+        )?;
+        stage.mend();
+        stage.settle()?;
+        stage.apply(&plan)
+    });
+}
