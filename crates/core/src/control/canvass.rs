@@ -10,7 +10,7 @@ use crate::Output;
 use crate::committees::Committees;
 use crate::host::Host;
 use crate::message::Message;
-use keelway_format::{Decree, Era, PublicKey};
+use keelway_format::{Era, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_roster::placement::{salt, scramble};
 use std::collections::{BTreeMap, BTreeSet};
@@ -158,29 +158,20 @@ impl Host {
         }
     }
 
-    /// A retired node takes no link, so it gets the decree with an introduction. It may be gone for ever, so only the
-    /// roster's members and the decree's call it.
+    /// A node that is retired or unlisted takes no link, so it gets the decree with an introduction. Any informed node
+    /// may be the only one that reaches it, so all call it until it has answered.
     fn call_retired(&mut self, turn: usize) {
-        let (me, listings) = (self.out.me, &self.control.folded.roster.nodes);
-        let keeps_roster =
-            self.directory.owner(self.directory.network()).everyone().any(|one| one.node == me);
-        let is_heir = |decree: &Decree| {
-            decree.committees.iter().flat_map(|new| &new.members).any(|(one, _)| one.node == me)
-        };
-        let decrees = self.directory.decrees().map(|known| &known.decree);
-        let lost = decrees
-            .filter(|decree| !decree.lost.is_empty() && (keeps_roster || is_heir(decree)))
-            .flat_map(|decree| decree.lost.iter().copied());
+        let (folded, decrees) = (&self.control.folded, self.directory.decrees().count());
+        let lost = self.directory.decrees().flat_map(|known| known.decree.lost.iter().copied());
         let is_due = |node: &PublicKey| {
-            listings.contains_key(node)
+            folded.last_known(node).is_some()
                 && !self.is_peer(node)
-                && !self.control.canvass.introduced_to.contains(&(self.directory.decrees().count(), *node))
-                && *node != me
+                && !self.control.canvass.introduced_to.contains(&(decrees, *node))
+                && *node != self.out.me
         };
         let due = Vec::from_iter(BTreeSet::from_iter(lost.filter(is_due)));
-        let calls =
-            in_turn(due, turn, ENOUGH).map(|node| Output::Introduce(Box::new(listings[&node].info.clone())));
-        self.out.outputs.extend(calls);
+        let calls = in_turn(due, turn, ENOUGH).filter_map(|node| folded.last_known(&node));
+        self.out.outputs.extend(calls.map(|info| Output::Introduce(Box::new(info.clone()))));
     }
 
     fn begin_round(&mut self) {

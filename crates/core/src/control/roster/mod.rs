@@ -10,6 +10,7 @@
 mod errands;
 mod history;
 mod newcomers;
+mod posted;
 pub(crate) mod readings;
 mod retirement;
 pub(crate) mod turnover;
@@ -22,12 +23,13 @@ use crate::message::Message;
 use crate::record::Row;
 use history::History;
 use keelway_format::{
-    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode, era_of,
+    DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
 };
 use keelway_marks::{mark, rule};
 use keelway_roster::{Listing, Roster, Standing};
 use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 const HANDOVERS_PER_POST: usize = 32;
@@ -38,8 +40,7 @@ pub(crate) struct Folded {
     refold: Option<Box<Roster>>,
     history: History,
     admission_rows: BTreeSet<[u8; 8]>,
-    /// Each committee's latest generation that the roster holds.
-    posted: BTreeMap<Prefix, u64>,
+    posted: BTreeMap<Prefix, posted::Posted>,
     /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
     rumoured_size: Seq,
     pub held_size: Seq,
@@ -123,9 +124,27 @@ impl Folded {
         serving.map(|listing| &listing.info).chain(former).map(|info| (info.key, info.clone())).collect()
     }
 
+    /// Where a node was last known to be, even if a recovery has lost its listing.
+    pub fn last_known(&self, node: &PublicKey) -> Option<&NodeInfo> {
+        self.roster.nodes.get(node).map(|listing| &listing.info).or(self.history.lost.get(node))
+    }
+
+    /// The next `count` nodes by key, each with whether it is retired. One that the roster lacks may still hold a seat.
+    pub fn nodes_after(&self, after: Option<PublicKey>, count: usize) -> Vec<(NodeInfo, bool)> {
+        let keys = (after.map_or(Unbounded, Excluded), Unbounded);
+        let listed = self.roster.nodes.range(keys).take(count);
+        let listed = listed.map(|(_, one)| (&one.info, one.standing == Standing::Retired));
+        let lost = self.history.lost.range(keys).take(count).map(|(_, info)| info);
+        let unlisted = lost.chain(self.newcomers.infos().filter(|info| Some(info.key) > after));
+        let unlisted =
+            unlisted.filter(|_| rule("core.plans_hear_of_unlisted_nodes")).map(|info| (info, false));
+        let known = BTreeMap::from_iter(unlisted.chain(listed).map(|one| (one.0.key, one)));
+        known.into_values().take(count).map(|(info, is_retired)| (info.clone(), is_retired)).collect()
+    }
+
     /// Whether the roster holds this generation of `committee`.
     pub fn is_posted(&self, committee: Prefix, generation: u64) -> bool {
-        self.posted.get(&committee).is_some_and(|at| *at >= generation && era_of(*at) == era_of(generation))
+        self.posted.get(&committee).is_some_and(|posted| posted.reaches(generation))
     }
 
     /// The first of the handovers that the roster lacks for `committees`, as many as one entry takes.
@@ -139,7 +158,11 @@ impl Folded {
         let rosters = directory.owner(directory.network()).committee;
         let is_due = |committee: &Prefix| {
             let has_lost_parent = directory.birth(committee).is_some_and(|birth| {
-                birth.item.era() < directory.era_at(&birth.certificate.statement.committee)
+                // Gateways ask the nearest committee above it, which may have been split off its signer since.
+                let above = Prefix::of(*committee.ids().start(), committee.bit_len().saturating_sub(1));
+                let is_lost = |parent: &Prefix| birth.item.era() < directory.era_at(parent);
+                let has_lost_half = is_lost(&above) && rule("core.children_of_lost_halves_are_posted");
+                (is_lost(&birth.certificate.statement.committee) || has_lost_half)
                     && rule("core.kept_children_are_posted")
             });
             directory.latest(committee).is_some_and(|latest| {
@@ -248,11 +271,11 @@ impl Host {
             }
             self.learn(&folded.handovers);
             for Handover { item, .. } in &folded.handovers {
-                let is_later =
-                    self.control.folded.posted.get(&item.committee).is_none_or(|at| *at < item.generation);
+                let is_later = !self.control.folded.is_posted(item.committee, item.generation);
                 if is_later && self.directory.charter(&item.committee, item.generation) == Some(item) {
-                    self.control.folded.posted.insert(item.committee, item.generation);
-                    self.storage.put(Row::Posted(item.committee), &item.generation);
+                    let posted = self.control.folded.posted.entry(item.committee).or_default();
+                    posted.note(item.generation);
+                    self.storage.put(Row::Posted(item.committee), posted);
                     self.apps.allowances.reward(&entry.write, &self.control.folded.roster);
                 }
             }

@@ -21,8 +21,6 @@ use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, DiskId, Era, Hash, Hashed, Prefix, decode};
 use keelway_marks::{mark, rule};
 use keelway_recover::{Range, SeedPart};
-use keelway_roster::Standing;
-use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 const CALLS: Rate = Rate::new(100, 200);
@@ -128,12 +126,7 @@ impl Desk {
             Step::Charters { after } => Answer::Charters(
                 host.directory.handovers_after(after, HANDOVERS_PER_ANSWER).cloned().collect(),
             ),
-            Step::Nodes { after } => {
-                let listed =
-                    host.control.folded.roster.nodes.range((after.map_or(Unbounded, Excluded), Unbounded));
-                let listed = listed.map(|(_, one)| (one.info.clone(), one.standing == Standing::Retired));
-                Answer::Nodes(listed.take(NODES_PER_ANSWER).collect())
-            }
+            Step::Nodes { after } => Answer::Nodes(host.control.folded.nodes_after(after, NODES_PER_ANSWER)),
             Step::Decree { era } => {
                 Answer::Decree(host.directory.decree(era).map(|known| known.proof.clone()))
             }

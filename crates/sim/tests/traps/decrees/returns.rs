@@ -131,7 +131,6 @@ fn a_lost_majority_that_is_retired_and_finds_nobody_is_called() {
 }
 
 #[test]
-#[ignore = "fails: only the roster's members and the decree's call a lost node that is retired"]
 fn a_lost_majority_that_is_retired_is_called_by_any_informed_node_in_reach() {
     holds(|| {
         let mut stage = staged(two_committees(10), right())?;
