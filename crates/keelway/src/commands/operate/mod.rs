@@ -3,6 +3,7 @@
 pub mod backup;
 mod network;
 mod node;
+mod noting;
 pub mod plans;
 mod recover;
 pub mod relocate;

@@ -37,7 +37,7 @@ pub fn kept(context: &Context, network: NsId) -> Result<Vec<(PathBuf, Plan)>> {
     Ok(plans)
 }
 
-/// Whether this home has signed the plan that it keeps at `path`, and has never begun to apply it.
+/// Whether this home has sent no node the decree of the plan that it keeps at `path`.
 pub fn is_only_signed(path: &Path) -> bool {
     fs::read(path.with_extension(FATE)).is_ok_and(|fate| fate == SIGNED.as_bytes())
 }

@@ -1,6 +1,6 @@
 //! `keelway recover`
 
-use super::{backup, plans};
+use super::{backup, noting::Noting, plans};
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
@@ -249,11 +249,12 @@ impl ApplyArgs {
         let timeout = context.global.timeout;
         let client = Client::start(keelway_client::Options { timeout, believe_founders: true, ..options })?;
         if plan.signers().next().is_some() {
-            plans::keep(context, &plan, true)?;
+            plans::keep(context, &plan, false)?;
         }
-        let mut sockets = Sockets::new(client, timeout);
-        let applied =
-            block_in_place(|| keelway_recover::apply(&mut sockets, &plan, seed)).map_err(explain)?;
+        let mut net = Noting::new(Sockets::new(client, timeout), || plans::keep(context, &plan, true));
+        let applied = block_in_place(|| keelway_recover::apply(&mut net, &plan, seed));
+        net.finish()?;
+        let applied = applied.map_err(explain)?;
         let (era, unfinished) = (plan.decree().era, &applied.unfinished);
         let json = json!({"era": era, "committees": Vec::from_iter(plan.decree().committees.iter().map(|new| new.committee)),
                           "unfinished": Vec::from_iter(unfinished.0.iter().map(|(_, name)| name))});
