@@ -15,3 +15,7 @@ A decree that only a steward remembers counted as in force unless its committee 
 | **If the first two both hold** | Chosen |
 
 A home now notes whether it has only signed a plan. Plans that 0.5.0 kept, and those given with `--after`, count as perhaps applied. The test is `a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied`.
+
+That was unsafe where another steward had applied the plan, and nobody passed `--after`: one unmarked image was then enough. With several stewards it now takes most first members of one committee, so only the stated limits remain. The test is `with_several_stewards_one_members_disk_does_not_show_that_a_decree_was_dropped`. The cost is a needless freeze if most of those have lost their disks.
+
+A sole steward who signs in one home, applies in another and plans in the first must still pass `--after`. That home and the nodes then hold the same bytes as in this bug's script.

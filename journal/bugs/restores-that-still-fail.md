@@ -1,24 +1,29 @@
-# About one random restore in 2,200 stalls, misleads or loses an entry
+# About one random restore in 2,200 stalled, misled or lost an entry
 
 Scripts: none
-State: open
+State: fixed
 
-The simulator found these, with `--restores` on `4db40129`. Of the seeds from 420000000 to 420080000, 36 failed. They have not been traced.
+The simulator found these, with `--restores` on `4db40129`. Of the seeds from 420000000 to 420080000, 36 failed.
 
-| What the judge said | Seeds, less 420000000 |
+| Cause | Seeds, less 420000000 |
 |---|---|
-| An entry that was saved in an era is gone from it | 55620 |
-| An era gave one number to two writes | 76287 |
+| [An unfinished copy was left out](unfinished-copy-loses-its-entries.md) | 4413, 55620 |
+| [A repeat founded an era twice](repeated-apply-founds-era-twice.md) | 76287 |
 | [A gateway's count went below zero](gateway-refunds-too-much.md) | 76987 |
-| A committee that had been replaced gave a number | 41448 |
-| A reader was told to undo entry 2, which remains | 4413, 11494, 14434, 21656, 26012, 33122, 72865 |
-| A plan replaced a committee whose majority answered unharmed | 8035, 73666 |
-| A client called an honest node's certificate false | 37116, 59994, 68020 |
-| A committee found no leader | 5026, 5466, 13839, 32728, 33247, 34813, 54912, 67016 |
-| A committee did not become whole | 14614, 20843, 32952 |
-| `apply` was refused, since the committee had a leader | 26300, 30447, 44556, 71889, 79695 |
-| A namespace stayed frozen or unserved, or a node could not be added | 28409, 38464, 39773, 75306 |
+| [A reader undid entries that remained](reader-undoes-entries-that-came-back.md) | 11494, 14434, 21656, 26012, 33122, 72865 |
+| [An honest certificate was false](later-voter-spoils-certificate.md) | 37116, 59994, 68020 |
+| [A plan missed an uncertified move](plan-misses-uncertified-move.md) | 33247, 54912, 67016 |
+| [A learner barred the plan](stale-learner-bars-plan.md) | 30447, 44556 |
+| [The recovered roster lacked members](recovered-roster-lacks-members.md) | 14614, 20843, 26300, 32952, 71889, 79695 |
+| [Nodes were slow to read it](outage-delays-recovered-roster.md) | 28409 |
 
-In storm 420095735 a client also calls an honest certificate false. The check on undoing is new. A cursor with no lineage can still be told to keep nothing, which may be its cause.
+In the rest, the simulated operators did not follow the manual, or the judge's books were wrong.
 
-The ignored test is `restores_that_have_failed_pass`. A change to the nodes can change a seed's story, so trace them on that commit.
+| Mistake | Now | Seeds |
+|---|---|---|
+| A node that joined late ran on out of reach. No source knew of it, and the stewards did not name it, so its committee went on saving | They name each absent latecomer. No plan can, since its sources hold the same bytes as if that node had never joined | 41448 |
+| A node on a new disk counted as a survivor once it was a learner | It counts once no charter names its old disk | 5026, 8035, 73666 |
+| `status` asked for a vouch, since the recovered roster listed disks of an earlier round, and nobody gave one | They vouch if every node that it names has had another disk | 5466, 13839, 32728, 34813 |
+| An interrupted `apply` was not repeated, so the roster stayed frozen | They repeat each one that began an era | 38464, 39773, 75306 |
+
+The test is `restores_that_have_failed_pass`. A change to the nodes can change a seed's story, so each fault of the product has a script too.

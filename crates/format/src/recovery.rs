@@ -53,7 +53,7 @@ pub enum Answer {
     Survey(Box<Survey>),
     /// Handovers of every era, by committee and generation. None are left if it is empty.
     Charters(Vec<Handover>),
-    /// From the node's copy of the roster, by key, each with whether it is retired. None are left if it is empty.
+    /// Those that the node knows of, by key, each with whether it is retired. None are left if it is empty.
     Nodes(Vec<(NodeInfo, bool)>),
     Decree(Option<Arc<DecreeProof>>),
     /// The digest so far, and where to go on. It stays zero if the node holds nothing there.
@@ -104,6 +104,8 @@ pub struct Seat {
     pub has_leader: bool,
     /// Whether it leads, and has committed an entry as the leader.
     pub leads: bool,
+    /// The members that the end of its log seats, if it knows no certified charter of that generation.
+    pub incoming: Vec<Member>,
 }
 
 /// How far a node has come with the namespaces of one decreed committee.

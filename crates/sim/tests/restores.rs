@@ -13,7 +13,6 @@ fn seeds() -> Range<u64> {
 }
 
 #[test]
-#[ignore = "open: restores-that-still-fail"]
 fn restores_that_have_failed_pass() {
     for seed in [
         420_055_620,

@@ -114,19 +114,27 @@ impl Inquest {
         self.surveys.iter().map(|(key, survey)| (&self.nodes[key], survey))
     }
 
-    /// Whether a first member of the decree has kept its disk, and so would hold the decree if its era had begun.
-    pub fn would_hold(&self, decree: &Decree) -> bool {
-        decree.committees.iter().flat_map(|new| &new.members).any(|(member, _)| {
+    /// Whether enough first members of the decree have kept their disks, and so would hold it if its era had begun.
+    ///
+    /// One unmarked image passes for such a disk. So where another steward may have applied it, it takes most members of
+    /// some committee.
+    pub fn would_hold(&self, decree: &Decree, stewards: usize) -> bool {
+        let has_kept_its_disk = |member: &Member| {
             self.surveys.get(&member.node).is_some_and(|Survey { disk, seats, .. }| {
                 *disk == member.disk && !seats.is_empty() && seats.iter().all(|seat| !seat.is_copy)
             })
+        };
+        decree.charters().any(|first| match stewards {
+            1 => first.everyone().any(has_kept_its_disk),
+            _ => first.is_majority(has_kept_its_disk),
         })
     }
 
     /// The living committees that would not start by themselves, even if the roster answered.
     ///
     /// One starts if a majority of its latest charter answers with data that is no copy, and the best of those logs
-    /// reaches every move and birth that the committee is known to have certified.
+    /// reaches every move and birth that the committee is known to have certified. A log that ends in a later move
+    /// needs such a majority of its incoming members too.
     pub fn harmed(&self, directory: &Directory) -> BTreeSet<Prefix> {
         let mut certified = BTreeMap::<_, u64>::new();
         for signed in directory.handovers().map(|handover| handover.certificate.statement) {
@@ -137,13 +145,20 @@ impl Inquest {
             self.surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(move |seat| (node, seat)));
         let seats: BTreeMap<_, &Seat> = seats.map(|(node, seat)| ((seat.committee, *node), seat)).collect();
         let starts = |charter: &Charter| {
-            let sound = |member: &Member| {
-                let seat = seats.get(&(charter.committee, member.node))?;
+            let with_data = |member: &Member| {
+                let seat = *seats.get(&(charter.committee, member.node))?;
                 let is_member = seat.member == *member && era_of(seat.generation) == charter.era();
                 (is_member && seat.last_index > 0 && !seat.is_copy).then_some(seat)
             };
+            let can_elect = |Seat { incoming, generation, .. }: &&Seat| {
+                2 * incoming.iter().filter_map(with_data).count() > incoming.len()
+                    || incoming.is_empty()
+                    || *generation <= charter.generation
+                    || !rule("recover.uncertified_moves_count")
+            };
+            let sound = |member: &Member| with_data(member).filter(can_elect);
             let last = certified.get(&(charter.committee, charter.era())).copied().unwrap_or(0);
-            let reaches = |seat: &&Seat| seat.last_index >= last && seat.generation >= charter.generation;
+            let reaches = |seat: &Seat| seat.last_index >= last && seat.generation >= charter.generation;
             let is_seated = |member: &Member| {
                 seats.get(&(charter.committee, member.node)).is_some_and(|seat| seat.member == *member)
             };
@@ -183,6 +198,30 @@ fn stranger(key: PublicKey, url: &str) -> NodeInfo {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn with_several_stewards_one_members_disk_does_not_show_that_a_decree_was_dropped() {
+        let member = |number: u8| Member {
+            number: number.into(),
+            node: PublicKey([number; 32]),
+            disk: Default::default(),
+        };
+        let (committee, keeps, seed) = Default::default();
+        let members = (0..3).map(|at| (member(at), [0; 16])).collect();
+        let committees = vec![keelway_format::Decreed { committee, keeps, members, seed }];
+        let decree = Decree { era: 1, lost: Vec::new(), courier: Default::default(), committees };
+        fn zeroed<T: borsh::BorshDeserialize>() -> T {
+            T::deserialize(&mut &[0; 1024][..]).unwrap()
+        }
+        let would_hold = |kept: u8, stewards| {
+            let survey = Survey { disk: Default::default(), seats: vec![zeroed()], ..zeroed() };
+            let surveys = (0..kept).map(|at| (member(at).node, survey.clone())).collect();
+            let (nodes, retired, said_retired, tried) = Default::default();
+            Inquest { nodes, retired, said_retired, surveys, tried }.would_hold(&decree, stewards)
+        };
+        assert!(would_hold(1, 1) && would_hold(2, 3));
+        assert!(!would_hold(0, 1) && !would_hold(1, 3));
+    }
 
     #[test]
     fn a_node_whose_name_was_taken_is_named_with_its_key() {

@@ -211,7 +211,7 @@ fn learn(
 }
 
 /// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
-/// replace still has a leader, or both this steward and one of its members show that it was never applied.
+/// replace still has a leader, or both this steward and its members show that it was never applied.
 fn remember(
     options: &Options,
     inquest: &Inquest,
@@ -222,7 +222,10 @@ fn remember(
     for proof in options.earlier.iter().filter(|_| rule("recover.stewards_remember")) {
         let Some(decree) = Decree::of(&proof.write) else { continue };
         last = last.max(decree.era);
-        let is_dropped = options.only_signed.contains(&decree.courier) && inquest.would_hold(&decree);
+        let is_dropped = options.only_signed.contains(&decree.courier)
+            && proof
+                .check(&options.founding)
+                .is_ok_and(|proven| inquest.would_hold(&decree, proven.stewards().keys.len()));
         if is_dropped || led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
             mark("recover.decree_was_abandoned");
         } else {

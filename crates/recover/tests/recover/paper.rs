@@ -234,6 +234,7 @@ impl Nodes {
             is_copy,
             has_leader,
             leads,
+            incoming: Vec::new(),
         };
         Some(match step {
             Step::Survey { .. } => {

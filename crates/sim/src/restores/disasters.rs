@@ -185,6 +185,7 @@ impl Run {
                 Fate::Away { .. } => self.disk_numbers[node],
             };
             self.outage.lacks_a_disk |= std::mem::replace(&mut self.disk_numbers[node], number) != number;
+            self.renewed.extend((*fate == Fate::NewDisk).then_some(node));
             match *fate {
                 Fate::NewDisk => self.world.wipe(node),
                 Fate::Copy(at) => self.world.restore(node, &self.moments[at].disks[node]),

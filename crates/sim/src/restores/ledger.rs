@@ -163,10 +163,17 @@ impl Ledger {
     }
 
     /// The era must keep each of these copies that has the latest `Resume`. A lone creation may have been repeated.
+    /// No log has a gap, so it ends before the first entry that no copy holds and no copy's policy has trimmed.
     pub fn owe(&mut self, ns: NsId, era: Era, copies: &[Copy]) -> Verdict {
         let resumed = copies.iter().map(|copy| copy.resumed).max();
         let owed = copies.iter().filter(|copy| Some(copy.resumed) == resumed && copy.size > 1);
-        owed.flat_map(|copy| &copy.writes).try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
+        let mut last =
+            owed.clone().filter(|copy| !copy.lacks_its_trim).map(|copy| copy.size).max().unwrap_or(0);
+        while owed.clone().any(|copy| copy.writes.contains_key(&(last + 1))) {
+            last += 1;
+        }
+        owed.flat_map(|copy| copy.writes.range(..=last))
+            .try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
     }
 
     /// Whether the copy is the whole log of the namespace's present era, as far as anybody has seen that.

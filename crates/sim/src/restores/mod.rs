@@ -54,6 +54,8 @@ struct Run {
     moments: Vec<Moment>,
     /// Tells apart the disks that each node has had.
     disk_numbers: [u64; NODES],
+    /// The nodes that have had more than one.
+    renewed: Nodes,
     outage: Outage,
     /// The nodes that are away for good, and that their operators retire.
     gone: Nodes,
@@ -128,6 +130,7 @@ impl Run {
             stewards,
             mix,
             disk_numbers: [0; NODES],
+            renewed: Nodes::new(),
             gone: Nodes::new(),
             disasters: 0,
         })

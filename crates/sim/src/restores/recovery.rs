@@ -3,16 +3,17 @@
 use super::copies::Copy;
 use super::disasters::File;
 use super::life::Step;
-use super::seats::{era_at, nodes_of};
+use super::seats::{era_at, nodes_of, replicas_of};
 use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
 use crate::stewards::{PlanInputs, Scene, SignedPlan};
 use crate::world::{Failure, World};
-use keelway_core::Command;
+use keelway_core::{Awaited, Command};
 use keelway_format::recovery::{self, Call};
 use keelway_format::{Decree, NodeInfo, Prefix, PublicKey};
 use keelway_marks::mark;
 use keelway_recover::Error;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long an operator gives the committees to find leaders before each remedy.
@@ -32,6 +33,8 @@ pub struct Stewards {
     applying: Option<usize>,
     /// Whether the last has yet to be applied to its end, or found to be out of date.
     is_unfinished: bool,
+    /// The positions of those that have begun their eras, and whose last run did not get to the end.
+    interrupted: BTreeSet<usize>,
     /// The nodes whose disks have changed since that began.
     struck: Nodes,
     /// The chance of a fault before each round of calls.
@@ -140,6 +143,15 @@ impl Run {
     /// With no more faults, one decree must bring every committee back. A second may give up a committee that the plan
     /// took for sound, where the operators know of a disk that was put back.
     pub(super) fn recover(&mut self) -> Verdict {
+        self.bring_leaders_back()?;
+        // A recovered roster stays frozen until a run gets to the end.
+        for at in std::mem::take(&mut self.stewards.interrupted) {
+            _ = self.apply(at)?;
+        }
+        Ok(())
+    }
+
+    fn bring_leaders_back(&mut self) -> Verdict {
         self.mend();
         self.start_present();
         // The last plan may be out of date by now, or its new members may need a vouch.
@@ -154,7 +166,7 @@ impl Run {
             }
             let mut replace = if is_forced { self.stalled() } else { Vec::new() };
             replace.retain(|prefix| !self.seats.living[prefix].survives(&self.outage.lost()));
-            if is_forced && (replace.is_empty() || !self.outage.lacks_a_disk) {
+            if is_forced && (replace.is_empty() || !self.lacks_a_disk()) {
                 break;
             } else if is_forced {
                 mark("sim.committee_is_given_up");
@@ -227,11 +239,28 @@ impl Run {
 
     /// Vouches for each node that has its own disk, and returns whether the manual calls for that.
     fn vouch(&mut self) -> bool {
-        let lost = self.outage.lost();
-        for node in (0..NODES).filter(|node| self.outage.lacks_a_disk && !lost.contains(node)) {
+        let (lost, is_due) = (self.outage.lost(), self.lacks_a_disk());
+        for node in (0..NODES).filter(|node| is_due && !lost.contains(node)) {
             self.world.command(node, Command::Vouch);
         }
-        self.outage.lacks_a_disk
+        is_due
+    }
+
+    fn lacks_a_disk(&self) -> bool {
+        self.outage.lacks_a_disk || self.roster_lists_old_disks()
+    }
+
+    /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered
+    /// from an old backup lists the disks of an earlier round.
+    fn roster_lists_old_disks(&self) -> bool {
+        self.present().into_iter().flat_map(|node| replicas_of(&self.world, node)).any(|one| {
+            match one.awaits {
+                Some(Awaited::Vouching { on_new_disks }) => {
+                    nodes_of(&self.world, on_new_disks).is_subset(&self.renewed)
+                }
+                _ => false,
+            }
+        })
     }
 
     /// Gives the plan some of the old backups, and fresh ones of all nodes or only of those that it asks for.
@@ -241,6 +270,8 @@ impl Run {
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
         let mut wanted =
             if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
+        // No source may know of a latecomer, so the plan cannot be left to name it.
+        lost.extend(self.world.plan.latecomers.iter().filter(|node| self.outage.away.contains(node)));
         let mut tries = 0;
         loop {
             for node in self.dice.shuffled(wanted) {
@@ -323,6 +354,11 @@ impl Run {
             Err(error) => matches!(error, Error::PlanAgain(_)),
         };
         self.stewards.is_unfinished &= !(is_over && at + 1 == self.stewards.plans.len());
+        self.stewards.interrupted.remove(&at);
+        let has_begun = self.ledger.begun.contains(self.stewards.plans[at].0.plan.decree());
+        if has_begun && !matches!(applied, Ok(_) | Err(Error::Superseded { .. })) {
+            self.stewards.interrupted.insert(at);
+        }
         self.wait(ms(0))?;
         Ok(applied.map(drop))
     }

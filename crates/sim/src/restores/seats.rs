@@ -40,6 +40,10 @@ pub fn replicas_of(world: &World, node: usize) -> Vec<ReplicaStatus> {
     world.status(node).map_or(Vec::new(), |status| status.replicas)
 }
 
+pub fn disk_of(world: &World, node: usize) -> Option<keelway_format::DiskId> {
+    keelway_store::disk_id(&world.hosts[node].disk).ok()
+}
+
 /// The latest of these decrees' eras that replaces the prefix.
 pub fn era_at(decrees: &[Decree], prefix: &Prefix) -> Era {
     decrees.iter().filter(|decree| decree.replaces(prefix)).map(|decree| decree.era).max().unwrap_or(0)
@@ -102,7 +106,15 @@ impl Seats {
         };
         let mut seats =
             self.living.iter().filter(|(_, known)| known.sets.iter().any(|set| set.contains(&node)));
+        let (key, disk) = (world.key_of(node), disk_of(world, node));
+        let names_old_disk = |prefix: &Prefix| {
+            let process = world.hosts[node].process.as_ref();
+            let latest = process.and_then(|process| process.node.directory().latest(prefix));
+            latest
+                .is_some_and(|latest| latest.everyone().any(|one| one.node == key && Some(one.disk) != disk))
+        };
         world.is_running(node)
+            && !replicas.iter().any(|one| names_old_disk(&prefix_of(one)))
             && replicas.iter().all(|one| !one.gated && !one.catching_up && one.leader.is_some())
             && seats.all(|(prefix, known)| has_replica(prefix, known))
     }

@@ -5,7 +5,7 @@ use crate::host::Host;
 use crate::lead::Lead;
 use crate::replica::Replica;
 use crate::{CommandError, Event};
-use keelway_format::{DiskId, Member, Placement, Prefix, PublicKey, era_of, first_generation};
+use keelway_format::{DiskId, Member, NodeInfo, Placement, Prefix, PublicKey, era_of, first_generation};
 use keelway_marks::{mark, rule};
 use keelway_roster::Site;
 use keelway_roster::Standing;
@@ -39,6 +39,12 @@ impl Scale {
     fn moves_at_once(self) -> usize {
         if self == Self::Seats { OWN_MOVES_AT_ONCE } else { MOVES_AT_ONCE }
     }
+}
+
+/// A node of which only its seat is known. It counts as its own operator.
+fn unlisted(&Member { node: key, disk, .. }: &Member) -> NodeInfo {
+    let (name, site, address, url) = Default::default();
+    NodeInfo { key, disk, name, operator: key, site, address, url }
 }
 
 impl Review<'_> {
@@ -183,8 +189,21 @@ impl Review<'_> {
             lead.care.stuck.iter().any(|(stuck, _, since)| stuck == member && is_due(*since))
                 && !replica.ledger.pinned
         };
+        let is_dead =
+            |member: &Member| host.control.reports.is_dead(&member.node, &self.witnesses, steady_since, host);
+        // A recovered roster may have lost a member's listing, and nobody can then retire it.
+        let is_gone = |member: &&Member| {
+            let is_named = || host.directory.decrees().any(|known| known.decree.lost.contains(&member.node));
+            !roster.nodes.contains_key(&member.node)
+                && (is_dead(member) || is_absent(member, replica, host) && is_named())
+                && rule("core.unlisted_members_are_replaced")
+        };
+        let gone = Vec::from_iter(members.iter().filter(is_gone).map(unlisted));
+        let as_gone = |member: &Member| gone.iter().find(|info| info.key == member.node);
         let must_go = |member: &Member| {
-            let listing = roster.nodes.get(&member.node)?;
+            let Some(listing) = roster.nodes.get(&member.node) else {
+                return as_gone(member).map(|_| "a member is silent, and is not in the roster");
+            };
             // This node's copy of the roster may be older than the one that the member was chosen from.
             let runs_on =
                 |disk| host.control.reports.latest(&member.node).is_some_and(|report| report.disk == disk);
@@ -197,16 +216,13 @@ impl Review<'_> {
             } else if stays_full(member) && rule("core.full_members_give_way") {
                 Some("a member stays too full to follow")
             } else {
-                host.control
-                    .reports
-                    .is_dead(&member.node, &self.witnesses, steady_since, host)
-                    .then_some("a member stays silent")
+                is_dead(member).then_some("a member stays silent")
             }
         };
         let seat = |member: &Member| {
             let load =
                 if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
-            let node = &roster.nodes.get(&member.node)?.info;
+            let node = roster.nodes.get(&member.node).map(|listing| &listing.info).or(as_gone(member))?;
             Some(Seat {
                 node,
                 load,

@@ -6,7 +6,7 @@
 use crate::host::Host;
 use crate::{Event, Input, Session};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{Decline, NotYet, Refusal, Seq};
+use keelway_format::{Decline, Era, NotYet, Refusal, Seq};
 use keelway_marks::{mark, rule};
 use keelway_protocol::{
     self as client, Client, Command, Conn, Draft, Id, Place, Read, ReadError, Start, Trust,
@@ -40,6 +40,8 @@ pub(crate) struct Errands {
     open: Option<Box<Errand>>,
     sessions: u64,
     failures: u32,
+    /// The roster's era when those failed. They say nothing of the committee that a decree has seated since.
+    era: Era,
     /// The `held_size` that the open read is to reach. It counts again only if the read fails.
     sought_size: Seq,
     /// When the next errand may start, or when to poll the one that is open.
@@ -77,7 +79,10 @@ impl Errands {
 
     /// Takes the gateway's replies, and returns what to feed the node.
     pub fn poll(&mut self, host: &mut Host) -> Vec<Input> {
-        let mut inputs = Vec::new();
+        let (mut inputs, era) = (Vec::new(), host.era_of(host.directory.network()));
+        if std::mem::replace(&mut self.era, era) < era && rule("core.decrees_end_the_rosters_back_off") {
+            (self.failures, self.due) = (0, self.due.min(host.now.elapsed));
+        }
         let is_due = self.deadline(host).is_some_and(|due| due <= host.now.elapsed);
         if !is_due && host.out.own_replies.is_empty() {
             return inputs;

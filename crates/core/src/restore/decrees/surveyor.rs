@@ -8,6 +8,7 @@ use crate::host::Host;
 use crate::replica::Replica;
 use keelway_format::recovery::{Answer, Seat, Survey};
 use keelway_format::{Prefix, PublicKey};
+use keelway_marks::rule;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ impl Surveyor {
         let Some(present) = self.present(committees, host) else { return Answer::Wait };
         let seat = |replica: &Replica| {
             let (status, has_leader) = (replica.status(host), is_led(replica, &present));
+            let is_certified = host.directory.charter(&replica.committee, status.generation).is_some();
             Seat {
                 committee: replica.committee,
                 member: replica.seat.member,
@@ -57,6 +59,7 @@ impl Surveyor {
                 leads: has_leader
                     && status.leads
                     && replica.raft.base_at(replica.applied).term == status.term,
+                incoming: if is_certified { Vec::new() } else { replica.raft.config().voters.clone() },
             }
         };
         let mut replicas = committees.from(from);
@@ -101,7 +104,12 @@ impl Surveyor {
         let now = host.now.elapsed;
         self.doubted_at.take_if(|at| *at + 2 * DOUBT_WAIT <= now);
         if now < *self.doubted_at.get_or_insert(now) + DOUBT_WAIT {
-            committees.touch(&working).into_iter().for_each(|replica| replica.raft.verify_quorum(now));
+            let replica = committees.touch(&working).expect("it was listed");
+            replica.raft.verify_quorum(now);
+            // A learner hears no election, so it may follow a node that has long stepped down.
+            if rule("core.surveyed_followers_ask_their_leader") {
+                replica.remind_leader(now);
+            }
             return Some(Answer::Wait);
         }
         Some(Answer::Refused(format!(

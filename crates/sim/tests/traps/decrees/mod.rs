@@ -5,6 +5,7 @@ mod crashes;
 mod drops;
 mod freezing;
 mod histories;
+mod kept;
 mod latecomers;
 mod leftovers;
 mod losses;
@@ -15,6 +16,7 @@ mod rosters;
 mod seating;
 mod stewards;
 mod storing;
+mod surveys;
 
 use crate::stage::*;
 use keelway_format::recovery::{Call, Step};

@@ -108,3 +108,21 @@ fn nodes_that_all_hold_the_lost_roster_give_it_up_for_an_empty_one() {
         expect([A, B, C].into_iter().all(has_let_go), "each goes by the recovered roster")
     });
 }
+
+#[test]
+fn a_long_outage_does_not_delay_the_reading_of_the_recovered_roster() {
+    needs("core.decrees_end_the_rosters_back_off", "has read it", || {
+        let mut stage = staged(Plan::calm(7, &[&[A, B, C]]), root())?;
+        let user = stage.via(A);
+        stage.kill(G);
+        stage.post_standing(user, A, keelway_roster::Standing::Serving);
+        stage.settle()?;
+        stage.lose(&[B, C])?;
+        stage.start(G);
+        stage.run_for(ms(600_000))?;
+        stage.recover_with(PlanInputs { lost: vec![G], ..Default::default() })?;
+        stage.run_for(ms(15_000))?;
+        let size = |node| stage.status(node).map(|status| status.roster_size);
+        expect(size(G) == size(A) && size(G) > Some(2), "the node that was behind has read it")
+    });
+}
