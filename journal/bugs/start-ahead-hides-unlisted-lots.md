@@ -9,4 +9,4 @@ A catalog's mark and a start past a log's end were both spelt `ID:NUMBER:ahead`.
 
 A mark is now spelt `ID:NUMBER:listed`. Comparing the number with `--from` would not do, since a later run may lack that flag, and another catalog may be just that long. The test is `test_a_start_past_a_lots_end_is_not_taken_for_another_apps_mark` in `conformance/test_starts.py`, for all three clients.
 
-No release stored marks, so nothing needs migrating, but clients of 0.5.0 cannot parse a cursor that has one. A file that two apps do share still misses a lot whose listing is gone.
+No release stored marks, so nothing needs migrating, but clients of 0.5.0 cannot parse a cursor that has one. [Notes](app-reader-takes-plain-readers-place.md) have since replaced that guess.

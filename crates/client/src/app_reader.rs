@@ -4,11 +4,12 @@
 //! its own place, and one that fails stops no other. Each entry after a place is given, or its loss is reported.
 
 mod catalog;
+mod notes;
 mod part;
 mod starts;
 
 pub(crate) use catalog::Catalog;
-pub(crate) use part::can_pass;
+pub(crate) use part::{can_pass, has_left};
 pub(crate) use starts::{ANY_SIZE, LOOKS_IN_FLIGHT, Leeway, Resumed};
 
 use crate::client::Client;
@@ -16,8 +17,8 @@ use crate::group::{Claim, Shares};
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll, StreamExt};
 use keelway_format::{Entry, NsId};
 use keelway_protocol::{Cursor, Read, ReadError, Start};
-use part::{Part, Step};
-use std::collections::HashMap;
+use part::{Part, Revisits, Step};
+use std::collections::{HashMap, HashSet};
 use std::task::{Context, Poll};
 
 /// A batch ends with the page that takes it past either of these.
@@ -35,13 +36,13 @@ pub enum Turn {
     Claimed(Claim),
 }
 
-/// Verified entries of one or more namespaces, each in its own order. A read from `Last` or `Next` may give one with no
-/// entries, whose cursors say where it starts.
+/// Verified entries of one or more namespaces, each in its own order. A first read that has no entry to give begins
+/// with an empty one, whose cursors say where it starts.
 #[derive(Clone, Debug, Default)]
 pub struct AppBatch {
     pub entries: Vec<Entry>,
     /// The place after the last of them, for each of those namespaces. Outside a group there are also the starts of
-    /// newly listed namespaces, and last the catalog's place.
+    /// newly listed namespaces and the reader's notes, whose IDs are no namespace's. Store them all, in this order.
     pub cursors: Vec<Cursor>,
     /// For a worker, the claim under which it got them.
     pub claim: Option<Claim>,
@@ -57,15 +58,20 @@ pub struct AppReader {
     met: usize,
     /// Only the namespaces in these are read.
     shares: Shares,
+    /// The ID under which the catalog's mark is among the places.
+    mark_id: NsId,
     places: HashMap<NsId, Cursor>,
     leeways: HashMap<NsId, Leeway>,
     resumed: Resumed,
     opened: HashMap<NsId, AbortHandle>,
+    revisits: Revisits,
     steps: SelectAll<BoxStream<'static, Step>>,
     /// The namespaces whose places no batch has given yet. A group learns of its starts otherwise, and has None.
     untold: Option<Vec<NsId>>,
     /// Whether those are given without waiting for entries.
     tells_at_once: bool,
+    /// Whether they are all that would show that the consumer has begun, and so are given at the end at the latest.
+    is_unknown: bool,
     /// It came after the entries of the last batch.
     failure: Option<(NsId, ReadError)>,
 }
@@ -87,28 +93,36 @@ impl Client {
         }
         let catalog = Catalog::open(self, &read, true).await?;
         let mut leeways = HashMap::new();
-        let has_begun = places.contains_key(&read.ns);
-        // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
-        let is_shared =
-            places.values().any(|place| place.is_mark() && place.ns != read.ns && !catalog.lists(place.ns));
-        let are_all_ours = has_begun && !is_shared;
-        if !is_fixed && !has_begun {
-            let has_run = places
-                .values()
-                .any(|place| if is_shared { catalog.lists(place.ns) } else { catalog.covers(place) });
+        let (mark_id, mut is_owed) = (notes::mark_id(read.ns), is_fixed);
+        let mark = places.get(&mark_id).map(|mark| catalog.moved_by_hand(*mark, places.get(&read.ns)));
+        let has_run = mark.is_some() || places.keys().any(|ns| catalog.lists(*ns));
+        let mut members = HashSet::new();
+        for place in places.values() {
+            if let Some(note) = places.get(&notes::member_id(read.ns, place.ns)).filter(|note| note.is_mark())
+            {
+                members.insert(place.ns);
+                leeways.extend(notes::leeway(note, place).map(|leeway| (place.ns, leeway)));
+            }
+        }
+        if let Some(mark) = mark {
+            places.insert(mark_id, mark);
+        } else if !is_fixed {
             let new = catalog.listed().iter().copied().filter(|ns| !places.contains_key(ns)).collect();
             for (cursor, leeway) in self.starts(&read, new, catalog.time, has_run).await? {
+                is_owed |= matches!(leeway, Leeway::Older(size) if cursor.seq < size);
                 places.insert(cursor.ns, cursor);
                 leeways.insert(cursor.ns, leeway);
             }
         }
         let mut reader = AppReader {
+            mark_id,
             untold: Some(leeways.keys().copied().collect()),
-            tells_at_once: matches!(read.from, Start::Last | Start::Next),
+            tells_at_once: !is_owed,
+            is_unknown: !has_run && !is_fixed,
             ..AppReader::new(self, read, catalog)
         };
         reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
-        reader.open_unlisted(|_| are_all_ours);
+        reader.open_unlisted(|ns| members.contains(&ns));
         Ok(reader)
     }
 }
@@ -124,13 +138,16 @@ impl AppReader {
             catalog,
             met: 0,
             shares: Shares::NONE,
+            mark_id: read.ns,
             places: HashMap::new(),
             leeways: HashMap::new(),
             resumed: Resumed::default(),
             opened: HashMap::new(),
+            revisits: Revisits::default(),
             steps: SelectAll::new(),
             untold: None,
             tells_at_once: false,
+            is_unknown: false,
             failure: None,
         }
     }
@@ -142,10 +159,10 @@ impl AppReader {
         tokio::task::unconstrained(std::future::poll_fn(|cx| self.poll(cx))).await
     }
 
-    /// The place after the last entry given, in each namespace and last in the catalog.
+    /// The place after the last entry given, in each namespace, with the reader's notes.
     pub fn cursors(&self) -> impl ExactSizeIterator<Item = Cursor> {
         let mut all = Vec::from_iter(self.places.values().copied());
-        all.sort_by_key(|place| place.ns == self.read.ns);
+        all.sort_by_key(|place| place.ns == self.mark_id);
         all.into_iter()
     }
 
@@ -163,7 +180,7 @@ impl AppReader {
             |ns: &NsId| self.read.follow && shares.covers(*ns) && before.get(ns) == self.places.get(ns);
         self.opened.extract_if(|ns, _| !stays(ns)).for_each(|(_, read)| read.abort());
         (self.shares, self.leeways, self.resumed, self.met) = (shares, leeways, resumed, 0);
-        if let Err(error) = self.catalog.next_mark(self.places.get(&self.read.ns).copied()) {
+        if let Err(error) = self.next_mark() {
             self.steps.push(stream::iter([Err((self.read.ns, error))]).boxed());
         }
         self.meet_listed();
@@ -178,26 +195,52 @@ impl AppReader {
         }
     }
 
+    /// Reports those of these places that a recovery has passed, and reads none of them.
+    pub(crate) fn check(&mut self, places: Vec<Cursor>) {
+        for place in places {
+            let (client, read) = (self.client.clone(), Read { ns: place.ns, ..self.read.clone() });
+            let looked = stream::once(async move { client.look(&read, Start::After(place)).await });
+            let lost = looked.filter_map(move |looked| async move {
+                looked
+                    .err()
+                    .filter(|error| matches!(error, ReadError::Diverged { .. }))
+                    .map(|error| Err((place.ns, error)))
+            });
+            self.steps.push(lost.boxed());
+        }
+    }
+
     /// Gives each newly listed namespace a place, and only then moves the catalog's.
     fn meet_listed(&mut self) {
         while let Some(&ns) = self.catalog.listed().get(self.met) {
             self.met += 1;
             if self.shares.covers(ns) {
-                let held = self.places.get(&ns).filter(|place| !(ns == self.read.ns && place.is_ahead()));
+                let held = self.places.get(&ns).filter(|place| !(ns == self.read.ns && place.is_mark()));
                 let place = held.copied().unwrap_or_else(|| {
                     self.set_untold(match self.read.from {
                         Start::At(seq @ 2..) => Cursor::ahead(ns, seq - 1),
                         _ => Cursor::bare(ns, 0, 0),
                     })
                 });
+                let note =
+                    self.untold.as_ref().map(|_| notes::member(self.read.ns, ns, self.leeways.get(&ns)));
+                if let Some(note) =
+                    note.filter(|note| !self.places.get(&note.ns).is_some_and(Cursor::is_mark))
+                {
+                    self.set_untold(note);
+                }
                 self.open(place);
             }
         }
         if self.untold.is_some()
-            && let Ok(Some(mark)) = self.catalog.next_mark(self.places.get(&self.read.ns).copied())
+            && let Ok(Some(mark)) = self.next_mark()
         {
             self.set_untold(mark);
         }
+    }
+
+    fn next_mark(&self) -> Result<Option<Cursor>, ReadError> {
+        self.catalog.next_mark_under(self.mark_id, self.places.get(&self.mark_id).copied())
     }
 
     fn set_untold(&mut self, place: Cursor) -> Cursor {
@@ -209,7 +252,8 @@ impl AppReader {
     fn open(&mut self, place: Cursor) {
         self.opened.entry(place.ns).or_insert_with(|| {
             let leeway = self.leeways.remove(&place.ns);
-            let part = Part::new(self.client.clone(), self.read.clone(), place, leeway, self.resumed);
+            let mut part = Part::new(self.client.clone(), self.read.clone(), place, leeway, self.resumed);
+            (part.is_listed, part.revisits) = (self.catalog.lists(place.ns), self.revisits.clone());
             let (steps, handle) = stream::abortable(stream::unfold(part, Part::step));
             self.steps.push(steps.boxed());
             handle
@@ -248,18 +292,19 @@ impl AppReader {
         self.places.extend(&moved);
         if let Some(untold) = &mut self.untold
             && entries.is_empty()
-            && self.read.from == Start::Earliest
         {
             untold.extend(moved.drain().map(|(ns, _)| ns));
         }
-        if std::mem::take(&mut self.tells_at_once) || !moved.is_empty() {
+        let is_over = !self.catalog.is_open() && self.steps.is_empty();
+        if (self.is_unknown && (self.tells_at_once || is_over)) || !moved.is_empty() {
+            self.is_unknown = false;
             moved.extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
-            let last = moved.remove(&self.read.ns);
+            let last = moved.remove(&self.mark_id);
             let cursors = moved.into_values().chain(last).collect();
             Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, claim: None })))
         } else if let Some((ns, error)) = self.failure.take() {
             Poll::Ready(Some(Turn::Failed(ns, error)))
-        } else if !self.catalog.is_open() && self.steps.is_empty() {
+        } else if is_over {
             Poll::Ready(None)
         } else {
             Poll::Pending

@@ -119,3 +119,8 @@ def test_the_empty_file_of_a_first_save_that_was_killed_is_no_cursor(client: Cli
     lot, saved = client.create("killed"), tmp_path / "cursor"
     saved.touch()
     assert [entry.seq for entry in client.read(lot, resume=saved)] == [1]
+
+
+def test_an_app_that_is_read_from_last_begins_with_its_entries(client: Client) -> None:
+    client.write(client.create("house"), f'{{"ns": "{client.create("room")}"}}')
+    assert [len(batch.entries) for batch in client.read_app("house", start="last")] == [1]

@@ -1,15 +1,17 @@
 /**
  * Which namespaces a consumer reads.
  *
- * The catalog has a place among the consumer's, its mark. A consumer with a mark has begun, and has a place in every
- * namespace that was listed up to there. The mark ends in `:listed`, so no other place passes for one, and a
- * catalog which comes to list itself is still read from its first entry.
+ * The catalog has a place of the consumer's, its mark. A consumer with a mark has begun, and has a place in every
+ * namespace that was listed up to there. A group keeps it under the catalog's ID, and any other consumer as a note.
+ * It ends in `:listed`, so a catalog which comes to list itself is still read whole.
  */
 
 import { listedBy } from "./app-reader.js";
+import { markAt } from "./app-starts.js";
 import type { Client, ReadOptions } from "./client.js";
 import type { Place } from "./feed.js";
 import type { Entry } from "./format/page.js";
+import { lineageAfter, ORIGINAL, resumedEra, sharedEntries } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import { parseCursor, type Reader } from "./reader.js";
 
@@ -27,6 +29,11 @@ export class Catalog {
   private seq = 0;
   /** The last entry that was trimmed before the first read. */
   private trimmed = 0;
+  /** The last of those that was data, and so may have been a listing. */
+  private trimmedData = 0;
+  /** That in which the last entry was read, and those of the log if any of it is trimmed. */
+  private era = 0;
+  private lineage = ORIGINAL;
   /** Whether a trim or a recovery may have taken listings. */
   private hasGaps = false;
   private reader: Reader | undefined;
@@ -60,6 +67,10 @@ export class Catalog {
     const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
     [catalog.seq, catalog.trimmed, catalog.hasGaps] = [seq, seq, seq > 0 || era! > 0];
     for await (const entries of reader.batches()) catalog.take(entries);
+    const policy = seq > 0 ? await client.policy(ns, { key, timeoutMs }) : [];
+    const changes = policy.filter(({ kind }) => kind !== "data");
+    catalog.trimmedData = changes.reduceRight((last, change) => last - Number(change.seq === last), seq);
+    [catalog.era, catalog.lineage] = [Math.max(catalog.era, era!), lineageAfter(ORIGINAL, policy)];
     if (follow) await catalog.readOn();
     return catalog;
   }
@@ -85,24 +96,43 @@ export class Catalog {
 
   /** Whether a place of this app's is in a namespace to be read. Its listing may be gone. */
   covers(ns: string, place: Place): boolean {
-    return this.isListed.has(ns) || (this.hasGaps && !this.isMark(ns, place));
+    return this.isListed.has(ns) || (this.hasGaps && !place.isMark && !this.isMark(ns, place));
   }
 
   isMark(ns: string, place: Place): boolean {
     return ns === this.ns && !this.isListed.has(ns) && place.root === undefined;
   }
 
-  /** An error if a trim may have taken listings that the consumer with the place `held` never saw. */
-  loss(held: Place | undefined): ReadError | undefined {
-    if (!held || !this.isMark(this.ns, held) || held.seq >= this.trimmed) return undefined;
+  /** Whether a namespace that has failed so is no longer the app's. */
+  hasLeft({ code, ns }: ReadError): boolean {
+    return code === "deleted" || (code === "not_reader" && !this.lists(ns));
+  }
+
+  /** An error if a trim may have taken listings that a consumer never saw, which holds this place under `id`. */
+  loss(held: Place | undefined, id = this.ns): ReadError | undefined {
+    if (!held || (id === this.ns && !this.isMark(id, held)) || !this.isPassed(held)) return undefined;
     return new ReadError("trimmed", this.ns, { floor: this.trimmed + 1 });
   }
 
   /** The mark that replaces the place `held`, once all that is listed has a place. */
-  nextMark(held: Place | undefined): Place | undefined {
-    const mark = { seq: this.seq, root: undefined, era: 0, isAhead: true, isMark: true };
-    const isSame = held?.isMark && held.seq === this.seq;
-    return this.isMark(this.ns, held ?? mark) && !isSame && !this.loss(held) ? mark : undefined;
+  nextMark(held: Place | undefined, id = this.ns): Place | undefined {
+    const mark = markAt(this.seq, this.era);
+    const isSame = held?.isMark && held.seq === this.seq && held.era === this.era;
+    return (id !== this.ns || this.isMark(id, held ?? mark)) && !isSame && !this.loss(held, id)
+      ? mark
+      : undefined;
+  }
+
+  /** The mark, or if a trim has passed that, the bare number in the catalog that the consumer was told to store. */
+  movedByHand(mark: Place, stored: Place | undefined): Place {
+    const isBare = stored && stored.root === undefined && !stored.isAhead;
+    return isBare && this.isPassed(mark) && !this.isPassed(stored) ? stored : mark;
+  }
+
+  /** A recovery may have given the mark's last numbers to other entries. */
+  private isPassed({ seq, era, isMark }: Place): boolean {
+    const isOfThisLog = !isMark || era! >= this.lineage.at(-1)!.era;
+    return Math.min(seq, isOfThisLog ? seq : sharedEntries(this.lineage, era!)) < this.trimmedData;
   }
 
   private async listen(reader: Reader): Promise<void> {
@@ -118,6 +148,7 @@ export class Catalog {
   private take(entries: Entry[]): void {
     for (const ns of entries.map(listedBy)) if (ns !== undefined && !this.isListed.has(ns)) this.add(ns);
     this.seq = entries.at(-1)!.seq;
+    this.era = entries.reduce((era, entry) => Math.max(era, resumedEra(entry)), this.era);
     this.heard();
   }
 

@@ -5,7 +5,18 @@
  */
 
 import type { Catalog } from "./app-catalog.js";
-import { after, bare, type From, type Leeway, type Looks, NO_ANSWER, type Resumed } from "./app-starts.js";
+import { leewayIn, markId, memberId, memberNote } from "./app-notes.js";
+import {
+  after,
+  bare,
+  type From,
+  isError,
+  type Leeway,
+  lookAtEach,
+  type Looks,
+  NO_ANSWER,
+  type Resumed,
+} from "./app-starts.js";
 import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
 import { ReadError } from "./outcome.js";
@@ -17,12 +28,14 @@ const BATCH = { bytes: 4 << 20, namespaces: 2048 };
 const RETRY_MS = { first: 100, longest: 10_000 };
 /** A new namespace is listed before its readers are granted, so a follow reports only this try's failure. */
 const REPORTED_TRY = 5;
+/** A recovery can undo a deletion, so a follow asks after each namespace that has left, with a pause between any two. */
+const REVISIT_MS = { each: 5000, between: 20 };
 const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "frozen", ...NO_ANSWER];
 
-/** Verified entries of one or more namespaces, each in its own order. From "last" or "next" there may be none. */
+/** Verified entries of one or more namespaces, each in its own order. A first read that has none to give begins with an empty one. */
 export interface AppBatch {
   entries: Entry[];
-  /** By namespace, the places that are new or have moved. */
+  /** By namespace, the places that are new or have moved, and outside a group the reader's notes. Store them all. */
   cursors: Map<string, string>;
 }
 
@@ -42,6 +55,7 @@ interface Part {
   leeway: Leeway | undefined;
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
+  hasLeft?: boolean;
 }
 
 /** A payload as JSON, or nothing. */
@@ -73,12 +87,18 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private untold: Set<string> | undefined;
   /** Whether those are given without waiting for entries. */
   private tellsAtOnce = false;
+  /** Whether they are all that would show that the consumer has begun, and so are given at the end at the latest. */
+  private isUnknown = false;
+  /** The ID under which the catalog's mark is among the places. */
+  private markId: string;
   /** The starts that have moved, and that no entry is there to bring to the consumer. */
   private readonly starts = new Map<string, Place>();
   private readonly parts = new Map<string, Part>();
   private readonly running = new Set<Part>();
   private failure: Error | undefined;
   private isClosed = false;
+  /** When the last revisit is due, by `performance.now()`. */
+  private revisitAt = 0;
 
   /** @internal It reads nothing before `begin` or `seek`. */
   constructor(
@@ -88,6 +108,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     readonly catalog: Catalog,
   ) {
     this.rota = new Rota(looks.session.budget);
+    this.markId = catalog.ns;
     catalog.heard = () => this.rota.wake();
   }
 
@@ -105,7 +126,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
   }
 
-  /** Text for `resume`, with a line for each namespace and for the catalog. */
+  /** Text for `resume`, with a line for each namespace and for each of the reader's notes. */
   cursor(): string {
     return [...this.places].map(([ns, place]) => printPlace(ns, place)).join("\n");
   }
@@ -126,22 +147,28 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal Reads the whole app. Unless these places show that it has begun, it fixes the starts that they lack. */
   async begin(places: Map<string, Place>): Promise<void> {
     const { catalog, looks, plan } = this;
-    // An unlisted place may be another app's if that one's mark is here, or if 0.5.0 saved them with no marks.
-    const isShared = [...places].some(
-      ([ns, { isMark }]) => isMark && ns !== catalog.ns && !catalog.lists(ns),
-    );
-    const areAllOurs = places.has(catalog.ns) && !isShared;
-    const hasRun = [...places].some(([ns, place]) =>
-      isShared ? catalog.lists(ns) : catalog.covers(ns, place),
-    );
-    const lacking = places.has(catalog.ns) ? [] : catalog.listed.filter((ns) => !places.has(ns));
-    const starts = new Map(
-      (await looks.starts(plan.from, lacking, catalog.time, hasRun)).map((one) => [one.ns, one]),
-    );
-    for (const { ns, place } of starts.values()) places.set(ns, place);
-    [this.untold, this.tellsAtOnce] = [new Set(lacking), plan.from !== "earliest"];
-    this.seek(() => true, places, starts, undefined);
-    this.openUnlisted(() => areAllOurs);
+    this.markId = markId(catalog.ns);
+    const mark = places.get(this.markId);
+    const hasRun = !!mark || [...places.keys()].some((ns) => catalog.lists(ns));
+    const [members, leeways] = [new Set<string>(), new Map<string, Leeway>()];
+    for (const [ns, place] of places) {
+      const note = places.get(memberId(catalog.ns, ns));
+      if (!note?.isMark) continue;
+      members.add(ns);
+      const leeway = leewayIn(note, place);
+      if (leeway) leeways.set(ns, leeway);
+    }
+    if (mark) places.set(this.markId, catalog.movedByHand(mark, places.get(catalog.ns)));
+    const lacking = mark ? [] : catalog.listed.filter((ns) => !places.has(ns));
+    const starts = await looks.starts(plan.from, lacking, catalog.time, hasRun);
+    for (const start of starts) {
+      places.set(start.ns, start.place);
+      leeways.set(start.ns, start);
+    }
+    [this.untold, this.isUnknown] = [new Set(lacking), !hasRun];
+    this.tellsAtOnce = starts.every(({ place, older }) => place.seq >= older);
+    this.seek(() => true, places, leeways, undefined);
+    this.openUnlisted((ns) => members.has(ns));
   }
 
   /** @internal Goes on in the namespaces that it `covers`, from these places. A follow that is already there is kept. */
@@ -161,7 +188,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
     this.places = new Map([...places].filter(([ns]) => covers(ns)));
     [this.covers, this.leeways, this.resumed, this.met] = [covers, leeways, resumed, 0];
-    const loss = this.catalog.loss(this.places.get(this.catalog.ns));
+    const loss = this.catalog.loss(this.places.get(this.markId), this.markId);
     if (loss) this.report(loss, false);
     this.meetListed();
   }
@@ -169,6 +196,15 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal A trim or a recovery may have taken the listing of a namespace that has a place. */
   openUnlisted(isOurs: (ns: string) => boolean): void {
     for (const [ns, place] of this.places) if (this.catalog.covers(ns, place) && isOurs(ns)) this.open(ns);
+  }
+
+  /** @internal Reports those of these places that a recovery has passed, and reads none of them. */
+  async check(places: [string, Place][]): Promise<void> {
+    await lookAtEach(places, ([ns, place]) =>
+      this.looks.check(ns, place).catch((error: unknown) => {
+        if (isError(error, "diverged")) this.report(error, false);
+      }),
+    );
   }
 
   /** @internal All that has come. */
@@ -206,14 +242,15 @@ export class AppReader implements AsyncIterable<AppBatch> {
       }
     }
     for (const [ns, place] of moved) this.places.set(ns, place);
-    if (this.untold && pages.length === 0 && this.plan.from === "earliest") {
+    if (this.untold && pages.length === 0) {
       for (const ns of moved.keys()) this.untold.add(ns);
       moved.clear();
     }
-    if (moved.size === 0 && !this.tellsAtOnce) return this.failure && this.take();
+    if (moved.size === 0 && !(this.isUnknown && (this.tellsAtOnce || this.isDone)))
+      return this.failure && this.take();
     const told = [...moved.keys(), ...(this.untold ?? [])];
     this.untold?.clear();
-    this.tellsAtOnce = false;
+    this.isUnknown = false;
     return {
       entries: pages.flat(),
       cursors: new Map(told.map((ns) => [ns, printPlace(ns, this.places.get(ns)!)])),
@@ -224,17 +261,22 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private meetListed(): void {
     const { catalog, places, untold } = this;
     for (const ns of catalog.listed.slice(this.met).filter(this.covers)) {
-      if (!places.has(ns) || (ns === catalog.ns && places.get(ns)!.isAhead)) {
+      if (!places.has(ns) || (ns === catalog.ns && places.get(ns)!.isMark)) {
         places.set(ns, bare(0));
         untold?.add(ns);
+      }
+      const note = untold && memberId(catalog.ns, ns);
+      if (note && !places.get(note)?.isMark) {
+        places.set(note, memberNote(this.leeways.get(ns)));
+        untold.add(note);
       }
       this.open(ns);
     }
     this.met = catalog.listed.length;
-    const mark = catalog.nextMark(places.get(catalog.ns));
+    const mark = catalog.nextMark(places.get(this.markId), this.markId);
     if (untold && mark) {
-      places.set(catalog.ns, mark);
-      untold.add(catalog.ns);
+      places.set(this.markId, mark);
+      untold.add(this.markId);
     }
   }
 
@@ -252,7 +294,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     try {
       let start = after(place);
       if (leeway?.asOf !== undefined)
-        start = { from: bare(await looks.seqAsOf(plan.from, ns, leeway.asOf)), floor: undefined };
+        start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };
       else if (leeway && part.seeksFloor) start = { from: "earliest", floor: undefined };
       else await looks.checkNotRewound(ns, place, this.resumed);
       if (!this.running.has(part)) return;
@@ -265,7 +307,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
       if (start.from === "earliest" && seq > leeway!.older)
         throw new ReadError("trimmed", ns, { floor: seq + 1 });
       if (seq !== place.seq) this.starts.set(ns, feed.place);
-      Object.assign(part, { hasStarted: true, failures: 0 });
+      Object.assign(part, { hasStarted: true, hasLeft: false, failures: 0 });
       this.rota.wake(feed);
     } catch (error) {
       if (this.running.has(part)) this.failed(ns, part, error as Error);
@@ -283,7 +325,13 @@ export class AppReader implements AsyncIterable<AppBatch> {
     this.stop(part);
     this.rota.wake();
     if (!(error instanceof ReadError) || error.code === "stopped") return void (this.failure = error);
-    if (error.code === "deleted") return;
+    part.hasLeft = this.catalog.hasLeft(error) || (!!part.hasLeft && CAN_PASS.includes(error.code));
+    if (part.hasLeft) {
+      if (!this.plan.follow) return;
+      this.revisitAt = Math.max(performance.now() + REVISIT_MS.each, this.revisitAt + REVISIT_MS.between);
+      part.timer = setTimeout(() => void this.start(ns, part), this.revisitAt - performance.now());
+      return void this.running.add(part);
+    }
     if (error.code === "trimmed" && part.leeway && error.floor! - 1 <= part.leeway.older && !part.seeksFloor)
       return void this.start(ns, Object.assign(part, { seeksFloor: true }));
     const goesOn = this.plan.follow && CAN_PASS.includes(error.code);

@@ -10,6 +10,7 @@ import { type Place, printPlace, type Span } from "./feed.js";
 import { eraOf } from "./format/decree.js";
 import { toHex } from "./format/hash.js";
 import type { OpenPage } from "./format/page.js";
+import { settingsOf } from "./format/settings.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy } from "./policy.js";
 import { type Access, TIME } from "./queries.js";
@@ -26,8 +27,15 @@ export type From = "earliest" | "last" | "next";
 export interface Leeway {
   /** Past trimmed entries up to this one, which are older than the consumer. A log that ages steadily needs that. */
   older: number;
-  /** To where `last` or `next` was at this time, when the namespace did not answer. */
-  asOf?: number;
+  asOf?: AsOf;
+}
+
+/** Where `last` or `next` was at a time when the namespace did not answer. */
+export interface AsOf {
+  time: number;
+  hasLast: boolean;
+  /** Whether the search was left to a later read. Otherwise trimmed entries count as older. */
+  isLate: boolean;
 }
 
 /** The `resume` of a group's own log, which may have lost commits. */
@@ -37,6 +45,8 @@ export interface Resumed {
 }
 
 export const bare = (seq: number, era = 0): Place => ({ seq, root: undefined, era });
+
+export const markAt = (seq: number, era = 0): Place => ({ ...bare(seq, era), isAhead: true, isMark: true });
 
 export const isError = (error: unknown, ...codes: ReadError["code"][]): error is ReadError =>
   error instanceof ReadError && codes.includes(error.code);
@@ -62,8 +72,8 @@ export class Looks {
   /**
    * Where `from` is now in each of these. `now` is a log time from just before.
    *
-   * A consumer that `hasRun` under 0.5.0 stored no starts. It lacks a place in an older namespace only if nothing
-   * was kept there, so all of any other is owed.
+   * A consumer that `hasRun` under 0.5.0 stored no starts. It lacks a place in an older namespace only if all of that
+   * had aged out, so all of any other is owed.
    */
   starts(
     from: From,
@@ -74,14 +84,16 @@ export class Looks {
     return lookAtEach(namespaces, async (ns) => {
       try {
         const { place, older } = await this.start(from, ns);
-        return hasRun && place.seq < older
+        return hasRun && place.seq < older && (place.seq === 0 || !(await this.hasAged(ns)))
           ? { ns, place: bare(0, place.era), older: 0 }
           : { ns, place, older };
       } catch (error) {
         if (!(error instanceof ReadError) || error.code === "stopped") throw error;
         // One that does not exist yet will all be new, and its read reports any other trouble.
         const start = { ns, place: bare(0), older: 0 };
-        return from !== "earliest" && NO_ANSWER.includes(error.code) ? { ...start, asOf: now } : start;
+        return from !== "earliest" && NO_ANSWER.includes(error.code)
+          ? { ...start, asOf: { time: now, hasLast: from === "last", isLate: false } }
+          : start;
       }
     });
   }
@@ -106,8 +118,8 @@ export class Looks {
     reader.close();
   }
 
-  /** The entry before where `last` or `next` was at a time. Trimmed ones count as that old. */
-  async seqAsOf(from: From, ns: string, time: number): Promise<number> {
+  /** The entry before where `last` or `next` was at a time. */
+  async seqAsOf(ns: string, { time, hasLast, isLate }: AsOf): Promise<number> {
     let [least, most, isKept] = [0, (await this.page(ns)).head.size, false];
     while (least < most) {
       const middle = most - Math.floor((most - least) / 2);
@@ -117,7 +129,8 @@ export class Looks {
       if (!page || (page.entries[0]?.time ?? Infinity) <= time) [least, isKept] = [middle, !!page];
       else most = middle - 1;
     }
-    return from === "last" && isKept ? least - 1 : least;
+    if (isLate && least > 0 && !isKept) throw new ReadError("trimmed", ns, { floor: least + 1 });
+    return hasLast && isKept ? least - 1 : least;
   }
 
   /**
@@ -132,6 +145,15 @@ export class Looks {
     if ((entries[0]?.time ?? Infinity) > resumed.time) return;
     const [decree, cursor] = [queries.link.directory.decree(era)!, printPlace(ns, { ...place, era })];
     throw new ReadError("diverged", ns, { at: place.seq, recovery: { decree, kept: place.seq, cursor } });
+  }
+
+  /** Whether it has ever had a limit on age. */
+  private async hasAged(ns: string): Promise<boolean> {
+    const { entries } = await fetchPolicy(this.session.queries, ns, this.access, this.timeoutMs);
+    return entries.some(
+      ({ write: { action } }) =>
+        action.kind === "change" && typeof settingsOf(action.change).maxAgeMs === "number",
+    );
   }
 
   private async start(from: From, ns: string): Promise<{ place: Place } & Leeway> {

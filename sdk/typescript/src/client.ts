@@ -220,6 +220,14 @@ export class Client {
     return this.send(ns, dataAction(data, invitationOf(options)), options);
   }
 
+  /** @internal As `write`, or as `submit` of an `earlier` try, but past the outbox. */
+  writeFleeting(ns: string, data: string, key: Signer, earlier?: Uint8Array): Promise<Written> {
+    const [{ writes }, timeoutMs] = [this.session, this.timeout({})];
+    if (earlier) return writes.submitPart(earlier, timeoutMs);
+    const draft = { ...this.terms(ns, { key }), action: dataAction(data, null), expectSeq: null };
+    return writes.draft(ns, { ...draft, isFleeting: true }, timeoutMs);
+  }
+
   /** Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. */
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
     const { writes, parts } = this.session;

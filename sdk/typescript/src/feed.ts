@@ -54,7 +54,7 @@ export interface Place {
 
 /** A cursor's line for one namespace. */
 export function printPlace(ns: string, { seq, root, era, lineage = [], isAhead, isMark }: Place): string {
-  if (isAhead) return `${ns}:${seq}:${isMark ? "listed" : "ahead"}`;
+  if (isAhead) return `${ns}:${seq}:${isMark ? `listed${era ? `@${era}` : ""}` : "ahead"}`;
   return `${ns}:${seq}${root === undefined ? "" : `:${root}`}${era ? `@${era}${printLineage(upTo(lineage, seq))}` : ""}`;
 }
 

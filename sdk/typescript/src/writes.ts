@@ -146,7 +146,7 @@ export class Writes {
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
     draft.era = needsEra(draft) && !this.isClosed ? this.eras.of(ns, draft, timeoutMs) : undefined;
-    const writing = this.start(ns, draft, timeoutMs, lane, this.outbox);
+    const writing = this.start(ns, draft, timeoutMs, lane, draft.isFleeting ? undefined : this.outbox);
     if (draft.id === undefined && draft.era !== undefined)
       return writing.then((written) => (this.eras.keep(ns, { ...draft, id: written.id }), written));
     if (draft.id === undefined) return writing;

@@ -100,3 +100,13 @@ test("a write that names a number is stored before its node has named the era", 
   await isStored;
   assert.deepEqual([left, order.includes("write")], [[], false]);
 });
+
+test("a worker's records stay out of the outbox", async (t) => {
+  const stored: string[] = [];
+  const set = (_: string, value: Uint8Array) =>
+    Promise.resolve(void stored.push(Buffer.from(value).toString()));
+  const bus = await client(t, { store: { ...memoryStore(), set } });
+  const ns = await bus.create("piped");
+  for await (const { entries } of await bus.join("g", { ns })) assert.equal(entries.length, 1);
+  assert.ok(stored.length > 0 && !stored.some((write) => write.includes('"op":')));
+});

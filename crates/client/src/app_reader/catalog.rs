@@ -1,11 +1,12 @@
 //! Which namespaces a consumer reads.
 //!
-//! The catalog has a place among the consumer's, its mark. A consumer with a mark has begun, and has a place in every
-//! namespace that was listed up to there. The mark ends in `:listed`, so no other place passes for one, and a
-//! catalog which comes to list itself is still read from its first entry.
+//! The catalog has a place of the consumer's, its mark. A consumer with a mark has begun, and has a place in every
+//! namespace that was listed up to there. A group keeps it under the catalog's ID, and any other consumer as a
+//! [note](super::notes). It ends in `:listed`, so a catalog which comes to list itself is still read whole.
 
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Entry, NsId, Seq, Time};
+use keelway_format::{Action, Entry, Era, NsId, Seq, Time};
+use keelway_log::Eras;
 use keelway_protocol::{Cursor, Read, ReadError, Start};
 use std::collections::HashSet;
 use std::task::{Context, Poll};
@@ -22,6 +23,11 @@ pub(crate) struct Catalog {
     seq: Seq,
     /// The last entry that was trimmed before the first read.
     trimmed: Seq,
+    /// The last of those that was data, and so may have been a listing.
+    trimmed_data: Seq,
+    /// That in which the last entry was read, and those of the log if any of it is trimmed.
+    era: Era,
+    eras: Eras,
     /// Whether a trim or a recovery may have taken listings.
     has_gaps: bool,
     /// That of the first head.
@@ -37,6 +43,13 @@ impl Catalog {
             if is_app { read.clone() } else { Read { follow: false, from: Start::Next, ..read.clone() } };
         let mut reader = client.read(first).await?;
         let (seq, head) = (reader.cursor().seq, reader.head().clone());
+        let policy = match is_app && seq > 0 {
+            true => client.policy(ns, access.clone()).await?.entries,
+            false => Vec::new(),
+        };
+        let changes = policy.iter().filter(|entry| !matches!(entry.write.body.action, Action::Data { .. }));
+        let trimmed_data = changes.rfold(seq, |last, change| last - Seq::from(change.seq == last));
+        let era = head.certificate.statement.era();
         let listed = if is_app { Vec::new() } else { vec![ns] };
         let mut catalog = Self {
             read,
@@ -46,7 +59,10 @@ impl Catalog {
             listed,
             seq,
             trimmed: seq,
-            has_gaps: is_app && (seq > 0 || head.certificate.statement.era() > 0),
+            trimmed_data,
+            era,
+            eras: Eras::of(&policy),
+            has_gaps: is_app && (seq > 0 || era > 0),
             time: head.item.time,
         };
         while catalog.seq < head.item.size {
@@ -70,7 +86,10 @@ impl Catalog {
             && let Poll::Ready(next) = reader.poll_batch(cx)
         {
             match next.transpose()? {
-                Some(batch) => self.take(&batch.entries),
+                Some(batch) => {
+                    self.era = batch.page.head.certificate.statement.era();
+                    self.take(&batch.entries);
+                }
                 None => self.close(),
             }
         }
@@ -107,7 +126,7 @@ impl Catalog {
 
     /// Whether a place of this app's is in a namespace to be read. Its listing may be gone.
     pub fn covers(&self, place: &Cursor) -> bool {
-        self.is_listed.contains(&place.ns) || (self.has_gaps && !self.is_mark(place))
+        self.is_listed.contains(&place.ns) || (self.has_gaps && !place.is_mark() && !self.is_mark(place))
     }
 
     pub fn is_mark(&self, place: &Cursor) -> bool {
@@ -119,11 +138,29 @@ impl Catalog {
     /// The mark that replaces the place `held`, once all that is listed has a place.
     /// It fails if a trim may have taken listings that the consumer never saw.
     pub fn next_mark(&self, held: Option<Cursor>) -> Result<Option<Cursor>, ReadError> {
-        let mark = Cursor::mark(self.read.ns, self.seq);
+        self.next_mark_under(self.read.ns, held)
+    }
+
+    pub fn next_mark_under(&self, id: NsId, held: Option<Cursor>) -> Result<Option<Cursor>, ReadError> {
+        let mark = Cursor { era: self.era, ..Cursor::mark(id, self.seq) };
         match held.unwrap_or(mark) {
-            place if !self.is_mark(&place) => Ok(None),
-            place if place.seq < self.trimmed => Err(ReadError::Trimmed { floor: self.trimmed + 1 }),
+            place if place.ns == self.read.ns && !self.is_mark(&place) => Ok(None),
+            place if self.is_passed(&place) => Err(ReadError::Trimmed { floor: self.trimmed + 1 }),
             _ => Ok(Some(mark).filter(|mark| Some(*mark) != held)),
         }
+    }
+
+    /// A recovery may have given the mark's last numbers to other entries.
+    fn is_passed(&self, mark: &Cursor) -> bool {
+        let is_of_this_log = !mark.is_mark() || mark.era >= self.eras.last();
+        mark.seq < self.trimmed_data
+            || (!is_of_this_log && self.eras.shared_with(mark.era) < self.trimmed_data)
+    }
+
+    /// The mark, or if a trim has passed that, the bare number in the catalog that the consumer was told to store.
+    pub fn moved_by_hand(&self, mark: Cursor, stored: Option<&Cursor>) -> Cursor {
+        let moved =
+            stored.filter(|place| place.root.is_none() && self.is_passed(&mark) && !self.is_passed(place));
+        moved.map_or(mark, |place| Cursor { ns: mark.ns, ..*place })
     }
 }

@@ -4,12 +4,30 @@ use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Entry, NsId};
 use keelway_protocol::{Cursor, Read, ReadError, Start};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// A follow tries a namespace again after the first wait, which doubles up to the second.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// A new namespace is listed before its readers are granted, so a follow reports only this try's failure.
 const REPORTED_TRY: u32 = 5;
+
+/// A recovery can undo a deletion. So a follow asks after each namespace that has left this often, and with this pause
+/// between any two.
+const REVISIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(20));
+
+/// When the last of a reader's revisits is due.
+#[derive(Clone, Default)]
+pub(super) struct Revisits(Arc<Mutex<Option<Instant>>>);
+
+impl Revisits {
+    fn book(&self) -> Instant {
+        let (mut last, soonest) = (self.0.lock().expect("no holder panics"), Instant::now() + REVISIT.0);
+        let at = last.map_or(soonest, |last| soonest.max(last + REVISIT.1));
+        *last.insert(at)
+    }
+}
 
 /// What one namespace adds to a batch. It has no entries if only the start has moved.
 pub(super) struct Piece {
@@ -26,6 +44,11 @@ pub(crate) fn can_pass(error: &ReadError) -> bool {
     matches!(error, NotFound | NotReader | Frozen { .. } | Timeout(_))
 }
 
+/// Whether a namespace that has failed so is no longer the app's.
+pub(crate) fn has_left(error: &ReadError, is_listed: bool) -> bool {
+    matches!((error, is_listed), (ReadError::Deleted { .. }, _) | (ReadError::NotReader, false))
+}
+
 pub(super) struct Part {
     client: Client,
     /// Its start is the consumer's, and not this namespace's.
@@ -38,6 +61,9 @@ pub(super) struct Part {
     reader: Option<Reader>,
     failures: u32,
     is_over: bool,
+    pub is_listed: bool,
+    pub revisits: Revisits,
+    has_left: bool,
 }
 
 impl Part {
@@ -54,16 +80,25 @@ impl Part {
             reader: None,
             failures: 0,
             is_over: false,
+            is_listed: true,
+            revisits: Revisits::default(),
+            has_left: false,
         }
     }
 
     pub async fn step(mut self) -> Option<(Step, Self)> {
         while !self.is_over {
-            if let Some(doublings) = self.failures.checked_sub(1) {
+            if self.has_left {
+                tokio::time::sleep_until(self.revisits.book()).await;
+            } else if let Some(doublings) = self.failures.checked_sub(1) {
                 tokio::time::sleep((RETRY.0 * (1 << doublings.min(16))).min(RETRY.1)).await;
             }
             let error = match self.next_piece().await {
-                Ok(None) | Err(ReadError::Deleted { .. }) => return None,
+                Ok(None) => return None,
+                Err(error) if has_left(&error, self.is_listed) || (self.has_left && can_pass(&error)) => {
+                    (self.has_left, self.reader, self.is_over) = (true, None, !self.read.follow);
+                    continue;
+                }
                 Ok(Some(piece)) => {
                     (self.place, self.leeway) = (piece.cursor, Leeway::Older(0));
                     return Some((Ok(piece), self));
@@ -92,7 +127,7 @@ impl Part {
             Some(ref mut reader) => reader,
             None => {
                 let reader = self.reader.insert(Box::pin(self.open()).await?);
-                self.failures = 0;
+                (self.failures, self.has_left) = (0, false);
                 let cursor = reader.cursor();
                 // No entry is there to bring this start to the consumer.
                 if cursor.seq != self.place.seq && cursor.seq >= reader.head().item.size {
@@ -109,11 +144,13 @@ impl Part {
     async fn open(&self) -> Result<Reader, ReadError> {
         let (client, read) = (&self.client, self.read.clone());
         match self.leeway {
-            Leeway::AsOf(time) => {
+            Leeway::AsOf { time, has_last, is_late } => {
                 let size = client.size_at(&read, time).await?;
-                let has_last = read.from == Start::Last
-                    && !matches!(client.look(&read, Start::At(size)).await, Err(ReadError::Trimmed { .. }));
-                client.read(read.from(size + u64::from(!has_last))).await
+                let is_kept = match client.look(&read, Start::At(size.max(1))).await {
+                    Err(ReadError::Trimmed { .. }) if !is_late => false,
+                    looked => looked.map(|_| size > 0)?,
+                };
+                client.read(read.from(size + u64::from(!(has_last && is_kept)))).await
             }
             Leeway::Older(size @ 1..) if self.seeks_floor => {
                 let mut reader = client.read(read.start(Start::Earliest)).await?;

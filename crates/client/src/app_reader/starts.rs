@@ -5,7 +5,7 @@
 
 use crate::client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_format::{Certified, Entry, Era, Head, NsId, Seq, Time};
+use keelway_format::{Certified, Entry, Era, Head, NsId, Retention, Seq, Time};
 use keelway_log::Eras;
 use keelway_protocol::{Access, Answer, Cursor, Lineage, Question, Read, ReadError, Recovery, Start};
 
@@ -21,22 +21,24 @@ pub(crate) const ANY_SIZE: Seq = (1 << 53) - 1;
 pub(crate) enum Leeway {
     /// Past trimmed entries up to this one, which are older than the consumer. A log that ages steadily needs that.
     Older(Seq),
-    /// To where `Last` or `Next` was at this time, when the namespace did not answer.
-    AsOf(Time),
+    /// To where `Last` or `Next` was at this time, when the namespace did not answer. Trimmed entries count as older,
+    /// unless the search `is_late` and left to a later read.
+    AsOf { time: Time, has_last: bool, is_late: bool },
 }
 
 /// The `Resume` of a group's own log, which may have lost commits.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Resumed {
     pub era: Era,
+    /// A namespace that was created up to this time may replace one that was lost whole, with its place.
     pub time: u64,
 }
 
 impl Client {
     /// Where `read.from` is now in each of these. `now` is a log time from just before.
     ///
-    /// A consumer that `has_run` under 0.5.0 stored no starts. It lacks a place in an older namespace only if nothing
-    /// was kept there, so all of any other is owed.
+    /// A consumer that `has_run` under 0.5.0 stored no starts. It lacks a place in an older namespace only if all of that
+    /// had aged out, so all of any other is owed.
     pub(crate) async fn starts(
         &self,
         read: &Read,
@@ -45,19 +47,33 @@ impl Client {
         has_run: bool,
     ) -> Result<Vec<(Cursor, Leeway)>, ReadError> {
         let starts = stream::iter(namespaces).map(|ns| async move {
-            let leeway = match self.start_of(Read { ns, ..read.clone() }).await {
-                Ok((cursor, size)) if has_run && cursor.seq < size => {
-                    return Ok((Cursor { seq: 0, ..cursor }, Leeway::Older(0)));
-                }
+            let start = async {
+                let (cursor, size) = self.start_of(Read { ns, ..read.clone() }).await?;
+                let is_new =
+                    has_run && cursor.seq < size && (cursor.seq == 0 || !self.has_aged(ns, read).await?);
+                Ok(if is_new { (Cursor { seq: 0, ..cursor }, 0) } else { (cursor, size) })
+            };
+            let leeway = match start.await {
                 Ok((cursor, size)) => return Ok((cursor, Leeway::Older(size))),
                 Err(ReadError::Stopped) => return Err(ReadError::Stopped),
-                Err(ReadError::Timeout(_)) if read.from != Start::Earliest => Leeway::AsOf(now),
+                Err(ReadError::Timeout(_)) if read.from != Start::Earliest => {
+                    Leeway::AsOf { time: now, has_last: read.from == Start::Last, is_late: false }
+                }
                 // One that does not exist yet will all be new, and its read reports any other trouble.
                 Err(_) => Leeway::Older(0),
             };
             Ok((Cursor::bare(ns, 0, 0), leeway))
         });
         starts.buffer_unordered(LOOKS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Whether it has ever had a limit on age.
+    async fn has_aged(&self, ns: NsId, read: &Read) -> Result<bool, ReadError> {
+        let policy = self.policy(ns, read.access.clone()).await?;
+        let changes = policy.entries.iter().flat_map(|entry| entry.write.body.action.changes());
+        Ok(changes
+            .filter_map(|change| Retention::default().after(change))
+            .any(|set| set.max_age_ms.is_some()))
     }
 
     /// The start, and the namespace's size.

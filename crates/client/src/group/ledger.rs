@@ -3,7 +3,7 @@
 //! It depends only on the entries and their times, so every worker gets the same answer. `Record` has the rules.
 
 use super::{Claim, Shares, record::Record};
-use crate::app_reader::{ANY_SIZE, Resumed};
+use crate::app_reader::{ANY_SIZE, Catalog, Resumed};
 use keelway_format::{Era, NsId, Seq, Time};
 use keelway_protocol::Cursor;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 
 /// This many cursors fit one payload, and so do as many starts with their sizes.
 pub(super) const PLACES_PER_RECORD: usize = 2048;
+/// In a snapshot each may have a start too.
+const PLACES_PER_PART: usize = PLACES_PER_RECORD / 2;
 /// A fence has its era above this many bits.
 const SEQ_BITS: u32 = 40;
 
@@ -48,6 +50,8 @@ pub(super) struct Ledger {
     /// For each share, the entry as of which it was last called done.
     done_at: [Seq; Shares::COUNT as usize],
     places: BTreeMap<NsId, Cursor>,
+    /// Where the group began or was last moved to, or nothing for entry 0. No worker's copy of a place is one.
+    starts: BTreeMap<NsId, Cursor>,
     /// For each start that may still move past a trim, the last entry from before the group.
     older: BTreeMap<NsId, Seq>,
 }
@@ -55,7 +59,18 @@ pub(super) struct Ledger {
 impl Default for Ledger {
     fn default() -> Self {
         let (seq, era, doubts_until, last_join, has_own_places, workers, places, older) = Default::default();
-        Self { seq, era, doubts_until, last_join, has_own_places, workers, done_at: [0; _], places, older }
+        Self {
+            seq,
+            era,
+            doubts_until,
+            last_join,
+            has_own_places,
+            workers,
+            done_at: [0; _],
+            places,
+            starts: BTreeMap::new(),
+            older,
+        }
     }
 }
 
@@ -68,11 +83,13 @@ impl Ledger {
                 for copy in forget {
                     if self.place(copy.ns) == Some(copy) {
                         self.places.remove(&copy.ns);
+                        self.starts.remove(&copy.ns);
                     }
                 }
                 for start in places {
                     self.places.entry(start.ns).or_insert_with(|| {
                         self.older.extend(sizes.get(&start.ns.to_string()).map(|size| (start.ns, *size)));
+                        self.starts.extend((start.seq > 0 && !start.is_mark()).then_some((start.ns, start)));
                         start
                     });
                 }
@@ -103,7 +120,11 @@ impl Ledger {
                 member.until = time.plus_ms(member.lease_ms.into()).0;
                 member.follows |= done && as_of == 0;
                 let shares = member.shares;
-                self.set_places(places.into_iter().filter(|cursor| shares.covers(cursor.ns)));
+                let places = places.into_iter().filter(|cursor| shares.covers(cursor.ns));
+                let passes_trim =
+                    |place: &Cursor| place.root.is_none() && self.older.get(&place.ns) >= Some(&place.seq);
+                self.starts.extend(places.clone().filter(passes_trim).map(|start| (start.ns, start)));
+                self.set_places(places);
                 // Those that it owes to a newcomer are for that one to finish, from its own places.
                 let (due, at) = (self.due(&worker), if as_of > 0 { as_of } else { seq });
                 shares
@@ -116,6 +137,7 @@ impl Ledger {
                 self.drop_workers(|_, _| true);
                 self.done_at.fill(0);
                 self.doubts_until = self.doubts_until.min(time.0);
+                self.starts.extend(places.iter().map(|start| (start.ns, *start)));
                 self.set_places(places);
             }
             Some(Record::Snapshot { .. }) | None => {}
@@ -189,14 +211,16 @@ impl Ledger {
 
     /// Where a worker goes on that has these places of its own. They are only those that batches have moved, so the
     /// starts and the catalog's mark come from here.
-    pub fn with_own(&self, own: Vec<Cursor>, is_mark: impl Fn(&Cursor) -> bool) -> Vec<Cursor> {
-        let start = |copy: Cursor| {
-            if copy.root.is_none() || copy.is_ahead() { copy } else { Cursor::bare(copy.ns, 0, 0) }
+    pub fn with_own(&self, own: Vec<Cursor>, catalog: &Catalog) -> Vec<Cursor> {
+        let start = |copy: Cursor| match self.starts.get(&copy.ns) {
+            _ if catalog.is_mark(&copy) => copy,
+            Some(start) => *start,
+            None => Cursor::bare(copy.ns, 0, 0),
         };
         let mut places = BTreeMap::from_iter(self.places().map(|copy| (copy.ns, start(copy))));
         for place in own {
             let place = match self.place(place.ns) {
-                Some(mark) if is_mark(&mark) && is_mark(&place) && place.seq <= mark.seq => mark,
+                Some(mark) if catalog.is_mark(&mark) => catalog.moved_by_hand(mark, Some(&place)),
                 // A bare number was put there by hand, since the copy was made.
                 Some(copy) if place.root.is_none() && place.era == 0 => Cursor { era: copy.era, ..place },
                 _ => place,
@@ -231,10 +255,11 @@ impl Ledger {
     }
 
     pub fn snapshot(&self) -> Vec<Record> {
-        let (mut places, parts) = (self.places(), self.places.len() / PLACES_PER_RECORD + 1);
+        let (mut places, parts) = (self.places(), self.places.len() / PLACES_PER_PART + 1);
         let part = |part| {
             let (workers, done_at) = (self.workers.clone(), self.done_at.into());
-            let places = places.by_ref().take(PLACES_PER_RECORD).collect();
+            let places = Vec::from_iter(places.by_ref().take(PLACES_PER_PART));
+            let starts = places.iter().filter_map(|place| self.starts.get(&place.ns).copied()).collect();
             let Self { seq: at, era, doubts_until, last_join, has_own_places: own_places, .. } = *self;
             Record::Snapshot {
                 at,
@@ -247,6 +272,7 @@ impl Ledger {
                 last_join,
                 own_places,
                 places,
+                starts,
             }
         };
         (0..parts).map(part).collect()
@@ -267,6 +293,7 @@ impl Ledger {
                 last_join,
                 own_places,
                 places,
+                starts,
             } = record
             else {
                 continue;
@@ -277,6 +304,7 @@ impl Ledger {
                 (ledger.doubts_until, ledger.last_join, ledger.has_own_places) =
                     (*doubts_until, *last_join, *own_places);
                 ledger.set_places(places.iter().copied());
+                ledger.starts.extend(starts.iter().map(|start| (start.ns, *start)));
                 if found.len() == *parts {
                     return Some(ledger);
                 }

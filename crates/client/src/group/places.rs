@@ -2,7 +2,7 @@
 
 use super::ledger::{Ledger, PLACES_PER_RECORD};
 use super::{Claim, Group, GroupError, log::Log, record::Record};
-use crate::app_reader::{ANY_SIZE, Catalog, LOOKS_IN_FLIGHT};
+use crate::app_reader::{ANY_SIZE, Catalog, LOOKS_IN_FLIGHT, has_left};
 use crate::client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_format::{NsId, Seq};
@@ -31,7 +31,7 @@ impl Client {
         let mut lag = Lag { workers: ledger.claims_at(time), namespaces: Vec::new(), total: 0 };
         let mut each = stream::iter(all).map(|ns| self.lag_in(group, &ledger, ns)).buffered(LOOKS_IN_FLIGHT);
         while let Some((namespace, count)) = each.next().await {
-            if !matches!(namespace, (.., Err(ReadError::Deleted { .. }))) {
+            if !matches!(&namespace, (ns, _, Err(error)) if has_left(error, catalog.lists(*ns))) {
                 lag.namespaces.push(namespace);
                 lag.total += count;
             }
@@ -83,7 +83,11 @@ impl Client {
         let checked = stream::iter(places.to_vec()).map(|place| self.checked(group, &catalog, place));
         let checked: Vec<_> = checked.buffered(LOOKS_IN_FLIGHT).try_collect().await?;
         group.create(self).await?;
-        if Log::open(self, group.read(group.id(self))).await?.ledger.has_own_places {
+        let Log { ledger, .. } = Log::open(self, group.read(group.id(self))).await?;
+        let is_read = |ns| ns == group.source || catalog.lists(ns) || ledger.place(ns).is_some();
+        if let Some(&Cursor { ns, .. }) = places.iter().find(|place| !is_read(place.ns)) {
+            return Err(GroupError::Place { ns, why: "the group does not read it".into() });
+        } else if ledger.has_own_places {
             return Err(GroupError::Usage(
                 "this group's workers keep their own places: change them there, in PostgreSQL's keelway_places for \
                  `pipe`, and start the workers again",
@@ -95,7 +99,7 @@ impl Client {
         Ok(())
     }
 
-    /// The place as a seek stores it, or None in a namespace that is deleted.
+    /// The place as a seek stores it, or None in a namespace that has left the app.
     async fn checked(
         &self,
         group: &Group,
@@ -104,9 +108,6 @@ impl Client {
     ) -> Result<Option<Cursor>, GroupError> {
         let (ns, read) = (place.ns, group.read(place.ns));
         let refusal = |why: String| GroupError::Place { ns, why };
-        if !catalog.covers(&place) && !catalog.is_mark(&place) {
-            return Err(refusal("the group does not read it".into()));
-        }
         let checked = async {
             let head = self.head(ns, read.access.clone()).await?;
             let (size, era) = (head.item.size, head.certificate.statement.era());
@@ -122,7 +123,7 @@ impl Client {
         };
         match checked.await {
             Ok(place) => place.map(Some),
-            Err(ReadError::Deleted { .. }) => Ok(None),
+            Err(error) if has_left(&error, catalog.lists(ns)) => Ok(None),
             Err(ReadError::Trimmed { floor }) => {
                 Err(refusal(format!("it is trimmed up to {ns}:{}", floor.saturating_sub(1))))
             }

@@ -71,6 +71,8 @@ pub(super) enum Record {
         own_places: bool,
         #[serde(deserialize_with = "printed_places")]
         places: Vec<Cursor>,
+        #[serde(default, deserialize_with = "printed_places")]
+        starts: Vec<Cursor>,
     },
 }
 
@@ -106,7 +108,7 @@ fn level_numbers(value: &mut Value) {
 fn printed_places<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cursor>, D::Error> {
     let printed = |text: &String| {
         let cursor: Cursor = text.parse().ok()?;
-        let most_era = if cursor.is_ahead() { 0 } else { limits::ERA };
+        let most_era = if cursor.is_ahead() && !cursor.is_mark() { 0 } else { limits::ERA };
         let is_sound =
             cursor.lineage == cursor.lineage.up_to(cursor.seq) && cursor.lineage.written_in() <= cursor.era;
         (is_sound && cursor.to_string() == *text && cursor.seq <= ANY_SIZE && cursor.era <= most_era)

@@ -235,12 +235,21 @@ impl Seat {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             *stage = Stage::Reading;
             let ledger = &self.log.ledger;
-            let places = ledger.with_own(places, |place| self.reader.catalog.is_mark(place));
+            let places = ledger.with_own(places, &self.reader.catalog);
             let older = ledger.older().iter().filter(|_| !self.has_put_back);
             let leeways = older.map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
             self.reader.seek(claim.shares, places, leeways, ledger.doubted());
             // A caller may keep other groups' places with its own.
             self.reader.open_unlisted(|ns| ledger.place(ns).is_some());
+            // A recovery may have taken the group's copy of a place, together with the listing and the entries.
+            let catalog = &self.reader.catalog;
+            let may_be_lost = |own: &Cursor| {
+                ledger.era > own.era
+                    && ledger.place(own.ns).is_none()
+                    && !catalog.lists(own.ns)
+                    && catalog.covers(own)
+            };
+            self.reader.check(self.reader.cursors().filter(may_be_lost).collect());
             let differs = |own: &Cursor| {
                 ledger.place(own.ns).map_or(self.reader.catalog.lists(own.ns), |copy| copy != *own)
             };

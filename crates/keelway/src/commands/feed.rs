@@ -171,10 +171,12 @@ impl Feed {
 /// The cursors in an app's file. A last line with no end may have been cut short by a crash, unless it has its root.
 fn places_in(text: &str) -> Result<Vec<Cursor>, ParseCursorError> {
     let (whole, last) = text.trim_start_matches('\u{feff}').rsplit_once(['\n', '\r']).unwrap_or(("", text));
-    let last = last[..last.find('~').unwrap_or(last.len())]
-        .parse()
-        .ok()
-        .filter(|cursor: &Cursor| cursor.root.is_some());
+    let mut last = last[..last.find('~').unwrap_or(last.len())].parse::<Cursor>().ok();
+    if let Some(bare) = last.take_if(|cursor| cursor.root.is_none()) {
+        print::note(format_args!(
+            "The place {bare} has no line end, so it may be cut short, and is passed over."
+        ));
+    }
     whole
         .split(['\n', '\r'])
         .filter(|line| !line.trim().is_empty())

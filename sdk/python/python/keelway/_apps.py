@@ -54,7 +54,7 @@ class Batches:
 
     @property
     def cursor(self) -> str:
-        """For `read_app`'s `resume`, with a line for each namespace and for the catalog."""
+        """For `read_app`'s `resume`, with a line for each namespace and for each of the reader's notes."""
         return "\n".join(self._turns.cursors())
 
     def _own_places(self, claim: tuple[int, list[int]]) -> Iterable[str] | Awaitable[Iterable[str]]:

@@ -24,11 +24,9 @@ export interface Claim {
 export const shareOf = (ns: string): number => parseInt(ns.slice(62, 64), 16) % SHARES;
 
 /** At least one list, each of which fits a record. */
-export function inRecords<T>(places: T[]): T[][] {
-  const length = Math.floor(places.length / PLACES_PER_RECORD) + 1;
-  return Array.from({ length }, (_, at) =>
-    places.slice(at * PLACES_PER_RECORD, (at + 1) * PLACES_PER_RECORD),
-  );
+export function inRecords<T>(places: T[], most = PLACES_PER_RECORD): T[][] {
+  const length = Math.floor(places.length / most) + 1;
+  return Array.from({ length }, (_, at) => places.slice(at * most, (at + 1) * most));
 }
 
 export class Ledger {
@@ -44,6 +42,8 @@ export class Ledger {
   hasOwnPlaces = false;
   workers = new Map<string, Member>();
   readonly places = new Map<string, string>();
+  /** Where the group began or was last moved to, or nothing for entry 0. No worker's copy of a place is one. */
+  private readonly starts = new Map<string, string>();
   /** For each start that may still move past a trim, the last entry from before the group. */
   readonly older = new Map<string, number>();
   /** For each share, the entry as of which it was last called done. */
@@ -64,6 +64,7 @@ export class Ledger {
         workers: new Map(Object.entries(record.workers)),
       });
       ledger.setPlaces(record.places);
+      ledger.setStarts(record.starts ?? []);
       if (found.add(record.part).size === record.parts) return ledger;
     }
     return undefined;
@@ -78,6 +79,10 @@ export class Ledger {
     return parseCursor(this.places.get(ns) ?? "", "the group").get(ns);
   }
 
+  start(ns: string): Place | undefined {
+    return parseCursor(this.starts.get(ns) ?? "", "the group").get(ns);
+  }
+
   /** Takes a `resume`. A new group has one as its second entry, and has lost nothing. */
   resume(seq: number, era: number): void {
     if (era <= this.era) return;
@@ -90,11 +95,14 @@ export class Ledger {
     for (const [worker, { until }] of this.workers) if (until <= time) this.drop(worker);
     if (record?.op === "begin") {
       for (const copy of record.forget ?? [])
-        if (this.places.get(copy.slice(0, 64)) === copy) this.places.delete(copy.slice(0, 64));
+        if (this.places.get(copy.slice(0, 64)) === copy)
+          for (const kept of [this.places, this.starts]) kept.delete(copy.slice(0, 64));
       for (const cursor of record.places) {
         const ns = cursor.slice(0, 64);
         if (this.places.has(ns)) continue;
         this.places.set(ns, cursor);
+        const { seq, isMark } = this.place(ns)!;
+        if (seq > 0 && !isMark) this.starts.set(ns, cursor);
         if (ns in record.sizes) this.older.set(ns, record.sizes[ns]!);
       }
     } else if (record?.op === "claim") {
@@ -113,7 +121,9 @@ export class Ledger {
       if (member?.fence !== record.fence) return;
       member.until = time + member.lease_ms;
       member.follows ||= record.done && !record.as_of;
-      this.setPlaces(record.places.filter((cursor) => member.shares.includes(shareOf(cursor))));
+      const places = record.places.filter((cursor) => member.shares.includes(shareOf(cursor)));
+      this.setStarts(places.filter((cursor) => this.passesTrim(cursor)));
+      this.setPlaces(places);
       // Those that it owes to a newcomer are for that one to finish, from its own places.
       const kept = this.due(record.worker).filter((share) => member.shares.includes(share));
       if (record.done) for (const share of kept) this.doneAt[share] = record.as_of || seq;
@@ -123,6 +133,7 @@ export class Ledger {
       for (const worker of this.workers.keys()) this.drop(worker);
       this.doneAt.fill(0);
       this.doubtsUntil = Math.min(this.doubtsUntil, time);
+      this.setStarts(record.places);
       this.setPlaces(record.places);
     }
   }
@@ -152,8 +163,26 @@ export class Ledger {
       last_join: this.lastJoin,
       own_places: this.hasOwnPlaces,
     });
-    const lists = inRecords([...this.places.values()].sort());
-    return lists.map((places, part) => ({ op: "snapshot", ...state, part, parts: lists.length, places }));
+    const lists = inRecords([...this.places.values()].sort(), PLACES_PER_RECORD / 2);
+    const startOf = (cursor: string) => this.starts.get(cursor.slice(0, 64)) ?? [];
+    return lists.map((places, part) => ({
+      op: "snapshot",
+      ...state,
+      part,
+      parts: lists.length,
+      places,
+      starts: places.flatMap(startOf),
+    }));
+  }
+
+  private passesTrim(cursor: string): boolean {
+    const ns = cursor.slice(0, 64);
+    const place = this.older.has(ns) && parseCursor(cursor, "the group").get(ns)!;
+    return place && place.root === undefined && !place.isAhead && place.seq <= this.older.get(ns)!;
+  }
+
+  private setStarts(cursors: string[]): void {
+    for (const cursor of cursors) this.starts.set(cursor.slice(0, 64), cursor);
   }
 
   private setPlaces(cursors: string[]): void {

@@ -62,8 +62,9 @@ export class GroupLog {
       throw new TypeError("that ID is not of a group that reads this app or namespace");
   }
 
-  write(record: GroupRecord): Promise<Written> {
-    return this.client.write(this.ns, JSON.stringify(record), { key: this.key });
+  /** A later run must not send it, since a dead worker's claim would hold its shares for a whole lease. */
+  write(record: GroupRecord, earlier?: Uint8Array): Promise<Written> {
+    return this.client.writeFleeting(this.ns, JSON.stringify(record), this.key, earlier);
   }
 
   /**
@@ -73,7 +74,7 @@ export class GroupLog {
   writeOnce(record: GroupRecord, patience: Patience, check: () => void): Promise<number> {
     let open: Uint8Array | undefined;
     return persist(patience, async () => {
-      const written = await (open ? this.client.submit(open) : this.write(record));
+      const written = await this.write(record, open);
       open = written.outcome === "refused" ? undefined : (written.write ?? open);
       if (written.outcome !== "saved") check();
       return saved(written);

@@ -66,7 +66,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
       if (place.root !== toHex(head.root)) await looks.check(ns, place);
     } catch (error) {
       if (!(error instanceof ReadError)) throw error;
-      if (error.code === "deleted" || error.code === "no_namespace") return;
+      if (catalog.hasLeft(error) || error.code === "no_namespace") return;
       if (error.code === "trimmed" && error.floor! - 1 <= older) seq = error.floor! - 1;
       else lag.behind.set(ns, error);
       seq = error.recovery?.kept ?? seq;
@@ -88,7 +88,6 @@ export async function seek(
 ): Promise<void> {
   const checked = await lookAtEach(given, async ([ns, place]) => {
     const refusal = (why: string) => new RangeError(`cannot move the group in namespace ${ns}: ${why}`);
-    if (!catalog.covers(ns, place) && !catalog.isMark(ns, place)) throw refusal("the group does not read it");
     try {
       const { head, era } = await looks.page(ns);
       if (place.seq > head.size) throw refusal(`its log ends at entry ${head.size}`);
@@ -96,13 +95,16 @@ export async function seek(
       if (head.size > 0) await looks.check(ns, place);
       return [printPlace(ns, { ...place, era })];
     } catch (error) {
-      if (isError(error, "deleted")) return [];
+      if (error instanceof ReadError && catalog.hasLeft(error)) return [];
       if (isError(error, "trimmed")) throw refusal(`it is trimmed up to ${ns}:${error.floor! - 1}`);
       throw isError(error, "diverged") ? refusal(error.message) : error;
     }
   });
   await log.create();
   await log.read();
+  for (const ns of given.keys())
+    if (ns !== catalog.ns && !catalog.lists(ns) && !log.ledger.places.has(ns))
+      throw new RangeError(`cannot move the group in namespace ${ns}: the group does not read it`);
   if (log.ledger.hasOwnPlaces)
     throw new TypeError(
       "this group's workers keep their own places: change them there, and start the workers again",

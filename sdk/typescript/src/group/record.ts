@@ -37,6 +37,7 @@ export type GroupRecord =
       last_join?: number;
       own_places?: boolean;
       places: string[];
+      starts?: string[];
     };
 
 type Check = (value: unknown) => boolean;
@@ -86,6 +87,7 @@ const CHECKS = new Map<unknown, Check>([
       last_join: perhaps(isWhole),
       own_places: perhaps(isFlag),
       places,
+      starts: perhaps(places),
     }),
   ],
 ]);
@@ -121,5 +123,6 @@ export function parseRecord(payload: Uint8Array): GroupRecord | undefined {
   }
   if (!CHECKS.get(record?.op)?.(record)) return undefined;
   if (record.op !== "claim" && record.op !== "leave") record.places = record.places.filter(isPrinted);
+  if (record.op === "snapshot") record.starts &&= record.starts.filter(isPrinted);
   return record;
 }

@@ -140,9 +140,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     for (const [ns, copy] of copies) {
       const place = places.get(ns);
       // A caller's own places are only those that batches have moved, so the starts and the mark are the group's.
-      if (!place) places.set(ns, copy.root === undefined ? copy : bare(0));
-      else if (catalog.isMark(ns, copy) && catalog.isMark(ns, place) && place.seq <= copy.seq)
-        places.set(ns, copy);
+      if (catalog.isMark(ns, copy)) places.set(ns, catalog.movedByHand(copy, place));
+      else if (!place) places.set(ns, ledger.start(ns) ?? bare(0));
       // A bare number was put there by hand, since the copy was made.
       else if (place.root === undefined && !place.era) places.set(ns, { ...place, era: copy.era });
     }
@@ -155,6 +154,12 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       const cursor = printPlace(ns, place);
       if (isOurs(ns) && cursor !== ledger.places.get(ns)) this.unsaved.set(ns, cursor);
     }
+    // A recovery may have taken the group's copy of a place, together with the listing and the entries.
+    await this.reader.check(
+      [...this.reader.places].filter(
+        ([ns, own]) => ledger.era > own.era! && !isOurs(ns) && catalog.covers(ns, own),
+      ),
+    );
   }
 
   private async commit(cursors: Iterable<[string, string]>): Promise<void> {

@@ -1,0 +1,27 @@
+/**
+ * What a reader of an app keeps among its consumer's cursors, beside the places.
+ *
+ * Other readers' places may be kept with those, and be handed in with them. So each note has an ID of its own, which no
+ * namespace has. One holds the catalog's mark, and one for each namespace says that it is this app's.
+ */
+
+import { sha256 } from "#platform";
+import { type Leeway, markAt } from "./app-starts.js";
+import type { Place } from "./feed.js";
+import { type Hash, toBytes } from "./format/codec.js";
+import { toHex } from "./format/hash.js";
+
+const id = (words: string) => toHex(sha256(toBytes(words)) as Hash);
+
+export const markId = (catalog: string): string => id(`keelway app ${catalog}`);
+export const memberId = (catalog: string, ns: string): string => id(`keelway app ${catalog} ${ns}`);
+
+/** Its number is 0, unless the start is yet to be found. It is then twice the time, and one more for `last`. */
+export const memberNote = (leeway: Leeway | undefined): Place =>
+  markAt(leeway?.asOf ? 2 * leeway.asOf.time + Number(leeway.asOf.hasLast) : 0);
+
+/** The start that an earlier read has left to be found. */
+export const leewayIn = (note: Place, place: Place): Leeway | undefined =>
+  note.seq > 0 && place.seq === 0
+    ? { older: 0, asOf: { time: Math.floor(note.seq / 2), hasLast: note.seq % 2 === 1, isLate: true } }
+    : undefined;
