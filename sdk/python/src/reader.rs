@@ -72,7 +72,7 @@ pub struct Source {
 enum State {
     Open(Box<Reader>),
     /// The error, if any, has yet to be raised. A read that never started has the cursor that it was given.
-    Ended(Option<Cursor>, Option<ReadError>),
+    Ended(Option<Box<Cursor>>, Option<ReadError>),
 }
 
 impl Source {
@@ -82,7 +82,7 @@ impl Source {
         let follows = read.follow;
         let state = Mutex::new(match session.client.read(read).await {
             Ok(reader) => State::Open(Box::new(reader)),
-            Err(error) => State::Ended(given, Some(error)),
+            Err(error) => State::Ended(given.map(Box::new), Some(error)),
         });
         let source = Arc::new(Self { subject, follows, state, waiter: AtomicWaker::new(), session });
         source.session.readers.add(&source);
@@ -111,7 +111,7 @@ impl Source {
     fn end(&self, error: Option<ReadError>) {
         let mut state = self.state();
         if let State::Open(reader) = &mut *state {
-            *state = State::Ended(Some(reader.cursor()), error);
+            *state = State::Ended(Some(reader.cursor().into()), error);
         }
         self.waiter.wake();
     }
@@ -201,7 +201,7 @@ impl Feed {
     fn cursors(&self) -> Vec<String> {
         let cursor = |source: &Arc<Source>| match &mut *source.state() {
             State::Open(reader) => Some(reader.cursor()),
-            State::Ended(cursor, _) => *cursor,
+            State::Ended(cursor, _) => cursor.as_deref().copied(),
         };
         self.sources.iter().filter_map(cursor).map(|cursor| cursor.to_string()).collect()
     }
