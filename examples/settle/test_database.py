@@ -4,6 +4,8 @@ import os
 import signal
 import socket
 import subprocess
+import threading
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -53,8 +55,8 @@ def test_what_a_restore_undoes_is_booked_again(kind: str) -> None:
             await_books(house, kind, bids, workers=1)
 
 
-def start_hasty_pipe(house: House) -> None:
-    command = [*house.command(*PIPE, house.database, "--follow", "--lease", "1m")[:-1], "3s"]
+def start_hasty_pipe(house: House, url: str = "") -> None:
+    command = [*house.command(*PIPE, url or house.database, "--follow", "--lease", "1m")[:-1], "3s"]
     house.stack.callback(house.stack.enter_context(subprocess.Popen(command)).kill)
 
 
@@ -77,10 +79,12 @@ def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
                 os.kill(session, signal.SIGCONT)
 
 
-def test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout() -> None:
+@pytest.mark.parametrize("tracks", ["on", "off"])
+def test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout(tracks: str) -> None:
     with open_house() as house:
         lots = house.create(range(1))
         house.cli(*PIPE, house.database)
+        house.db.execute(f"alter database postgres set track_activities = {tracks}".encode())
         house.db.execute("""
             create function work() returns trigger language plpgsql
                 as 'begin perform pg_sleep(7); return new; end';
@@ -88,6 +92,35 @@ def test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout() -> None:
         bids = house.bid(lots)
         start_hasty_pipe(house)
         await_books(house, "pipe", bids, workers=1)
+
+
+def test_pipe_gives_up_a_statement_of_which_the_server_has_only_a_part() -> None:
+    with open_house() as house, socket.create_server(("127.0.0.1", 0)) as relay:
+        lots = house.create(range(1))
+        bids, is_cut = house.bid(lots), threading.Event()
+
+        def carry(source: socket.socket, sink: socket.socket) -> None:
+            with suppress(OSError):
+                while data := source.recv(1 << 16):
+                    if b'{"bid"' in data and not is_cut.is_set():
+                        is_cut.set()
+                        sink.sendall(data.partition(b'{"bid"')[0])
+                        return
+                    sink.sendall(data)
+
+        def serve() -> None:
+            with suppress(OSError):
+                while True:
+                    ends = [relay.accept()[0], socket.socket(socket.AF_UNIX)]
+                    ends[1].connect(f"{house.db.info.host}/.s.PGSQL.5432")
+                    for way in ends, ends[::-1]:
+                        house.stack.enter_context(way[0])
+                        threading.Thread(target=carry, args=way, daemon=True).start()
+
+        threading.Thread(target=serve, daemon=True).start()
+        start_hasty_pipe(house, f"postgres://clerk@127.0.0.1:{relay.getsockname()[1]}/postgres")
+        await_books(house, "pipe", bids, workers=1)
+        assert is_cut.is_set()
 
 
 def test_pipe_waits_out_a_poolers_lost_server_and_not_its_refusal() -> None:

@@ -1,7 +1,7 @@
 # `pipe` never books a backlog in a slow table if it cannot have a second connection
 
 Scripts: `connection-limit-stops-slow-table`
-State: open
+State: fixed
 
 A model that tested the fixes to the PostgreSQL sink found it, and no release had it. PostgreSQL gets each entry exactly once, and a worker keeps its lease "however long a batch takes". Neither the manual nor the changelog says that a worker needs two connections.
 
@@ -10,3 +10,5 @@ The pipe's role has `connection limit 1`. A trigger takes 4 ms a row, and 5,000 
 `until_stalled` in crates/keelway/src/commands/pipe/postgres.rs takes any failure of its question for silence, and drops the error. But 53300, too many connections, is the answer of a server that lives. [The earlier fix](slow-table-never-books-backlog.md) names this cost for a pool of one connection.
 
 From reading, the same holds for a server at `max_connections`, and for a pooler in session mode whose connections are all taken.
+
+Where the server cannot say that it is at work, a following worker now quadruples its patience with each try that it gives up. After an answer its patience is twice what that took, and at least `--timeout`. That costs the work of the tries that were cancelled. A pipe that does not follow fails there, and names `--timeout`. The test is `test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout[off]`.

@@ -39,7 +39,13 @@ impl Booking {
             return Ok(Exit::Done);
         };
         let mut feed = Feed::of_group(worker);
-        let drained = self.drain(&mut feed, &mut session).await;
+        let stop = self.stop.clone();
+        let drained = tokio::select! {
+            drained = self.drain(&mut feed, &mut session) => drained,
+            () = async { stop.cancelled().await; tokio::time::sleep(database.timeout).await } => {
+                Err(Passing("a batch was still being booked at the stop".into()).into())
+            }
+        };
         let ended = feed.end(drained).await;
         if ended.as_ref().is_err_and(anyhow::Error::is::<Passing>) {
             session.cancel().await;

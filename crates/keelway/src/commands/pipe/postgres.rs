@@ -8,8 +8,8 @@ use crate::exit::Exit;
 use anyhow::{Context as _, Result, anyhow, ensure};
 use keelway_client::{AppBatch, Claim, Cursor};
 use keelway_format::{Entry, NsId};
-use std::{collections::HashMap, error::Error as _, io, time::Duration};
-use tokio::task::JoinSet;
+use std::{cell::Cell, collections::HashMap, error::Error as _, io, time::Duration};
+use tokio::{task::JoinSet, time::Instant};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -68,7 +68,7 @@ const MOVE: &str = "
 const AT_WORK: &str = "
     select exists (
         select from pg_stat_activity
-        where starts_with(query, $1) and state = 'active' and wait_event_type is distinct from 'Lock')";
+        where starts_with(query, $1) and state = 'active' and coalesce(wait_event_type, '') not in ('Lock', 'Client'))";
 
 const SILENT: &str = "no answer came within --timeout";
 const POOLERS_PASSING: [&str; 6] = [
@@ -85,7 +85,7 @@ type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
 /// A failure after which a new connection and a new claim may go on.
 #[derive(Debug, thiserror::Error)]
 #[error("PostgreSQL: {0}")]
-pub struct Passing(String);
+pub struct Passing(pub String);
 
 pub struct Database {
     config: Config,
@@ -95,20 +95,27 @@ pub struct Database {
     table: String,
     group: String,
     pub timeout: Duration,
+    /// How long a batch may show no sign of life. It grows when one is given up, since it may only have been slow.
+    patience: Cell<Duration>,
 }
 
 impl Database {
     pub fn new(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
-        let mut config: Config = url
+        let config: Config = url
             .parse()
             .map_err(|why: Error| Exit::Usage.because(format_args!("--to: {:#}", anyhow!(why))))?;
-        // A server that has part of a statement counts as at work, so a link that dies then must end by itself.
-        config.tcp_user_timeout(*config.get_tcp_user_timeout().unwrap_or(&timeout));
         let parts = Vec::from_iter(table.split('.').map(|name| format!("\"{}\"", name.replace('"', "\"\""))));
         let tls = (config.get_ssl_mode() == SslMode::Require).then(MakeRustlsConnect::with_native_certs);
         let tls =
             tls.transpose().map_err(|why| anyhow!("no root certificates: {why:?}"))?.map(|(tls, _)| tls);
-        Ok(Self { config, tls, table: parts.join("."), group: group.to_string(), timeout })
+        Ok(Self {
+            config,
+            tls,
+            table: parts.join("."),
+            group: group.to_string(),
+            timeout,
+            patience: timeout.into(),
+        })
     }
 
     pub async fn connect(&self) -> Result<Session<'_>> {
@@ -136,9 +143,10 @@ impl Database {
     /// with `label`. It returns once that is not so.
     async fn until_stalled(&self, label: &str) -> anyhow::Error {
         loop {
-            tokio::time::sleep(self.timeout).await;
+            tokio::time::sleep(self.patience.get()).await;
             let is_at_work = async { self.log_in().await?.is(AT_WORK, &[(&label, Type::TEXT)]).await };
             if !is_at_work.await.unwrap_or(false) {
+                self.patience.update(|patience| patience.saturating_mul(4));
                 return Passing(SILENT.into()).into();
             }
         }
@@ -257,11 +265,13 @@ impl Session<'_> {
         let label = format!("/* {} {fence} */", self.database.group);
         let (statement, values) =
             (format!("{label}{HELD}{work} select is_whole from held"), [values, more].concat());
+        let began = Instant::now();
         let is_held: bool = tokio::select! {
             biased;
             row = self.client.query_typed_one(&statement, &values) => row.map_err(failure)?.try_get(0)?,
             silence = self.database.until_stalled(&label) => return Err(silence),
         };
+        self.database.patience.set(self.database.timeout.max(2 * began.elapsed()));
         ensure!(is_held, Passing("another worker has taken over, or the stored places were changed".into()));
         Ok(())
     }
