@@ -60,6 +60,7 @@ struct Grant {
     /// None for "the owners".
     issuer: Option<PublicKey>,
     by_owner: bool,
+    is_invited: bool,
 }
 
 /// One namespace's rights after some entries. Before the first, nobody has any.
@@ -71,6 +72,7 @@ pub struct Policy {
     ever_owners: BTreeSet<PublicKey>,
     recovery: Option<Hash>,
     grants: BTreeMap<PublicKey, Vec<Grant>>,
+    spares: BTreeMap<PublicKey, Vec<Grant>>,
     revocations: BTreeMap<PublicKey, Vec<(Seq, Grants)>>,
     revoking_entries: BTreeSet<Seq>,
     public: bool,
@@ -99,6 +101,7 @@ impl Policy {
             ever_owners: BTreeSet::new(),
             recovery: None,
             grants: BTreeMap::new(),
+            spares: BTreeMap::new(),
             revocations: BTreeMap::new(),
             revoking_entries: BTreeSet::new(),
             public: false,
@@ -166,7 +169,10 @@ impl Policy {
                 let by_owner = self.rank_of_key(&invitation.issuer) == Rank::Owner;
                 let roles = [Some(Role::Writer), invitation.may_read.then_some(Role::Reader)];
                 for (role, guest) in roles.into_iter().filter_map(|role| role.zip(issuer)) {
-                    self.grant(guest, Grant { role, at: seq, issuer: Some(invitation.issuer), by_owner });
+                    self.grant(
+                        guest,
+                        Grant { role, at: seq, issuer: Some(invitation.issuer), by_owner, is_invited: true },
+                    );
                 }
             }
             Action::Data { .. } => {}
@@ -315,7 +321,9 @@ impl Policy {
     fn change(&mut self, at: Seq, issuer: Option<PublicKey>, by_owner: bool, change: &Change) {
         match change {
             Change::Grant { role, keys } => {
-                keys.iter().for_each(|key| self.grant(*key, Grant { role: *role, at, issuer, by_owner }));
+                keys.iter().for_each(|key| {
+                    self.grant(*key, Grant { role: *role, at, issuer, by_owner, is_invited: false })
+                });
             }
             Change::Revoke { keys, grants } => {
                 self.revoking_entries.insert(at);
@@ -362,11 +370,20 @@ impl Policy {
     }
 
     fn grant(&mut self, key: PublicKey, grant: Grant) {
-        let issuers: Vec<_> =
-            self.standing(&key).filter(|old| old.role == grant.role).map(|old| old.issuer).collect();
-        if !issuers.contains(&grant.issuer) && issuers.len() < ISSUERS {
+        let is_alike = |old: &&Grant| old.role == grant.role;
+        let held: Vec<_> = self.standing(&key).filter(is_alike).collect();
+        let spares: Vec<_> = self.standing_spares(&key).filter(is_alike).collect();
+        let fits = |all: &[&Grant]| all.len() < ISSUERS && all.iter().all(|old| old.issuer != grant.issuer);
+        let is_repeat = held.iter().any(|old| old.issuer == grant.issuer && !old.is_invited);
+        if fits(&held) {
             self.grants.entry(key).or_default().push(grant);
+        } else if !grant.is_invited && !is_repeat && rank_of(grant.role) == Rank::None && fits(&spares) {
+            self.spares.entry(key).or_default().push(grant);
         }
+    }
+
+    fn standing_spares(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
+        self.spares.get(key).into_iter().flatten().filter(|grant| self.stands(grant))
     }
 
     fn set_owners(&mut self, owners: &Owners) {
@@ -396,7 +413,8 @@ impl Policy {
     }
 
     fn holds(&self, key: &PublicKey, wanted: impl Fn(Role) -> bool) -> bool {
-        self.revoked_at(key).is_none() && self.standing(key).any(|grant| wanted(grant.role))
+        self.revoked_at(key).is_none()
+            && self.standing(key).chain(self.standing_spares(key)).any(|grant| wanted(grant.role))
     }
 
     fn is_owner(&self, key: &PublicKey) -> bool {

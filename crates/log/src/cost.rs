@@ -182,6 +182,16 @@ impl Policy {
         }
     }
 
+    /// False if the write grants a role that some key holds from too many other issuers.
+    fn keeps_grants_of(&self, write: &Write) -> bool {
+        write.body.action.changes().iter().all(|change| {
+            let issuer =
+                write.signatures().next().filter(|_| write.signatures().count() == 1).map(|one| one.0);
+            let has_room = |key| change.roles().iter().all(|role| self.keys.has_room(key, *role, issuer));
+            change.granted_keys().iter().all(has_room)
+        })
+    }
+
     /// How many items it holds.
     pub fn items(&self) -> u64 {
         self.size.items
@@ -222,10 +232,11 @@ impl Log {
     /// Whether the policy may grow by an accepted write, if its pool is `limit` items.
     pub fn has_room_for(&self, write: &Write, limit: u64) -> bool {
         self.policy().is_none_or(|policy| {
-            policy.items() + items(write) <= limit
-                || is_essential(policy, &write.body.action, self.size() + 1)
-                || Policy::entry_for(Some(policy), write).is_none()
-                || policy.has_reserve_for(write, limit)
+            policy.keeps_grants_of(write)
+                && (policy.items() + items(write) <= limit
+                    || is_essential(policy, &write.body.action, self.size() + 1)
+                    || Policy::entry_for(Some(policy), write).is_none()
+                    || policy.has_reserve_for(write, limit))
         })
     }
 }

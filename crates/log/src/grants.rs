@@ -109,8 +109,10 @@ pub(crate) struct Keys {
     pub table: Table<Record>,
     /// Whether an invitation has ever made a grant.
     pub has_guests: bool,
-    /// The grants to guests that recorded nothing. They give no right, but lift a guest's limits while they stand.
-    freed: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
+    /// The grants of `Writer` and `Reader` that found no place in their key's record, or only an invitation in it.
+    /// They let the key write and read, with no guest's limits. Logs of 0.5.0 were judged without them, so they have no
+    /// say in who may revoke the key, or in whether an invitation is recorded.
+    spare: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
 }
 
 impl Keys {
@@ -127,12 +129,34 @@ impl Keys {
     pub fn writes_uninvited(&self, key: &PublicKey) -> bool {
         let lets = |grant: &Grant| !grant.is_invited && grant.role != Role::Reader && self.stands(grant);
         self.table.get(key).is_some_and(|record| record.grants.iter().any(lets))
-            || self.freed.get(key).is_some_and(|grants| grants.iter().any(lets))
+            || self.spare(key).iter().any(lets)
+    }
+
+    fn spare(&self, key: &PublicKey) -> &[Grant] {
+        self.spare.get(key).map_or(&[], |grants| grants)
+    }
+
+    pub fn spare_rights(&self, key: &PublicKey) -> impl Iterator<Item = Right> {
+        self.standing(self.spare(key))
+    }
+
+    /// Whether a grant by `issuer` would be kept, or is there already.
+    pub fn has_room(&self, key: &PublicKey, role: Role, issuer: Option<PublicKey>) -> bool {
+        let fits = |grants| {
+            let held = || self.standing(grants).filter(|right| right.role == role);
+            held().count() < GRANTS_PER_ROLE || held().any(|right| right.issuer == issuer)
+        };
+        self.table.get(key).is_none_or(|record| fits(&record.grants))
+            || (Rank::from(role) == Rank::None && fits(self.spare(key)))
     }
 
     /// The grants to this key that stand, oldest first.
     pub fn rights<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = Right> + 'a {
-        record.grants.iter().filter(|grant| self.stands(grant)).map(|grant| Right {
+        self.standing(&record.grants)
+    }
+
+    fn standing<'a>(&'a self, grants: &'a [Grant]) -> impl Iterator<Item = Right> + 'a {
+        grants.iter().filter(|grant| self.stands(grant)).map(|grant| Right {
             role: grant.role,
             issuer: grant.issuer.row().map(|row| *self.table.key(row)),
             granted_at: grant.at,
@@ -158,13 +182,17 @@ impl Keys {
         self.has_guests |= is_invited;
         let row = self.table.row(key);
         let (grant, held) = (Grant { at, issuer, role, is_invited }, &self.table[row].grants);
+        let is_repeat = |old: &Grant| {
+            !old.is_invited && (old.role, old.issuer.row()) == (role, issuer.row()) && self.stands(old)
+        };
         if let Some(grants) = self.with(held, grant) {
             self.table[row].grants = grants;
         } else if !is_invited
-            && held.iter().any(|held| held.is_invited && held.role == role)
-            && let Some(grants) = self.with(self.freed.get(key).map_or(&[], |grants| grants), grant)
+            && Rank::from(role) == Rank::None
+            && !held.iter().any(is_repeat)
+            && let Some(grants) = self.with(self.spare(key), grant)
         {
-            self.freed.insert(*key, grants);
+            self.spare.insert(*key, grants);
         }
     }
 

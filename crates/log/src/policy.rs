@@ -6,7 +6,7 @@ use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use crate::writers::WriterRules;
 use keelway_format::{
     Action, Change, Closing, Era, FirstPolicy, Hash, NsId, Owners, Placement, PublicKey, Retention, Role,
-    Seq, Setting, Time, Write, WriteId, encode,
+    Seq, Setting, Signers, Time, Write, WriteId, encode,
 };
 use std::borrow::Cow;
 
@@ -177,12 +177,35 @@ impl Policy {
 
     /// The roles that the key holds, oldest first. Ownership is not a role.
     pub fn rights(&self, key: &PublicKey) -> impl Iterator<Item = Right> {
-        self.unrevoked(key).into_iter().flat_map(|record| self.keys.rights(record))
+        self.unrevoked(key).into_iter().flat_map(|record| {
+            let is_needed = |spare: &Right| !self.keys.holds(record, |role| role == spare.role);
+            self.keys.rights(record).chain(self.keys.spare_rights(key).filter(is_needed))
+        })
+    }
+
+    /// Whether a grant of a `wanted` role to this key stands, be the key revoked or not.
+    fn holds(&self, key: &PublicKey, record: &Record, wanted: impl Fn(Role) -> bool) -> bool {
+        self.keys.holds(record, &wanted) || self.keys.spare_rights(key).any(|right| wanted(right.role))
+    }
+
+    /// Whether an inviter would revoke a key that another has vouched for by a spare grant. Leaders do not admit
+    /// that. The accept function takes it.
+    pub fn revokes_anothers_guest(&self, write: &Write) -> bool {
+        let (Signers::Key(signer, _), [Change::Revoke { keys, .. }]) =
+            (&write.signers, write.body.action.changes())
+        else {
+            return false;
+        };
+        self.rank_of(signer) == Rank::Inviter
+            && keys
+                .iter()
+                .flat_map(|key| self.keys.spare_rights(key))
+                .any(|right| right.issuer != Some(*signer))
     }
 
     /// Whether the key holds exactly this role. Owning, or holding a higher role, does not count.
     pub fn has_role(&self, key: &PublicKey, role: Role) -> bool {
-        self.unrevoked(key).is_some_and(|record| self.keys.holds(record, |held| held == role))
+        self.unrevoked(key).is_some_and(|record| self.holds(key, record, |held| held == role))
     }
 
     /// Whether a reader who has proved this key, or none, may read.
@@ -190,14 +213,16 @@ impl Policy {
         if self.shut {
             return self.admits_while_shut(key);
         }
-        let reads = |record| self.keys.holds(record, |role| role != Role::Writer);
-        self.public || key.is_some_and(|key| self.is_owner(key) || self.unrevoked(key).is_some_and(reads))
+        let reads = |key| {
+            self.unrevoked(key).is_some_and(|record| self.holds(key, record, |role| role != Role::Writer))
+        };
+        self.public || key.is_some_and(|key| self.is_owner(key) || reads(key))
     }
 
     /// The revocation that took the right to read from this key, if its grant still stands.
     pub fn read_until(&self, key: &PublicKey) -> Option<Seq> {
         let record = self.keys.table.get(key)?;
-        record.revoked_at().filter(|_| self.keys.holds(record, |role| role != Role::Writer))
+        record.revoked_at().filter(|_| self.holds(key, record, |role| role != Role::Writer))
     }
 
     /// Whether the key may write data stamped `time`, with no invitation.
@@ -212,7 +237,7 @@ impl Policy {
 
     pub(crate) fn is_writer(&self, key: &PublicKey, record: Option<&Record>) -> bool {
         self.open
-            || record.is_some_and(|record| self.keys.holds(record, |role| role != Role::Reader))
+            || record.is_some_and(|record| self.holds(key, record, |role| role != Role::Reader))
             || self.is_owner(key)
     }
 
@@ -238,7 +263,8 @@ impl Policy {
             return false;
         };
         let records = |role: Role| {
-            let held = || self.rights(&guest).filter(move |right| right.role == role);
+            let recorded = || self.unrevoked(&guest).into_iter().flat_map(|record| self.keys.rights(record));
+            let held = || recorded().filter(move |right| right.role == role);
             held().count() < GRANTS_PER_ROLE && held().all(|right| right.issuer != Some(invitation.issuer))
         };
         records(Role::Writer) || (invitation.may_read && records(Role::Reader))

@@ -105,11 +105,12 @@ fn a_ban_that_races_creations_misses_none() {
 }
 
 #[test]
-#[ignore = "open: fifth-grant-records-nothing"]
 fn a_fifth_issuers_grant_outlasts_the_other_four() {
     let shell = Shell::with_network(3);
     shell.ok("for key in a b c d bob; do keelway key new $key; done; keelway ns create lot");
     shell.ok("keelway grant lot a b c d --role inviter; for key in a b c d dev; do keelway grant lot bob --key $key; done");
+    shell.ok("keelway revoke lot a b c --grants fall");
+    shell.exits(5, "keelway revoke lot bob --key d");
     shell.ok("keelway revoke lot a b c d --grants fall; keelway write lot bid --key bob");
 }
 

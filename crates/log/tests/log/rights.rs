@@ -215,3 +215,26 @@ fn settings_take_the_highest_rank_among_them_and_leave_the_other_fields() {
         Placement { own_committee: true, members: Some(5), sites: vec![] }
     );
 }
+
+#[test]
+fn a_grant_that_a_leader_has_room_for_outlasts_the_other_issuers() {
+    for (role, most) in
+        [(Reader, 2 * GRANTS_PER_ROLE), (Writer, 2 * GRANTS_PER_ROLE), (Inviter, GRANTS_PER_ROLE)]
+    {
+        let (mut room, admins) = (staffed(), Vec::from_iter(10..10 + most as u8));
+        room.must(&[OWNER], grant(Admin, &admins));
+        let has_room = |room: &mut Room, by| {
+            let write = room.write(&[by], grant(role, &[6]));
+            room.log.has_room_for(&write, 1 << 20)
+        };
+        for &admin in &admins {
+            assert!(has_room(&mut room, admin));
+            room.must(&[admin], grant(role, &[6]));
+        }
+        assert!(!has_room(&mut room, OWNER) && has_room(&mut room, admins[most - 1]));
+        room.must(&[OWNER], revoke(&admins[..most - 1], Grants::Fall));
+        assert!(room.policy().has_role(&public(6), role));
+        room.must(&[OWNER], revoke(&admins, Grants::Fall));
+        assert!(!room.policy().has_role(&public(6), role));
+    }
+}

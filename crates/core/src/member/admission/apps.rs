@@ -335,7 +335,9 @@ impl Apps {
         now: Duration,
     ) -> Result<Option<(Limit, Use)>, NotYet> {
         if (write.body.ns == self.network && revokes_another(log, write, roster))
-            || log.policy().is_some_and(|policy| policy.is_stale_creation(write))
+            || log
+                .policy()
+                .is_some_and(|policy| policy.is_stale_creation(write) || policy.revokes_anothers_guest(write))
         {
             return Err(NotYet::NotEntitled);
         }
