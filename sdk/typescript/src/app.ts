@@ -23,7 +23,7 @@ import type { Reader } from "./reader.js";
 const IN_FLIGHT = 64;
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
-type Listing = Pick<Entry, "ns" | "signer" | "time">;
+type Listing = Pick<Entry, "ns" | "signer" | "time"> & { isOwn: boolean };
 
 function keysOf(given: string | string[]): Set<string> {
   checkPublic([given].flat());
@@ -144,26 +144,31 @@ export class App {
     const [trimmed, listings, inTurn] = [trimmedOf(reader), [] as Listing[], pLimit(IN_FLIGHT)];
     for await (const entry of reader) {
       const ns = listedBy(entry);
-      if (ns !== undefined) listings.push({ ns, signer: entry.signer, time: entry.time });
+      if (ns !== undefined) listings.push({ ns, signer: entry.signer, time: entry.time, isOwn: this.listsOwn(entry, ns) });
     }
     const foreign = new Set<string>();
     const apply = (listing: Listing) =>
       this.complete(listing.ns, rights, (lot) => {
-        const voucher = listing.signer === me ? RANK.owner : lot.voucher(this.catalog, listing);
+        const hasSay = lot.governors.has(me) || lot.rank(me) > 0;
+        const voucher = listing.signer === me && hasSay ? RANK.owner : lot.voucher(this.catalog, listing);
         if (voucher !== undefined && (asked.roles ?? []).every((role) => voucher > RANK[role]))
           return rights.missing(lot, me, asked, voucher);
         foreign.add(listing.ns);
         return [];
+      }).catch((error: ReadError) => {
+        // A lot that its own creator has listed is the app's, so it counts as a failure.
+        if (error.code !== "not_reader" || listing.isOwn || !rights.catalog.isOwner(me)) throw error;
+        foreign.add(listing.ns);
       });
     for (const result of await Promise.allSettled(listings.map((listing) => inTurn(apply, listing))))
       if (result.status === "rejected" && (result.reason as ReadError).code !== "no_namespace")
         throw result.reason;
     // Readers of the app still read these, so a ban has failed unless another listing brought it there.
     for (const ns of foreign) {
-      const { revoked } = await this.history(ns);
+      const lot = asked.roles ? undefined : await this.history(ns);
       const holds = (key: string) =>
-        revoked.of(key).some(({ trusted }) => !asked.grantsFall || trusted === 0);
-      if (!asked.roles && [...asked.keys].every(holds)) continue;
+        lot?.revoked.of(key).some(({ trusted }) => !asked.grantsFall || trusted === 0);
+      if ([...asked.keys].every(holds)) continue;
       console.warn(`skipped a listing of ${ns}, which none of its owners or admins made`);
       if (!asked.roles) saved({ outcome: "not_yet", reason: "not_entitled" });
     }
@@ -190,6 +195,12 @@ export class App {
     if (refusal || isPart || felling >= 0) return this.complete(ns, rights, missing);
   }
 
+  /** Whether the signer of a listing of `ns` has created that. */
+  private listsOwn({ text, signer }: Entry, ns: string): boolean {
+    const { name } = JSON.parse(text) as { name?: unknown };
+    return typeof name === "string" && ns === this.client.namespace(name, signer);
+  }
+
   /** Whether an owner or admin has listed a namespace in it, or a seller its own. Nothing in a policy need show that. */
   private async isCatalog(ns: string, rights: Rights, lot: History): Promise<boolean> {
     const entries = await this.kept(ns);
@@ -197,9 +208,7 @@ export class App {
     for await (const entry of entries) {
       const [listed, { signer }] = [listedBy(entry), entry];
       if (listed === undefined) continue;
-      const { name } = JSON.parse(entry.text) as { name?: unknown };
-      const isName = typeof name === "string" && !/\p{Surrogate}/u.test(name);
-      const isOwn = isName && listed === this.client.namespace(name, signer);
+      const isOwn = this.listsOwn(entry, listed);
       // The ID of a listing that is made again depends on an entry that is gone.
       const isAgain = isTrimmed && isOwn && entry.write.id.kind !== "auto";
       if (!isAgain && entry.id !== printId(parseId(`catalog/${listed}`, 0))) continue;

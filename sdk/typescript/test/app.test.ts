@@ -78,6 +78,18 @@ test("a seller's lot follows the catalog's owners, and joint owners need an admi
   await assert.rejects(app.create("urn"), { name: "WriteError" });
 });
 
+test("a grant skips a stranger's namespace, and a ban fails there", async (t) => {
+  const [warn, key] = [t.mock.method(console, "warn", () => {}), await Key.generate()];
+  const bus = await client(t, ticketFor(key));
+  const app = bus.app(await bus.create(t.name));
+  const [feed, diary] = [await bus.create("feed", { key }), await bus.create("diary", { key })];
+  saved(await bus.change(feed, { kind: "set", settings: [{ kind: "public", value: true }] }, { key }));
+  for (const ns of [feed, diary]) saved(await bus.write(app.catalog, JSON.stringify({ ns })));
+  await app.grant(key.public);
+  assert.equal(warn.mock.callCount(), 2);
+  await assert.rejects(app.revoke(key.public));
+});
+
 test("an admin's list of bans may name another admin who is banned already", async (t) => {
   const [bus, [moderator, former, cheat]] = [await client(t), await keys(3)];
   const app = bus.app(await bus.create(t.name));

@@ -282,9 +282,17 @@ impl Sweep<'_> {
         let turn = app.policies.acquire().await.ok();
         let (lot, head) = match app.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
+            // A lot that its own creator has listed is the app's, so it counts as a failure.
+            Err(AppError::Read(_, ReadError::NotReader))
+                if rights.catalog.policy.is_owner(&me)
+                    && listing.is_some_and(|one| app.client.namespace(one.signer, &one.name) != ns) =>
+            {
+                return nothing(Swept::Skipped(Skip::Foreign));
+            }
             read => read?,
         };
-        let anothers = listing.filter(|listing| listing.signer != me);
+        let has_say = lot.governors.contains(&me) || lot.rank(&me) > Rank::None;
+        let anothers = listing.filter(|listing| listing.signer != me || !has_say);
         let voucher = anothers.map_or(Some(Rank::Owner), |listing| lot.voucher(app.catalog, listing));
         if lot.policy.deleted_at().is_some() {
             return nothing(Swept::Skipped(Skip::Deleted));

@@ -184,6 +184,9 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     }
     let exit = tally.end(match (is_refused, is_silently_saved) {
         (true, _) => "changed",
+        _ if change.is_revocation() => {
+            "changed. Repeat the command to resume. Where this key lacks the rank, the namespace's owner must"
+        }
         (_, true) => "changed, though later ones will get the role. Repeat the command to resume",
         _ => "changed. Repeat the command to resume",
     })?;

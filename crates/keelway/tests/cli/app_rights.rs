@@ -316,3 +316,14 @@ fn a_sellers_repeat_passes_its_lot_from_the_catalogs_former_owner_to_the_new_one
     shell.ok(&format!("{create}; {ban}"));
     assert_eq!(["lot", "vase"].map(|ns| writes(&shell, ns, "dev")), [true, false]);
 }
+
+#[test]
+fn a_grant_skips_a_strangers_namespace_and_a_ban_fails_there() {
+    let shell = house("partner bob");
+    for made in ["feed --public", "diary"] {
+        let ns = shell.ok(&format!("keelway ns create {made} --key partner"));
+        shell.ok(&format!(r#"keelway write house '{{"ns":"{ns}"}}'"#));
+    }
+    assert_eq!(shell.exits(0, "keelway app grant house bob").stderr.matches("skipped").count(), 2);
+    assert!(shell.exits(5, "keelway app revoke house bob").stderr.contains("2 of the namespaces"));
+}
