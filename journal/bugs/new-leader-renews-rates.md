@@ -9,4 +9,4 @@ Followers now count each write as they check its batch. They date it by the batc
 
 It costs each follower the leader's look-up for each limited write, and the same bounded table. The test is `a_key_gets_no_further_amount_from_a_new_leader_or_a_clock`.
 
-A member still lacks what came before its last checkpoint or its catch-up. Reading that from the log would hold up a namespace for a day's entries, which a trim may have dropped.
+[A later fix](restart-renews-rates.md) covers restarts and catch-up. Reading the accounts from the log would hold up a namespace for a day's entries, which a trim may have dropped.

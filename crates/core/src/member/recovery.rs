@@ -12,7 +12,7 @@ use crate::storage::Placed;
 use crate::upkeep::Retentions;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Directory, Prefix, PublicKey, decode};
+use keelway_format::{Author, Directory, NsId, Prefix, PublicKey, decode};
 use keelway_raft::{Entry, Index, Vote};
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
@@ -27,6 +27,7 @@ pub(crate) struct Recovered {
     pub decrees: crate::restore::decrees::Decrees,
     pub scrubber: keelway_store::Scrubber,
     pub apps: Vec<(PublicKey, Standing)>,
+    pub accounts: Vec<((NsId, Author), crate::messages::notes::Spent)>,
     pub bodies: Bodies,
     pub heads: keelway_recover::UnfiledHeads,
     /// The pieces so far of a long record.
@@ -80,6 +81,9 @@ pub(crate) fn recover(
             | Row::Posted(_)
             | Row::Admission(_)
             | Row::Fallen) => folded.restore(row, value, directory.genesis()).map_err(damaged)?,
+            Row::Spent(ns, author) => {
+                recovered.accounts.push(((ns, author), decode(value).map_err(damaged)?))
+            }
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
             Row::Decree(_) => {}
             Row::Range(era, committee) => {

@@ -1,7 +1,7 @@
 //! The small values that messages between nodes carry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{DiskId, PublicKey, Time};
+use keelway_format::{DiskId, PublicKey, Seq, Time};
 use keelway_peer::Forwarded;
 use keelway_raft::Term;
 use std::time::Duration;
@@ -91,6 +91,18 @@ impl Sounding {
 pub(crate) struct TicketCursor {
     pub process: [u8; 16],
     pub version: u64,
+    /// The next table of writers' accounts. Each catch-up begins at 0.
+    pub table: u16,
+}
+
+/// How much of its rates a writer had used at one time, up to entry `seq`, and how long it takes to regain that.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spent {
+    pub writes: f64,
+    pub bytes: f64,
+    pub at: Time,
+    pub lasts_ms: u64,
+    pub seq: Seq,
 }
 
 /// How far a member's log and clock have come.

@@ -6,13 +6,13 @@ use super::batch::Batch;
 use super::copies::{End, Leave};
 use super::ledger::Ledger;
 use super::manifest::Manifest;
-use super::notes::{Forward, Report, Sounding, TicketCursor, Word};
+use super::notes::{Forward, Report, Sounding, Spent, TicketCursor, Word};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{
-    Certificate, Charter, Decline, DecodeError, DecreeProof, Entry, Era, Handover, Hash, Member, NsId,
-    Prefix, PublicKey, Reach, Retention, Seq, Signature, Ticket, Time,
+    Author, Certificate, Charter, Decline, DecodeError, DecreeProof, Entry, Era, Handover, Hash, Member,
+    NsId, Prefix, PublicKey, Reach, Retention, Seq, Signature, Ticket, Time,
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
@@ -307,6 +307,8 @@ pub(crate) struct Offer {
     pub stamp: u64,
     pub base: Base<Member>,
     pub ledger: Ledger,
+    /// Whether the source has counted any write against a rate.
+    pub has_accounts: bool,
     /// The body of the joint entry, if the configuration at `base` is joint.
     pub approvals: Bytes,
     pub carved: Vec<Prefix>,
@@ -385,6 +387,7 @@ pub(crate) enum Got {
     Remains(Box<Remains>, Option<Box<End>>),
     Tickets {
         tickets: Vec<Ticket>,
+        accounts: Vec<((NsId, Author), Spent)>,
         cursor: TicketCursor,
         has_more: bool,
     },

@@ -6,7 +6,8 @@
 use super::ledger::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Certificate, Certified, Charter, Era, Hash, Head, Member, NsId, Prefix, Proof, PublicKey, Seq, Time,
+    Author, Certificate, Certified, Charter, Era, Hash, Head, Member, NsId, Prefix, Proof, PublicKey, Seq,
+    Time,
 };
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_store::Pos;
@@ -164,6 +165,8 @@ pub(crate) enum Row {
     Unsettled(Era, Prefix, [u8; 8]),
     /// The committed entries from this number on of a batch that such a replica had yet to apply.
     Unapplied(NsId, Seq),
+    /// What a writer has [spent](super::notes::Spent) of its rates.
+    Spent(NsId, Author),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.

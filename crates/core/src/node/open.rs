@@ -61,8 +61,9 @@ impl Node {
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
         let tickets = directory.genesis().settings.tickets;
-        let apps =
+        let mut apps =
             Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);
+        apps.take_over(recovered.accounts, now);
         let mut host = Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
             clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,

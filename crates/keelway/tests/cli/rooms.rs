@@ -115,7 +115,6 @@ fn a_fifth_issuers_grant_outlasts_the_other_four() {
 }
 
 #[test]
-#[ignore = "open: restart-renews-rates"]
 fn a_restart_gives_a_key_no_further_amount() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot --per-key 1/day; keelway write lot bid");

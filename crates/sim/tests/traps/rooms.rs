@@ -165,3 +165,30 @@ fn an_apps_invitation_counts_only_where_an_entry_names_the_app() {
         stage.end()
     });
 }
+
+#[test]
+fn a_key_gets_no_further_amount_from_members_that_have_joined_or_restarted() {
+    for moves in [true, false] {
+        needs("core.accounts_are_taken_over", "its amount is used up", || {
+            let mut plan = plan();
+            plan.tuning.log_window_bytes = 0;
+            let mut stage = Stage::with(plan)?;
+            stage
+                .change(Change::set([Setting::WritesPerKey(Some(Rate { amount: 1, per_ms: 3_600_000 }))]))?;
+            expect(matches!(stage.try_bid(G, "first")?, Outcome::Saved(_)), "one bid is saved")?;
+            stage.change(Change::Trim { floor: u64::MAX })?;
+            stage.run_for(ms(60_000))?;
+            if moves {
+                stage.move_to(root(), &[D, E, F])?;
+            } else {
+                [A, B, C].into_iter().for_each(|node| stage.kill(node));
+                [A, B, C].into_iter().for_each(|node| stage.start(node));
+            }
+            stage.run_for(ms(10_000))?;
+            let again = stage.try_bid(G, "again")?;
+            expect(matches!(again, Outcome::NotYet(NotYet::OverRate { .. })), "its amount is used up")?;
+            stage.change(Change::set([Setting::WritesPerKey(None)]))?;
+            stage.end()
+        });
+    }
+}

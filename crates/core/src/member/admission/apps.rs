@@ -8,11 +8,13 @@
 
 use super::allowances::Allowances;
 use super::loans::{Borrower, Lender, Shortfall};
-use super::rates::Rates;
+use super::rates::{Rates, Writer};
 use super::recall::Recalls;
 use super::tickets::Standing;
+use crate::Now;
+use crate::message::Got;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
-use crate::messages::notes::TicketCursor;
+use crate::messages::notes::{Spent, TicketCursor};
 use crate::record::Row;
 use crate::storage::Storage;
 use foldhash::HashMap;
@@ -233,10 +235,31 @@ impl Apps {
             .map_or(&[], |app| &app.standing.tickets)
     }
 
+    /// One step of a catch-up: some tickets, and the accounts of some writers in `wanted` namespaces.
+    pub fn copy(&self, from: TicketCursor, wanted: impl Fn(NsId) -> bool, now: Now) -> Got {
+        let (tickets, cursor, has_more) = self.tickets_since(from);
+        let first = if from.process == self.process { from.table } else { 0 };
+        let (accounts, next) =
+            if has_more { (Vec::new(), Some(first)) } else { self.rates.copy(first, wanted, now) };
+        let cursor = TicketCursor { table: next.unwrap_or(0), ..cursor };
+        Got::Tickets { tickets, accounts, cursor, has_more: next.is_some() }
+    }
+
+    pub fn has_accounts(&self) -> bool {
+        !self.rates.is_unused()
+    }
+
+    pub fn take_over(&mut self, accounts: Vec<(Writer, Spent)>, now: Now) {
+        if rule("core.accounts_are_taken_over") {
+            accounts.into_iter().for_each(|(writer, spent)| self.rates.take_over(writer, spent, now));
+        }
+    }
+
     /// Some of the tickets that have changed since `cursor`, the cursor after them, and whether there are more.
-    pub fn tickets_since(&self, cursor: TicketCursor) -> (Vec<Ticket>, TicketCursor, bool) {
+    fn tickets_since(&self, cursor: TicketCursor) -> (Vec<Ticket>, TicketCursor, bool) {
         let version = if cursor.process == self.process { cursor.version } else { 0 };
-        let (mut tickets, mut cursor) = (Vec::new(), TicketCursor { process: self.process, version });
+        let (mut tickets, mut cursor) =
+            (Vec::new(), TicketCursor { process: self.process, version, table: 0 });
         for (version, at) in self.versions.range(version.saturating_add(1)..) {
             if tickets.len() >= TICKETS_PER_STEP {
                 return (tickets, cursor, true);
@@ -280,7 +303,9 @@ impl Apps {
         now: Duration,
     ) -> Result<(), Decline> {
         let charge = match log.policy().and_then(|policy| policy.limits_on(write)) {
-            Some(limits) => self.rates.check(write, limits, now).map_err(Decline::NotYet)?,
+            Some(limits) => {
+                self.rates.check((write, log.size() + 1), limits, now).map_err(Decline::NotYet)?
+            }
             None => None,
         };
         if let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? {
@@ -301,7 +326,7 @@ impl Apps {
     /// Counts against its key's rate a write that another leader has added to `log`, `age` ago.
     pub fn witness(&mut self, log: &Log, write: &Write, now: Duration, age: Duration) {
         if let Some(limits) = log.policy().and_then(|policy| policy.limits_on(write)) {
-            self.rates.count(write, limits, now, age);
+            self.rates.count((write, log.size() + 1), limits, now, age);
         }
     }
 
@@ -430,7 +455,13 @@ impl Apps {
     }
 
     /// Adds what has changed to the next index update.
-    pub fn checkpoint(&mut self, storage: &mut Storage) {
+    pub fn checkpoint(&mut self, storage: &mut Storage, now: Now) {
+        for ((ns, author), spent) in self.rates.take_unsaved(now) {
+            match spent {
+                Some(spent) => storage.put(Row::Spent(ns, author), &spent),
+                None => storage.delete(Row::Spent(ns, author)),
+            }
+        }
         for at in self.unsaved.drain(..) {
             let app = &mut self.apps[at];
             app.is_unsaved = false;

@@ -1,12 +1,16 @@
 //! Holds each key to its namespace's [`Limits`].
 //!
 //! The leader counts in memory and by its own steady clock, so no step of a clock gives or takes anything. Followers
-//! count the batches that they check, so that a new leader goes on from there.
+//! count the batches that they check, so that a new leader goes on from there. Accounts that take long to become
+//! whole go into the checkpoints, and to members that catch up.
 
+use crate::Now;
+use crate::messages::notes::Spent;
 use foldhash::HashMap;
-use keelway_format::{Author, NotYet, NsId, Rate, Write};
+use keelway_format::{Author, NotYet, NsId, Rate, Seq, Time, Write};
 use keelway_log::Limits;
 use keelway_marks::{mark, rule};
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -16,6 +20,10 @@ const TABLES: usize = 256;
 const TABLE_ACCOUNTS: usize = 3584;
 /// Added to the steady clock, so that an account can date from before this process.
 const PAST: Duration = Duration::from_secs(1 << 32);
+/// A restart or a catch-up may forget an account that would be whole within this time.
+const FLEETING: Duration = Duration::from_secs(2);
+
+pub(crate) type Writer = (NsId, Author);
 
 /// How much of its amounts a key had used at one moment.
 #[derive(Clone, Copy, Default)]
@@ -25,9 +33,23 @@ struct Account {
     at: Duration,
     /// When it will have regained all, and need not be kept.
     whole_at: Duration,
+    /// The last entry that it counts.
+    seq: Seq,
+    /// Whether it is as a checkpoint or another member had it. The batches up to `seq` may then come again.
+    is_taken_over: bool,
+    has_row: bool,
 }
 
-type Table = HashMap<(NsId, Author), Account>;
+impl Account {
+    fn spent(&self, now: Now) -> Spent {
+        let Self { writes, bytes, at, whole_at, seq, .. } = *self;
+        let age_ms = (PAST + now.elapsed).saturating_sub(at).as_millis() as u64;
+        let lasts_ms = (whole_at - at).as_millis() as u64;
+        Spent { writes, bytes, at: Time(now.wall.0.saturating_sub(age_ms)), lasts_ms, seq }
+    }
+}
+
+type Table = HashMap<Writer, Account>;
 
 #[derive(Default)]
 pub(super) struct Rates {
@@ -35,13 +57,15 @@ pub(super) struct Rates {
     tables: Vec<Table>,
     /// Keeps writers from choosing their table.
     salt: u64,
+    /// Those whose rows are out of date.
+    unsaved: BTreeSet<Writer>,
 }
 
 /// What a key's account becomes if its write is admitted.
 #[must_use]
 pub(super) struct Charge {
     table: usize,
-    writer: (NsId, Author),
+    writer: Writer,
     account: Account,
 }
 
@@ -52,11 +76,16 @@ fn regain_ms(rate: Option<Rate>, used: f64) -> u64 {
 
 impl Rates {
     pub fn new(salt: u64) -> Self {
-        Self { tables: Vec::new(), salt }
+        Self { salt, ..Self::default() }
     }
 
     /// Whether data is within its limits now. It counts only once its charge is [paid](Rates::pay).
-    pub fn check(&self, write: &Write, limits: &Limits, now: Duration) -> Result<Option<Charge>, NotYet> {
+    pub fn check(
+        &self,
+        (write, seq): (&Write, Seq),
+        limits: &Limits,
+        now: Duration,
+    ) -> Result<Option<Charge>, NotYet> {
         let Limits { max_payload, writes_per_key, bytes_per_key } = *limits;
         let len = write.payload().map_or(0, |payload| payload.len() as u64);
         let largest =
@@ -68,7 +97,7 @@ impl Rates {
         if writes_per_key.or(bytes_per_key).is_none() || !rule("core.keys_have_rates") {
             return Ok(None);
         }
-        let charge = self.charge(write, limits, PAST + now);
+        let charge = self.charge((write, seq), limits, PAST + now);
         let Account { writes, bytes, .. } = charge.account;
         let wait_ms =
             |rate: Option<Rate>, used: f64| regain_ms(rate, used - rate.map_or(0, |rate| rate.amount) as f64);
@@ -83,23 +112,79 @@ impl Rates {
     }
 
     /// Counts data that another leader admitted `age` ago.
-    pub fn count(&mut self, write: &Write, limits: &Limits, now: Duration, age: Duration) {
-        if limits.writes_per_key.or(limits.bytes_per_key).is_some() {
-            self.pay(self.charge(write, limits, (PAST + now).saturating_sub(age)));
+    pub fn count(&mut self, (write, seq): (&Write, Seq), limits: &Limits, now: Duration, age: Duration) {
+        let has_it = |account: &Account| account.is_taken_over && seq <= account.seq;
+        if limits.writes_per_key.or(limits.bytes_per_key).is_some()
+            && !self.account((write.body.ns, write.author())).is_some_and(has_it)
+        {
+            self.pay(self.charge((write, seq), limits, (PAST + now).saturating_sub(age)));
         }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.tables.is_empty()
+    }
+
+    fn table_of(&self, writer: Writer) -> usize {
+        (foldhash::quality::FixedState::with_seed(self.salt).hash_one(writer) % TABLES as u64) as usize
+    }
+
+    fn account(&self, writer: Writer) -> Option<&Account> {
+        self.tables.get(self.table_of(writer))?.get(&writer)
+    }
+
+    /// Takes an account from a checkpoint or another member, unless its own counts later entries.
+    pub fn take_over(&mut self, writer: Writer, Spent { writes, bytes, at, lasts_ms, seq }: Spent, now: Now) {
+        let at = (PAST + now.elapsed).saturating_sub(Duration::from_millis(now.wall.0.saturating_sub(at.0)));
+        let whole_at = at.saturating_add(Duration::from_millis(lasts_ms));
+        if whole_at <= PAST + now.elapsed {
+            self.unsaved.insert(writer);
+        } else if self.account(writer).is_none_or(|own| own.seq <= seq) {
+            let account = Account { writes, bytes, at, whole_at, seq, is_taken_over: true, has_row: true };
+            self.pay(Charge { table: self.table_of(writer), writer, account });
+        }
+    }
+
+    /// The rows to put, or else to delete.
+    pub fn take_unsaved(&mut self, now: Now) -> impl Iterator<Item = (Writer, Option<Spent>)> {
+        std::mem::take(&mut self.unsaved).into_iter().map(move |writer| {
+            (writer, self.account(writer).filter(|account| account.has_row).map(|account| account.spent(now)))
+        })
+    }
+
+    /// The lasting accounts of `wanted` namespaces in some tables from the `first` on, and the next table if there is one.
+    pub fn copy(
+        &self,
+        first: u16,
+        wanted: impl Fn(NsId) -> bool,
+        now: Now,
+    ) -> (Vec<(Writer, Spent)>, Option<u16>) {
+        let (mut some, mut seen) = (Vec::new(), 0);
+        let mut tables = (0..).zip(&self.tables).skip(first.into());
+        while seen < TABLE_ACCOUNTS
+            && let Some((_, table)) = tables.next()
+        {
+            seen += table.len();
+            let lasting = table.iter().filter(|(_, one)| one.has_row && one.whole_at > PAST + now.elapsed);
+            some.extend(
+                lasting.filter(|((ns, _), _)| wanted(*ns)).map(|(writer, one)| (*writer, one.spent(now))),
+            );
+        }
+        some.sort_unstable_by_key(|(writer, _)| *writer);
+        (some, tables.next().map(|(next, _)| next))
     }
 
     fn charge(
         &self,
-        write: &Write,
+        (write, seq): (&Write, Seq),
         &Limits { writes_per_key, bytes_per_key, .. }: &Limits,
         now: Duration,
     ) -> Charge {
         let len = write.payload().map_or(0, |payload| payload.len() as u64);
         let writer = (write.body.ns, write.author());
-        let table =
-            (foldhash::quality::FixedState::with_seed(self.salt).hash_one(writer) % TABLES as u64) as usize;
+        let table = self.table_of(writer);
         let before = self.tables.get(table).and_then(|table| table.get(&writer));
+        let had_row = before.is_some_and(|account| account.has_row);
         let before = before.filter(|account| account.whole_at > now).copied().unwrap_or_default();
         let now = now.max(before.at);
         let rested_ms = now.saturating_sub(before.at).as_secs_f64() * 1e3;
@@ -114,7 +199,8 @@ impl Rates {
             (after(writes_per_key, before.writes, 1), after(bytes_per_key, before.bytes, len));
         let whole_in =
             Duration::from_millis(regain_ms(writes_per_key, writes).max(regain_ms(bytes_per_key, bytes)));
-        let account = Account { writes, bytes, at: now, whole_at: now.saturating_add(whole_in) };
+        let (whole_at, has_row) = (now.saturating_add(whole_in), had_row || whole_in > FLEETING);
+        let account = Account { writes, bytes, at: now, whole_at, seq, is_taken_over: false, has_row };
         Charge { table, writer, account }
     }
 
@@ -122,8 +208,12 @@ impl Rates {
         self.tables.resize_with(TABLES, Table::default);
         let table = &mut self.tables[table];
         if table.len() == table.capacity() && !table.contains_key(&writer) {
+            let with_rows =
+                Vec::from_iter(table.iter().filter(|(_, one)| one.has_row).map(|(writer, _)| *writer));
             make_room(table, account.at);
+            self.unsaved.extend(with_rows.into_iter().filter(|writer| !table.contains_key(writer)));
         }
+        self.unsaved.extend(account.has_row.then_some(writer));
         table.insert(writer, account);
     }
 }
@@ -144,9 +234,14 @@ fn make_room(table: &mut Table, now: Duration) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{Action, Body, PublicKey, Signature, Signers, Time, WriteId};
+    use keelway_format::{Action, Body, PublicKey, Signature, Signers, WriteId};
 
     fn send(rates: &mut Rates, limits: &Limits, key: u32, len: usize, at_ms: u64) -> Result<(), NotYet> {
+        let write = (&data(key, len), at_ms);
+        rates.check(write, limits, Duration::from_millis(at_ms)).map(|charge| rates.pay(charge.unwrap()))
+    }
+
+    fn data(key: u32, len: usize) -> Write {
         let mut signer = PublicKey::default();
         signer.0[..4].copy_from_slice(&key.to_le_bytes());
         let body = Body::new(
@@ -154,8 +249,7 @@ mod tests {
             WriteId::Auto { deadline: Time(0), nonce: 0 },
             Action::data(vec![0; len]),
         );
-        let write = Write { body, signers: Signers::Key(signer, Signature([0; 64])) };
-        rates.check(&write, limits, Duration::from_millis(at_ms)).map(|charge| rates.pay(charge.unwrap()))
+        Write { body, signers: Signers::Key(signer, Signature([0; 64])) }
     }
 
     fn writes(amount: u64, per_ms: u64) -> Limits {
@@ -189,6 +283,24 @@ mod tests {
         assert_eq!(send(rates, limits, 1, 70, 0), Ok(()));
         assert_eq!(send(rates, limits, 1, 40, 0), Err(NotYet::OverRate { retry_ms: 10_000 }));
         assert_eq!(send(rates, limits, 1, 30, 0), Ok(()));
+    }
+
+    #[test]
+    fn copied_accounts_come_in_parts_and_count_no_entry_twice() {
+        let (old, new, limits) = (&mut Rates::default(), &mut Rates::new(1), &writes(2, 86_400_000));
+        (0..10_000).for_each(|key| send(old, limits, key, 0, 5).unwrap());
+        let (mut next, mut parts, now) =
+            (Some(0), 0, Now { elapsed: Duration::from_millis(5), wall: Time(9) });
+        while let Some(first) = next {
+            let some;
+            ((some, next), parts) = (old.copy(first, |_| true, now), parts + 1);
+            some.into_iter().for_each(|(writer, spent)| new.take_over(writer, spent, now));
+        }
+        assert_eq!((parts, new.take_unsaved(now).count()), (3, 10_000));
+        for key in 0..10_000 {
+            new.count((&data(key, 0), 5), limits, now.elapsed, Duration::ZERO);
+            assert_eq!([6, 7].map(|at_ms| send(new, limits, key, 0, at_ms).is_ok()), [true, false]);
+        }
     }
 
     #[test]

@@ -34,6 +34,7 @@ impl Replica {
             approvals: self.approvals(host),
             carved: self.carved.committed(),
             chain: host.chain(&self.committee),
+            has_accounts: host.apps.has_accounts(),
         });
         let fits = borsh::object_length(&offer).is_ok_and(|bytes| bytes <= host.tuning.offer_bytes);
         let message = if fits || !rule("core.long_offers_go_bare") {
@@ -130,10 +131,7 @@ impl Replica {
                 let prefixes = children.by_ref().take(count).collect();
                 return answer(Got::Carved { prefixes, next: children.next() });
             }
-            Want::Tickets(cursor) => {
-                let (tickets, cursor, has_more) = host.apps.tickets_since(cursor);
-                return answer(Got::Tickets { tickets, cursor, has_more });
-            }
+            Want::Tickets(cursor) => return answer(host.apps.copy(cursor, may_copy, host.now)),
             Want::Births(start) => {
                 let mut children = self.carved.from(start);
                 let some = children.by_ref().take(BIRTHS_PER_STEP);

@@ -126,7 +126,9 @@ impl Replica {
         self.rewind(host);
         let mut import = self.new_import(peers, Survey::new(self.committee, offer, is_bare), host);
         (import.witnesses, import.unproven) = (Witnesses::new(&import.peers), unproven);
-        if host.apps.has_tickets() && rule("core.catch_up_carries_tickets") {
+        if (host.apps.has_tickets() || import.survey.offer.has_accounts)
+            && rule("core.catch_up_carries_tickets")
+        {
             import.survey.next_tickets = Some(host.apps.copied.get(&from.node).copied().unwrap_or_default());
         }
         self.import = Some(import);
@@ -167,8 +169,16 @@ impl Replica {
             (self.raft.term(), self.raft.base_at(self.applied), self.carved.committed());
         let mut ledger = self.ledger.clone();
         ledger.births.retain(|child, _| host.directory.latest(child).is_none());
-        let offer =
-            Offer { term, stamp, base, ledger, approvals: self.approvals(host), carved, chain: Vec::new() };
+        let offer = Offer {
+            term,
+            stamp,
+            base,
+            ledger,
+            approvals: self.approvals(host),
+            carved,
+            chain: Vec::new(),
+            has_accounts: false,
+        };
         let leader = self.raft.leader().unwrap_or(witness);
         let mut peers = Peers::new(self.seat.member, leader, self.known_voters(&offer, host), &offer);
         peers.source = witness;
@@ -256,9 +266,10 @@ impl Replica {
                     import.survey.heed_births(&host.directory);
                 }
             }
-            Got::Tickets { tickets, cursor, has_more } => {
+            Got::Tickets { tickets, accounts, cursor, has_more } => {
                 tickets.into_iter().for_each(|ticket| _ = host.apps.keep(ticket, &mut host.storage));
-                host.apps.copied.insert(from.node, cursor);
+                host.apps.take_over(accounts, host.now);
+                host.apps.copied.insert(from.node, crate::admission::TicketCursor { table: 0, ..cursor });
                 import.survey.next_tickets = has_more.then_some(cursor);
             }
             Got::Floors { floors, next } => import.survey.add_floors(floors, next),
