@@ -51,7 +51,10 @@ pub(crate) fn levels(log: &config::Log) -> Result<Targets> {
 }
 
 pub fn start(log: &config::Log) -> Result<()> {
-    let levels = levels(log)?;
+    let levels = levels(log).unwrap_or_else(|slip| {
+        say(format!("warning: {slip:#}. The node logs at info meanwhile\n"));
+        Targets::new().with_default(LevelFilter::INFO)
+    });
     let (queue, items) = sync_channel(QUEUED_LINES);
     std::thread::Builder::new().name("log".into()).spawn(|| write_out(items))?;
     QUEUE.get_or_init(|| queue);

@@ -15,15 +15,14 @@ fn a_node_whose_log_is_a_full_pipe_serves_and_stops() {
 }
 
 #[test]
-fn a_node_starts_on_a_level_by_module_and_refuses_a_mistyped_one() {
+fn a_level_that_earlier_releases_took_does_not_stop_a_node() {
     let shell = Shell::offline();
     shell.ok("keelway dev --detach --nodes 1; keelway ns create room");
-    let start = |level: &str| {
-        format!(
+    for (level, warnings) in [("info,keelway_node::peers", "0"), ("warning", "1")] {
+        shell.ok(&format!(
             r#"keelway dev stop; sed -i 's/^level = .*/level = "{level}"/' home/dev/node1/node.toml
-               keelway dev --detach && keelway write room served"#
-        )
-    };
-    shell.ok(&start("info,keelway_node::peers"));
-    shell.fails(1, &start("warning"), "log.level is");
+               keelway dev --detach; keelway write room served"#
+        ));
+        assert_eq!(shell.run("grep -c 'log.level is' home/dev/node1/node.log").stdout.trim(), warnings);
+    }
 }
