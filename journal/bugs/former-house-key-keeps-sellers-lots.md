@@ -8,3 +8,5 @@ A model that tested the clients found it, and no release had it. An app's bans r
 A seller creates a private lot. The house rotates its catalog to a new key, which bans the old one. That exits 5 however often it is repeated, and the old key still reads and writes the lot. Under 0.5.0 it had no right there.
 
 A creation now makes the catalog's owner an admin (`Rights::oversight`). That grant is the seller's, so it outlasts the rotation. The new key has no right in the lot, and [could not revoke an admin](banned-admin-keeps-sellers-lots.md) if it were one.
+
+[The seller's next repeat](former-owner-stays-admin-of-lots.md) now revokes the old key and lets the new one in. Until then the new owner's invitations do not count there either. A cure without the seller needs a role that its holder can hand on, since no node reads a catalog.
