@@ -7,4 +7,6 @@ This is what [looking for sellers' listings](outer-guest-enters-sellers-catalog.
 
 Refusing that seller [broke plain use](seller-cannot-list-in-nested-catalog.md), and letting any writer clear the setting would [let a bidder shut guests out](first-bid-shuts-out-apps-guests.md). Only the owner knows which it is. Its own creation there, or any `app grant`, ends the fault.
 
+For the same reason, a public catalog whose sellers are only writers passes for a lot. And a bidder whom a lot has itself made writer and reader can pass for a seller, until the app's first inviter.
+
 The ignored test is `an_apps_invitation_counts_in_no_lot_that_a_seller_then_makes_a_catalog`.

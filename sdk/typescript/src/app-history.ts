@@ -35,7 +35,6 @@ export class History {
   /** The app whose invitations count here. It is undefined until an entry says. */
   app: string | null | undefined;
   isDeleted = false;
-  isPublic = false;
   /** Tells the last revocation that made grants fall from any other. */
   lastFall = "";
   readonly times = new Map<number, number>();
@@ -43,9 +42,6 @@ export class History {
   readonly revoked = new Lists<Revoked>();
   /** Every key that has ever been an owner or an admin. */
   readonly governors = new Set<string>();
-  /** When each former owner was one. */
-  readonly reigns: { key: string; from: number; until: number }[] = [];
-  private ownedSince = new Map<string, number>();
   /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
   private readonly granted = new Lists<Given>();
   private readonly recorded = new Lists<Given>();
@@ -116,7 +112,7 @@ export class History {
     const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;
     const act = { seq, issuer: keys.length === 1 ? keys[0] : undefined, rank };
     if (action.kind === "create") {
-      this.rotate(action.policy.owners, time);
+      this.rotate(action.policy.owners);
       for (const change of action.policy.changes) this.change(change, act);
     } else if (action.kind === "change") {
       this.change(action.change, act);
@@ -130,7 +126,7 @@ export class History {
   }
 
   private change(change: Change, act: Act): void {
-    if ("owners" in change) this.rotate(change.owners, this.times.get(act.seq)!);
+    if ("owners" in change) this.rotate(change.owners);
     if (change.kind === "revoke") {
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
@@ -146,16 +142,13 @@ export class History {
         }
       }
     }
-    const { app = this.app, public: isPublic = this.isPublic } = settingsOf(change);
-    [this.app, this.isPublic] = [app, isPublic];
+    const { app = this.app } = settingsOf(change);
+    this.app = app;
     this.isDeleted ||= change.kind === "delete";
   }
 
-  private rotate(owners: History["owners"], time: number): void {
+  private rotate(owners: History["owners"]): void {
     this.owners = owners;
-    for (const [key, from] of this.ownedSince)
-      if (!this.isOwner(key)) this.reigns.push({ key, from, until: time });
-    this.ownedSince = new Map(owners.keys.map((key) => [key, this.ownedSince.get(key) ?? time]));
     for (const key of owners.keys) this.governors.add(key);
   }
 

@@ -74,12 +74,18 @@ export class Rights {
     return this.catalog.isOwner(me) || this.overseers().length > 0 || hasAdmin();
   }
 
-  /** Whether a namespace has itself let this key list others. What the app lets it do, it may do in every lot. */
+  /** Whether a namespace has itself given this key a seller's roles. What the app lets it do, it may do in every lot. */
   isSeller(lot: History, key: string): boolean {
     const has = (role: Role) => lot.given(key, role).length > 0;
-    const isOwn = (role: Role) =>
-      has(role) && this.catalog.appGiven.of(key).every((one) => one.role !== role);
-    const mayList = has("writer") && (has("reader") || lot.isPublic);
+    const isOwn = (role: Role) => {
+      const originals = this.catalog.appGiven.of(key).filter((given) => given.role === role);
+      const [own] = lot.given(key, role);
+      return (
+        own !== undefined &&
+        originals.every(({ seq }) => lot.times.get(own.seq)! < this.catalog.times.get(seq)!)
+      );
+    };
+    const mayList = has("writer") && has("reader");
     return isOwn("inviter") || (mayList && (isOwn("writer") || isOwn("reader")));
   }
 
@@ -104,7 +110,6 @@ export class Rights {
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
     for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
       if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
-    for (const ban of this.formerOverseers(lot).filter(mayBan)) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
     const copies = rank === RANK.owner || (rank === RANK.admin && catalog.isOwner(me));
@@ -145,19 +150,6 @@ export class Rights {
 
   private isAdmin(key: string): boolean {
     return this.standing(key).some(({ role }) => role === "admin") && this.bans(key).length === 0;
-  }
-
-  /**
-   * The catalog's former owners that a namespace made its admins while they were owners, and that have no such rank
-   * in the app any more. Only a revocation ends a role.
-   */
-  private formerOverseers(lot: History): Ban[] {
-    return this.catalog.reigns.flatMap(({ key, from, until }): Ban[] => {
-      const times = lot.given(key, "admin").map(({ seq }) => lot.times.get(seq)!);
-      const hasRole = times.every((time) => from <= time && time <= until) && lot.rank(key) === RANK.admin;
-      const stays = this.catalog.isOwner(key) || this.catalog.rank(key) === RANK.admin;
-      return hasRole && !stays && !this.isAdmin(key) ? [[key, Infinity]] : [];
-    });
   }
 
   /** The bans that are asked for, and that no signer with the rank of `me` or more has put in the catalog. */

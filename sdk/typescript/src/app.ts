@@ -144,7 +144,8 @@ export class App {
     const [trimmed, listings, inTurn] = [trimmedOf(reader), [] as Listing[], pLimit(IN_FLIGHT)];
     for await (const entry of reader) {
       const ns = listedBy(entry);
-      if (ns !== undefined) listings.push({ ns, signer: entry.signer, time: entry.time, isOwn: this.listsOwn(entry, ns) });
+      if (ns !== undefined)
+        listings.push({ ns, signer: entry.signer, time: entry.time, isOwn: this.listsOwn(entry, ns) });
     }
     const foreign = new Set<string>();
     const apply = (listing: Listing) =>

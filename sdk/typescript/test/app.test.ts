@@ -73,6 +73,11 @@ test("a seller's lot follows the catalog's owners, and joint owners need an admi
   const lot = await app.create("vase");
   saved(await bus.change(app.catalog, handTo(ann!.public)));
   await app.create("vase");
+  saved(await bus.write(lot, "bid"));
+  saved(
+    await bus.revoke(app.catalog, (await bus.policy(app.catalog, { key: ann }))[0]!.signer, { key: ann }),
+  );
+  await app.create("vase");
   assert.equal((await bus.write(lot, "bid")).outcome, "refused");
   saved(await bus.change(app.catalog, handTo(ann!.public, ben!.public), { key: ann }));
   await assert.rejects(app.create("urn"), { name: "WriteError" });

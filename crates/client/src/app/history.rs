@@ -4,7 +4,6 @@ use super::Listing;
 use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
 use keelway_log::Policy;
 use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
@@ -63,8 +62,6 @@ pub(super) struct History {
     pub revoked: HashMap<PublicKey, Vec<Revoked>>,
     /// Every key that has ever been an owner or an admin.
     pub governors: HashSet<PublicKey>,
-    /// When each former owner was one.
-    pub reigns: Vec<(PublicKey, RangeInclusive<Time>)>,
     /// Whether an entry has said which app's invitations count here, if any.
     pub names_app: bool,
     /// When a revocation last made grants fall.
@@ -77,7 +74,6 @@ impl History {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let (mut policy, mut names_app, mut last_fall) = (None::<Box<Policy>>, false, None);
-        let (mut owners, mut reigns) = (HashMap::new(), Vec::new());
         for &Entry { seq, time, ref write } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -117,24 +113,9 @@ impl History {
                 names_app |= change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
             }
             Policy::fold(&mut policy, write, seq);
-            let keys = &policy.as_ref()?.owners().keys;
-            governors.extend(keys);
-            reigns.extend(
-                owners.extract_if(|key, _| !keys.contains(key)).map(|(key, from)| (key, from..=time)),
-            );
-            keys.iter().for_each(|key| _ = owners.entry(*key).or_insert(time));
+            governors.extend(&policy.as_ref()?.owners().keys);
         }
-        Some(Self {
-            policy: policy?,
-            entries,
-            given,
-            app_given,
-            revoked,
-            governors,
-            reigns,
-            names_app,
-            last_fall,
-        })
+        Some(Self { policy: policy?, entries, given, app_given, revoked, governors, names_app, last_fall })
     }
 
     pub fn ns(&self) -> NsId {

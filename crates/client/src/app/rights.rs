@@ -178,25 +178,17 @@ impl Rights {
         self.standing(key).any(|given| given.role == Role::Admin) && self.trusted(key, Rank::None).is_none()
     }
 
-    /// The catalog's former owners that a namespace made its admins while they were owners, and that have no such rank
-    /// in the app any more. Only a revocation ends a role.
-    fn former_overseers(&self, lot: &History) -> impl Iterator<Item = PublicKey> {
-        self.catalog.reigns.iter().filter_map(move |(key, reign)| {
-            let is_from_then =
-                |given: &Given| lot.entry(given.seq).is_some_and(|one| reign.contains(&one.time));
-            let has_role =
-                lot.given(key, Role::Admin).all(is_from_then) && lot.policy.has_role(key, Role::Admin);
-            let stays = self.catalog.policy.is_owner(key) || self.catalog.rank(key) == Rank::Admin;
-            (has_role && !stays && !self.is_admin(key)).then_some(*key)
-        })
-    }
-
-    /// Whether a namespace has itself let this key list others. What the app lets it do, it may do in every lot.
+    /// Whether a namespace has itself given this key a seller's roles. What the app lets it do, it may do in every lot.
     pub fn is_seller(&self, lot: &History, key: &PublicKey) -> bool {
-        let has = |role| lot.given(key, role).next().is_some();
-        let is_own = |role| has(role) && self.all_given(key).all(|given| given.role != role);
-        let (writes, reads) = (has(Role::Writer), has(Role::Reader) || lot.policy.is_public());
-        is_own(Role::Inviter) || (writes && reads && (is_own(Role::Writer) || is_own(Role::Reader)))
+        let time = |log: &History, given: &Given| log.entry(given.seq).map(|entry| entry.time);
+        let first = |role| lot.given(key, role).next();
+        let is_own = |role| {
+            let mut originals = self.all_given(key).filter(|given| given.role == role);
+            first(role).is_some_and(|own| originals.all(|given| time(lot, own) < time(&self.catalog, given)))
+        };
+        let both = [Role::Writer, Role::Reader];
+        is_own(Role::Inviter)
+            || (both.iter().all(|role| first(*role).is_some()) && both.into_iter().any(is_own))
     }
 
     /// What a namespace of `me` needs so that later bans reach it.
@@ -232,9 +224,6 @@ impl Rights {
             .filter(|(key, _)| may_ban(key) || (asked.grants_fall && voucher == Rank::Owner))
         {
             bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
-        }
-        for key in self.former_overseers(lot).filter(may_ban) {
-            bans.entry(key).or_insert(Seq::MAX);
         }
         let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));

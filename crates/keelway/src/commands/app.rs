@@ -191,7 +191,8 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         _ => "changed. Repeat the command to resume",
     })?;
     let missed = "the ban holds in every namespace above, but not in those that only trimmed entries listed. \
-        Repeat the `ns create --app` of each that is still in use";
+        Repeat the `ns create --app` of each that is still in use, which gives it the ban. \
+        This command cannot tell when that is done";
     ensure!(is_whole, Exit::NotYet.because(missed));
     Ok(exit)
 }

@@ -313,8 +313,11 @@ fn a_sellers_repeat_passes_its_lot_from_the_catalogs_former_owner_to_the_new_one
     shell.ok("keelway ns rotate house new; keelway ns rotate lot new; keelway grant lot dev --role admin --key new");
     let ban = "keelway app revoke house cheat --ungranted --key new";
     shell.exits(5, ban);
-    shell.ok(&format!("{create}; {ban}"));
-    assert_eq!(["lot", "vase"].map(|ns| writes(&shell, ns, "dev")), [true, false]);
+    shell.ok(&format!("{create}; {ban}; keelway app grant house dev --role reader --key new"));
+    assert!(writes(&shell, "vase", "dev"), "nobody has asked to revoke it");
+    shell.exits(5, "keelway app revoke house dev --key new");
+    shell.ok(create);
+    assert!(!writes(&shell, "vase", "dev"));
 }
 
 #[test]
@@ -326,4 +329,16 @@ fn a_grant_skips_a_strangers_namespace_and_a_ban_fails_there() {
     }
     assert_eq!(shell.exits(0, "keelway app grant house bob").stderr.matches("skipped").count(), 2);
     assert!(shell.exits(5, "keelway app revoke house bob").stderr.contains("2 of the namespaces"));
+}
+
+#[test]
+fn a_seller_is_a_key_that_a_namespace_itself_lets_write_and_read() {
+    let shell = house("seller cheat guest");
+    shell.ok("keelway ns create shop --app house; keelway grant shop seller --role writer,reader");
+    shell.ok("keelway ns create vase --app shop --key seller; keelway ns set lot --public; keelway grant lot cheat");
+    shell.ok(
+        "keelway ns create decoy --app lot --key cheat; keelway app grant house seller --role writer,reader",
+    );
+    shell.ok("keelway invite --app house guest >invitation");
+    assert_eq!(["lot", "shop"].map(|ns| writes(&shell, ns, "guest --invitation invitation")), [true, false]);
 }
