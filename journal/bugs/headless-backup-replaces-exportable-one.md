@@ -1,7 +1,7 @@
 # The backup after a recovery has no heads, and replaces the only file that gave exports
 
 Scripts: `headless-backup-replaces-exportable-one`
-State: open
+State: fixed
 
 A model that tested backups found it. docs/recovery.md promises that an owner can export from a backup with no decree, and ends a recovery with "take fresh backups".
 
@@ -11,4 +11,6 @@ A network with 20,000 namespaces is recovered whole, and the nightly job runs at
 
 A seed holds no certified heads, and the new committee needs some seconds to state them all. `extends` in crates/recover/src/backup/supersede.rs compares only entries, so a copy with no head supersedes one that has a head.
 
-`extends` could also demand a head that reaches as far as the old one.
+## Fix
+
+`outlasts` keeps the old file if any of its heads reaches further than the new one's. That costs one kept file after such a recovery. The test is `a_backup_goes_only_if_the_next_exports_as_much` in `crates/recover/tests/recover/backups.rs`.

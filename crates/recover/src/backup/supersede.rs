@@ -1,6 +1,6 @@
 //! Whether a new backup may take the place of an old one.
 //!
-//! Only the entries decide. A node's key, a later era and a greater size prove nothing, since a rebuilt host, a recovery
+//! Only the entries and heads decide. A node's key, a later era and a greater size prove nothing, since a rebuilt host, a recovery
 //! and a rollback each leave the old file as the last copy of saved writes.
 
 use super::place;
@@ -9,9 +9,12 @@ use keelway_format::{Frontier, Hashed, IdKey, NsId, Seen, Seq};
 use std::collections::BTreeMap;
 use std::io::{Read, Seek};
 
-/// Whether `old` holds entries that `new` neither holds nor has trimmed. It may then be their last copy.
+/// Whether `old` holds entries that `new` neither holds nor has trimmed, or a certified head past `new`'s. It may then be
+/// their last copy.
 pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> Result<bool, BackupError> {
-    let (mut old, mut new) = (Reader::open_alone(old, network)?.0, Reader::open_alone(new, network)?.0);
+    let ((mut old, old_directory), (mut new, directory)) =
+        (Reader::open_alone(old, network)?, Reader::open_alone(new, network)?);
+    let reach = |copy: &Copy, directory| copy.claim.certified(directory).map(|head| head.item.size);
     let mut held = new.next_copy()?;
     while let Some(copy) = old.next_copy()? {
         let ns = copy.claim.ns;
@@ -20,7 +23,10 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
         }
         let is_held = match &held {
             _ if !(copy.claim.is_usable || copy.is_damaged()) => true,
-            Some(held) if held.claim.ns == ns => extends((&mut new, held), (&mut old, &copy))?,
+            Some(held) if held.claim.ns == ns => {
+                reach(held, &directory) >= reach(&copy, &old_directory)
+                    && extends((&mut new, held), (&mut old, &copy))?
+            }
             _ => false,
         };
         if !is_held {

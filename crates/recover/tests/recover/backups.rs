@@ -181,6 +181,17 @@ fn a_backup_goes_only_if_the_next_holds_or_has_trimmed_each_of_its_entries() {
 }
 
 #[test]
+fn a_backup_goes_only_if_the_next_exports_as_much() {
+    let history = History::created("lot").written(3, b"bid");
+    for certified in 0..=4 {
+        let (mut old, mut new) = (Holder::empty(), Holder::empty());
+        old.take(&history, 3);
+        new.take(&history, certified);
+        assert_eq!(outlasts(&old, &new), certified < 3, "{certified}");
+    }
+}
+
+#[test]
 fn a_bad_byte_costs_only_its_own_entry_and_never_the_last_backup() {
     let (long, tiny) =
         (long().written(1, b"rotten").written(3, b"later"), History::created("tiny").written(1, b"small"));

@@ -83,7 +83,7 @@ fn set_aside(network: NsId, output: &Output) -> Result<Option<String>> {
     let new = files::open(output.file.path())?;
     let why = match files::open(old).and_then(|old| Ok(backup::outlasts(network, old, new)?)) {
         Ok(false) => return Ok(None),
-        Ok(true) => "it holds entries that the new backup lacks".into(),
+        Ok(true) => "it holds entries that the new backup lacks, or cannot prove".into(),
         Err(why) => format!("{why:#}"),
     };
     let time = files::open(old)
