@@ -1,7 +1,7 @@
 # The manual's steps leave out a damaged survivor's sound writes, and say nothing
 
 Scripts: `plan-passes-over-set-aside-survivor`
-State: open
+State: fixed
 
 A model that tested recovery found it. The changelog promises that one bad byte no longer costs a recovery other namespaces, and docs/recovery.md that a plan counts the entries that it may lose.
 
@@ -11,4 +11,8 @@ Two disks of three are lost. The third has a bad byte in an old entry of `ledger
 
 Only a backup of the stopped folder saves such a survivor, and the manual has every node started first. `backup::save` in crates/node/src/backup.rs does not look for set-aside data, and a node's survey does not name it. docs/storage.md then has the operator delete that folder once the network is healthy.
 
-The manual could have a node that does not start backed up first. `node backup` could name what `find_set_aside` finds. The script passes if either mentions that data.
+## Fix
+
+A node lists its set-aside folders in `/v1/seats`, each with the disk and the segment at which its journal ends. A stopped folder's backup records the same, and `recover plan` stops until it has such a backup of each folder, made before or after the new disk. The disk's identity alone would not do, since last month's backup has it too.
+
+The cost is that a forgotten folder stops a plan until it is backed up or moved away. The test is `a_plan_stops_for_data_that_a_new_disk_has_set_aside` in `crates/keelway/tests/operators/backups.rs`.

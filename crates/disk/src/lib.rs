@@ -11,8 +11,9 @@
 mod files;
 mod migration;
 
-use keelway_store::{Disk, StoreError, Tree};
+use keelway_store::{Disk, Ending, StoreError, Tree};
 use rustix::io::Errno;
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -98,13 +99,18 @@ pub fn set_aside(data: &Path) -> Result<PathBuf> {
     Ok(aside)
 }
 
-/// One of the folders that [`set_aside`] has made, if any is left.
-pub fn find_set_aside(data: &Path) -> Option<PathBuf> {
-    let entries = fs::read_dir(data).ok()?.flatten();
+/// The folders that [`set_aside`] has made and that are left, in order.
+pub fn find_set_aside(data: &Path) -> BTreeSet<PathBuf> {
+    let entries = fs::read_dir(data).into_iter().flatten().flatten();
     entries
         .filter(|entry| entry.file_name().to_string_lossy().starts_with(SET_ASIDE))
         .map(|one| one.path())
-        .min()
+        .collect()
+}
+
+/// How the journal in `data` ends, if it has one. It changes nothing.
+pub fn ending(data: &Path) -> Option<Ending> {
+    Ending::of(&files::Folder::read_only(data.join(JOURNAL), 1, PathBuf::new(), Arc::new(())))
 }
 
 /// Unlocks on drop. Closing the file is not enough, since a child process that another thread is

@@ -11,10 +11,12 @@ use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get};
 use keelway_core::{Command, JournalTail, ReplicaStatus, Status, begin_backup};
 use keelway_format::{FirstPolicy, NsId, Prefix, PublicKey};
-use keelway_store::StoreError;
+use keelway_store::{Ending, StoreError};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[derive(Deserialize)]
@@ -46,6 +48,30 @@ pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter
         });
         Ok::<_, Problem>(Body::from_stream(steps))
     })
+}
+
+/// The folders that `--new-disk` had set aside when the node started, each with its journal's ending.
+#[derive(Default)]
+pub(crate) struct SetAside(Vec<(PathBuf, Ending)>);
+
+impl SetAside {
+    pub fn find(data: &Path) -> Self {
+        let folders = keelway_disk::find_set_aside(data).into_iter();
+        Self(
+            folders
+                .filter_map(|folder| keelway_disk::ending(&folder).map(|ending| (folder, ending)))
+                .collect(),
+        )
+    }
+
+    /// Those that are still there, by name.
+    pub fn left(&self) -> BTreeMap<String, String> {
+        let left = self.0.iter().filter(|(folder, _)| folder.try_exists().unwrap_or(true));
+        left.filter_map(|(folder, ending)| {
+            Some((folder.file_name()?.display().to_string(), ending.to_string()))
+        })
+        .collect()
+    }
 }
 
 pub struct Saved {
@@ -89,6 +115,9 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
     let tail = keelway_store::disk_id(&disk).and_then(|_| JournalTail::read(&disk, founding.clone(), prefix));
     let JournalTail { unapplied, unsettled: left_out, damage } = tail.with_context(|| data.to_string())?;
     let mut backup = begin_backup((&disk, unapplied), founding, node, (Host::default().wall)(), prefix)?;
+    if let Some(ending) = Ending::of(&*disk.files) {
+        backup.note_ending(ending);
+    }
     while let Some(bytes) = backup.next(&disk).with_context(|| data.to_string())? {
         out.write_all(&bytes).context("cannot write the backup")?;
     }

@@ -27,6 +27,9 @@ pub struct Seats {
     pub roster_size: u64,
     /// Whether it has no room for data.
     pub disk_full: bool,
+    /// The folders that `--new-disk` has set aside, each with the [`keelway_store::Ending`] that its backup would name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_aside: BTreeMap<String, String>,
     pub clock_faults: Vec<ClockFault>,
     /// The peers that have lately answered its ping, and how long ago.
     pub answered_ms_ago: BTreeMap<PublicKey, u64>,
@@ -119,6 +122,7 @@ impl Seats {
             process: 0,
             stopping: false,
             others_stopping: Vec::new(),
+            set_aside: BTreeMap::new(),
             roster_size,
             disk_full,
             clock_faults,
@@ -141,6 +145,7 @@ impl Seats {
         Self {
             seats: seats.into_iter().take(limit.min(LISTED_SEATS)).cloned().collect(),
             others_stopping: self.others_stopping.clone(),
+            set_aside: self.set_aside.clone(),
             traffic: self.traffic.clone(),
             clock_faults: self.clock_faults.clone(),
             answered_ms_ago: self.answered_ms_ago.clone(),

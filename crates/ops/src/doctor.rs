@@ -93,7 +93,7 @@ fn disk(config: &Config) -> Result<((), String)> {
 }
 
 fn room(data: &Path, free: u64) -> Result<((), String)> {
-    let cure = match keelway_node::find_set_aside(data) {
+    let cure = match keelway_node::find_set_aside(data).first() {
         Some(aside) => format!("{} holds its former data. {}", aside.display(), keelway_node::SET_ASIDE_CURE),
         None => "make room, or drain the node".into(),
     };

@@ -1,11 +1,13 @@
 //! Gives `keelway-recover` real sockets and a clock.
 
-use futures::future::join_all;
+use anyhow::{Context, ensure};
+use futures::{StreamExt, TryStreamExt, future::join_all};
 use keelway_client::{Client, Line, Outcome, Read, ReadError};
 use keelway_format::recovery::Call;
 use keelway_format::wire::Reply;
 use keelway_format::{Entry, NodeInfo, Verdict, Write};
-use keelway_recover::{Network, Stopped};
+use keelway_node::seats::Seats;
+use keelway_recover::{Network, Plan, Stopped, backup::Origin};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
@@ -52,6 +54,33 @@ pub async fn contacts(
         }
     }
     (greeted, silent)
+}
+
+/// Fails if one of the plan's nodes has set data aside that none of these backups holds. One bad byte is reason enough
+/// for a new disk, so that may be the last copy of all the rest.
+pub async fn check_set_aside(plan: &Plan, backups: &[Origin], timeout: Duration) -> anyhow::Result<()> {
+    let http = crate::Http::new(timeout);
+    let is_held = |ending: &String| {
+        let own = || backups.iter().filter(|one| one.ending.is_some_and(|own| own.to_string() == *ending));
+        let mut lost = plan.decree().committees.iter().map(|new| new.committee);
+        lost.all(|lost| own().any(|one| one.prefix == lost || one.prefix.is_above(&lost)))
+    };
+    let ask = async |node: &NodeInfo| {
+        let seats = http.get::<Seats>(&node.url, "/v1/seats?limit=0").await;
+        let mut folders =
+            seats.with_context(|| format!("no answer from {}: plan again", node.name))?.set_aside;
+        folders.retain(|_, ending| !is_held(ending));
+        anyhow::Ok(Vec::from_iter(folders.keys().map(|folder| format!("{} in {folder:.40?}", node.name))))
+    };
+    let asked = futures::stream::iter(plan.nodes()).map(ask).buffered(crate::survey::CALLS_AT_ONCE);
+    let unheard = asked.try_concat().await?;
+    ensure!(
+        unheard.is_empty(),
+        "no backup holds what is on {}, which --new-disk set aside. Save each such folder with `keelway node backup FILE \
+         --config node.toml --data DATA/FOLDER`, and add the files. One that cannot be read must be moved out of DATA",
+        unheard.join(", ")
+    );
+    Ok(())
 }
 
 impl Network for Sockets {

@@ -73,6 +73,27 @@ pub fn is_cut_short(files: &dyn crate::Files) -> Result<bool> {
     Ok(len < crate::SEGMENT_BYTES && next_end > segment.at(len))
 }
 
+/// A journal's disk, and its last segment that has records. Each start begins a segment, so a folder that still has the
+/// same ending has taken no record since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Ending(DiskId, Segment);
+
+impl Ending {
+    /// None if no segment can be read.
+    pub fn of(files: &dyn crate::Files) -> Option<Self> {
+        let mut segments = files.list().ok()?;
+        segments.retain(|(segment, len)| *segment < Segment::FIRST_ANNEX && *len > Header::BYTES);
+        let header = |segment| Header::decode(&files.read(segment, 0, Header::BYTES).ok()??, segment).ok();
+        Some(Self(segments.iter().find_map(|(segment, _)| header(*segment))?.disk, segments.last()?.0))
+    }
+}
+
+impl std::fmt::Display for Ending {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}:{}", self.0, self.1)
+    }
+}
+
 /// Visits the caller's own rows, by key. It changes nothing.
 pub fn scan_meta(disk: &Disk, mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
     rows::scan(&*disk.index.view()?, Key::meta(&[]), Key::after_meta(), |key, value| {

@@ -1,5 +1,6 @@
 //! `node backup`, on folders and files that are not as on an ordinary night.
 
+use crate::commands::eventually;
 use crate::shell::Shell;
 
 const BACKUP: &str = "keelway node backup n.kwb --config home/dev/node1/node.toml --replace";
@@ -93,4 +94,34 @@ fn a_damaged_copy_replaces_no_sound_one_though_the_damage_is_in_a_later_write() 
     shell.ok("cp good n.kwb; sed -i s/ROTTEN/ROTTON/ home/dev/node1/data/journal/*.segment");
     shell.fails(1, &format!("{BACKUP} >said"), "The data folder is damaged");
     shell.ok("cmp good n.*.kwb");
+}
+
+#[test]
+fn a_plan_stops_for_data_that_a_new_disk_has_set_aside() {
+    let shell = killed_after(&format!(
+        "keelway ns create ledger; keelway write ledger ROTTEN; keelway dev stop; {BACKUP}; mv n.kwb earlier.kwb
+         keelway dev --detach; seq 20 | keelway write auction --lines"
+    ));
+    let (data, config) = ("home/dev/node1/data", "--config home/dev/node1/node.toml");
+    shell.ok(&format!("sed -i s/ROTTEN/ROTTON/ {data}/journal/*.segment"));
+    shell.fails(1, &format!("keelway node backup stopped.kwb {config} >said"), "damaged");
+    let _node = shell.start(&format!("keelway node run {config} --new-disk 2>log"));
+    eventually(&shell, "grep -q started log");
+    shell.ok(&format!("keelway node backup now.kwb {config} 2>said; grep set-aside-1 said"));
+
+    // The lost roster costs each plan a time-out.
+    let plan = "keelway recover plan --timeout 3s --json --out plan --replace earlier.kwb now.kwb";
+    eventually(&shell, &format!("! {plan} 2>said && grep 'what is on node1 in .set-aside-1' said"));
+    shell.fails(
+        1,
+        &format!("keelway node backup aside.kwb {config} --data {data}/set-aside-1 >said"),
+        "damaged",
+    );
+    let kept = |file| {
+        eventually(&shell, &format!("{plan} {file} >made"));
+        shell.ok("jq '.committees[0].entries' made").parse::<u64>().unwrap()
+    };
+    let with_it = ["aside.kwb", "stopped.kwb"].map(kept);
+    shell.ok(&format!("mv {data}/set-aside-1 ."));
+    assert_eq!(with_it, [kept("") + 20; 2]);
 }

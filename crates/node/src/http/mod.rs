@@ -30,6 +30,7 @@ pub use problem::Problem;
 pub use rights::may_write;
 pub use server::Server;
 
+use crate::backup::SetAside;
 use crate::driver::Driver;
 use crate::seats::Seats;
 use crate::stopping::Stopping;
@@ -60,6 +61,7 @@ pub struct Api {
     glance: Mutex<Option<(Arc<Glance>, Instant)>>,
     replays: replays::Replays,
     stopping: Stopping,
+    set_aside: SetAside,
 }
 
 /// The part of the core's status that anybody may see.
@@ -79,6 +81,7 @@ impl Api {
             glance: Mutex::new(None),
             replays: Default::default(),
             stopping: Stopping::default(),
+            set_aside: SetAside::default(),
         }
     }
 
@@ -98,11 +101,12 @@ impl Api {
 
 pub fn server(
     driver: Arc<Driver>,
-    config: &config::Clients,
+    config::Config { clients: config, data, .. }: &config::Config,
     founding: Arc<FirstPolicy>,
     key: &SecretKey,
 ) -> anyhow::Result<Server> {
-    let api = Arc::new(Api::new(driver.clone(), Trust::founded(founding)?, key.public()));
+    let api = Api::new(driver.clone(), Trust::founded(founding)?, key.public());
+    let api = Arc::new(Api { set_aside: SetAside::find(data), ..api });
     let console = if config.console { console::routes(api.clone()) } else { Router::new() };
     let origins = Origins::new(&config.origins)?;
     let router = Router::new()

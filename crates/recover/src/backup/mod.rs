@@ -26,7 +26,7 @@ use keelway_format::{
     Certified, DecreeProof, Era, FirstPolicy, Handover, Hash, Head, NsId, Prefix, PublicKey, Run, Seq,
     Ticket, Time,
 };
-use keelway_store::Remains;
+use keelway_store::{Ending, Remains};
 use std::sync::Arc;
 
 const BACKUP: Kind = Kind { magic: *b"keelwayb", name: "backup" };
@@ -50,6 +50,8 @@ pub(crate) enum Record {
     Overtaken,
     /// In place of [`Record::Namespace`], for a claim that has [`Claim::drops`].
     NamespaceWithDrops(Box<Claim>, Drops),
+    /// [`Origin::ending`], in the preface.
+    Stopped(Ending),
 }
 
 impl Record {
@@ -72,6 +74,9 @@ pub struct Origin {
     pub node: PublicKey,
     pub time: Time,
     pub prefix: Prefix,
+    /// Of the folder, unless its node was running.
+    #[borsh(skip)]
+    pub ending: Option<Ending>,
 }
 
 /// Consecutive entries of the namespace that was claimed last.

@@ -97,6 +97,7 @@ impl<R: Read + Seek> Reader<R> {
                 },
                 Record::Handover(handover) => _ = directory.learn(&handover)?,
                 Record::Ticket(ticket) => self.tickets.push(*ticket),
+                Record::Stopped(ending) => self.origin.ending = Some(ending),
                 other => return Ok(self.look_ahead(other)?),
             }
         }

@@ -30,7 +30,7 @@ pub struct Backup {
     range: Range,
     unapplied: Unapplied,
     /// The records that come before the namespaces.
-    preface: std::vec::IntoIter<Record>,
+    preface: VecDeque<Record>,
     listed: VecDeque<NsId>,
     list_from: Option<NsId>,
     /// How far the first of the listed namespaces is written.
@@ -60,8 +60,10 @@ impl Backup {
     pub fn new(source: Source, range: Range) -> Self {
         let Source { node, time, directory, tickets, unapplied } = source;
         let (network, prefix) = (directory.network(), range.prefix);
-        let start =
-            Record::Start { founding: directory.founding().clone(), origin: Origin { node, time, prefix } };
+        let start = Record::Start {
+            founding: directory.founding().clone(),
+            origin: Origin { node, time, prefix, ending: None },
+        };
         let mut preface = vec![start];
         preface.extend(directory.decrees().map(|known| Record::Decree(known.proof.clone())));
         preface.extend(directory.handovers().map(|handover| Record::Handover(Box::new(handover.clone()))));
@@ -73,7 +75,7 @@ impl Backup {
             network,
             range,
             unapplied,
-            preface: preface.into_iter(),
+            preface: preface.into(),
             listed: has_roster.then_some(network).into_iter().collect(),
             list_from: Some(*prefix.ids().start()),
             stage: Stage::Claim,
@@ -85,10 +87,15 @@ impl Backup {
         }
     }
 
+    /// Has the file say that it is of a stopped folder. This comes before its first bytes.
+    pub fn note_ending(&mut self, ending: store::Ending) {
+        self.preface.push_back(Record::Stopped(ending));
+    }
+
     /// The file's next bytes, about a mebibyte of them, or None once it is whole. It blocks while it reads.
     pub fn next(&mut self, disk: &Disk) -> Result<Option<Vec<u8>>, StoreError> {
         while !self.has_ended && !self.file.is_full() {
-            if let Some(record) = self.preface.next() {
+            if let Some(record) = self.preface.pop_front() {
                 self.file.put(&record);
             } else if let Some(&ns) = self.listed.front() {
                 self.go_on(disk, ns)?;

@@ -57,6 +57,12 @@ impl Args {
                  know to be committed. {cure}."
             ));
         }
+        for folder in keelway_node::find_set_aside(&config.data) {
+            print::note(format_args!(
+                "The backup lacks the data that --new-disk set aside. For a recovery, back that up too, with --data {}.",
+                folder.display()
+            ));
+        }
         let (held, size, file) = (summary(&contents), ByteSize(bytes), self.file.display());
         out.result(&json, format_args!("saved {held} in {file}, {size}"))?;
         let unread =
@@ -116,7 +122,7 @@ pub fn in_parallel(tasks: &mut [Task]) {
 
 fn describe(contents: &Contents) -> Value {
     let Contents {
-        origin: Origin { node, time, prefix },
+        origin: Origin { node, time, prefix, .. },
         namespaces,
         entries,
         uncertified,

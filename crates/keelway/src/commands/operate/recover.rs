@@ -121,6 +121,9 @@ impl PlanArgs {
         let backups = names.iter().cloned().zip(backups).collect();
         let (plan, findings) =
             block_in_place(|| keelway_recover::plan(&mut sockets, options, backups, to)).map_err(explain)?;
+        recovery::check_set_aside(&plan, &findings.origins, context.global.timeout)
+            .await
+            .map_err(|why| Exit::NotYet.because(format_args!("{why:#}")))?;
         output.file.write_all(&plan.encode())?;
         seed.finish()?;
         output.finish()?;
