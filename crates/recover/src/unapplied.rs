@@ -3,8 +3,10 @@
 //! A node applies its journal's last seconds anew at each start, which takes a while, and a stopped node never does.
 //! So backups, archives and holdings take these entries from the batches. A plan checks them like any others.
 
+use crate::holdings::Local;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Certified, Frontier, Head, NsId, Run, Seq};
+use keelway_store::Disk;
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
@@ -30,6 +32,23 @@ pub struct Unapplied {
 impl Unapplied {
     pub fn add(&mut self, entries: Committed) {
         self.entries.entry(entries.ns).or_default().insert(entries.first, entries);
+    }
+
+    /// Adds those of the `doubted` that one of its heads proves, and returns how many entries the others have.
+    pub fn add_certified(&mut self, disk: &Disk, doubted: Vec<Committed>) -> u64 {
+        let mut left_out = 0;
+        for (ns, mut doubted) in Self::from_iter(doubted).entries {
+            let sure = self.entries.remove(&ns).unwrap_or_default();
+            let legible = doubted.clone().into_iter().filter(|(_, one)| one.run.decode().is_ok());
+            self.entries.insert(ns, legible.chain(sure.clone()).collect());
+            let head = Local::read((disk, self), ns).ok().and_then(|local| local.unfiled_head);
+            let proved = head.map_or(0, |head| head.item.size);
+            let unproved =
+                doubted.extract_if(.., |first, one| first.saturating_add(one.run.count.into()) > proved + 1);
+            left_out += unproved.map(|(_, one)| u64::from(one.run.count)).sum::<u64>();
+            self.entries.insert(ns, doubted.into_iter().chain(sure).collect());
+        }
+        left_out
     }
 
     pub fn raise_floor(&mut self, ns: NsId, floor: Seq) {

@@ -116,6 +116,17 @@ impl Header {
         if header.segment == segment { Ok(header) } else { Err(damaged("another segment's header stands")) }
     }
 
+    /// The header that `bytes` start with, if no more than one of its bytes is wrong.
+    pub fn mend(bytes: &[u8], segment: Segment) -> Option<Self> {
+        let found = *bytes.first_chunk::<{ Self::BYTES as usize }>()?;
+        let mut changes = (0..found.len()).flat_map(|at| (0..=u8::MAX).map(move |flip| (at, flip)));
+        changes.find_map(|(at, flip)| {
+            let mut bytes = found;
+            bytes[at] ^= flip;
+            Self::decode(&bytes, segment).ok()
+        })
+    }
+
     /// The version of the format that began the segment, or None if its header is damaged.
     pub fn version(disk: &Disk, segment: Segment) -> Result<Option<u32>> {
         let bytes = match segment.at(0).read(disk, Self::BYTES) {

@@ -1,16 +1,19 @@
 //! Begins a backup, and finds the committed entries that the index lacks, in a running node or a stopped folder.
 
+use super::salvage::{Batches, Salvage};
 use crate::admission::Standing;
 use crate::batch::{Batch, Op};
 use crate::committees::Committees;
 use crate::host::Host;
-use crate::record::{Row, Seat};
+use crate::record::Row;
+use crate::recovery::recover;
 use crate::replica::{Replica, Saved};
 use crate::roster::Folded;
-use keelway_format::{Directory, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode};
+use keelway_format::{Directory, Era, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode};
 use keelway_marks::rule;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
 use keelway_store::{Disk, StoreError};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 fn damaged(error: impl ToString) -> StoreError {
@@ -57,42 +60,79 @@ pub struct JournalTail {
 impl JournalTail {
     /// Reads what concerns `prefix`. It changes nothing.
     pub fn read(disk: &Disk, founding: Arc<FirstPolicy>, prefix: Prefix) -> Result<Self, StoreError> {
-        let mut tail = Self::default();
-        match tail.fill(disk, Directory::new(founding).map_err(damaged)?, prefix) {
-            Err(StoreError::Damaged(why)) => Ok(Self { damage: Some(why), ..tail }),
-            filled => filled.map(|()| tail),
+        let (mut tail, directory) = (Self::default(), Directory::new(founding).map_err(damaged)?);
+        for read in [replay, salvage] {
+            match tail.fill(disk, directory.clone(), prefix, read) {
+                Err(StoreError::Damaged(why)) => _ = tail.damage.get_or_insert(why),
+                filled => return filled.map(|()| tail),
+            }
         }
+        Ok(tail)
     }
 
-    fn fill(&mut self, disk: &Disk, mut directory: Directory, prefix: Prefix) -> Result<(), StoreError> {
-        let (mut rows, mut records, mut folded) =
-            (Vec::new(), Vec::new(), Folded::new(directory.genesis(), 0));
+    fn fill(
+        &mut self,
+        disk: &Disk,
+        mut directory: Directory,
+        prefix: Prefix,
+        read: impl Fn(&Disk, Rows, &mut Directory) -> Result<Logs, StoreError>,
+    ) -> Result<(), StoreError> {
+        let (mut rows, is_old) = (Vec::new(), keelway_store::skipped_0_3(disk)?);
         keelway_store::scan_meta(disk, |key, value| {
             rows.push((key.to_vec(), value.to_vec()));
             Ok(())
         })?;
-        let (ending, is_old) =
-            (keelway_store::journal_tail(disk, &mut records), keelway_store::skipped_0_3(disk)?);
-        let recovered =
-            crate::recovery::recover(disk, u64::MAX, &rows, records, &mut directory, &mut folded)?;
-        self.unapplied = recovered.decrees.unapplied;
-        self.unapplied.heads = recovered.heads;
-        for (committee, Saved { seat, origin, tail, commit, .. }) in recovered.replicas {
-            let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
-            let committed = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
-            for (at, (entry, _)) in tail.iter().enumerate() {
-                let batch = Batch::parse(Batch::bytes_of(entry)).unwrap_or_default();
-                if at < committed {
-                    entries_of(&batch, (committee, seat), is_old, &directory)
-                        .for_each(|one| self.unapplied.add(one));
-                    take_ops(&mut self.unapplied, &batch, (committee, seat), &directory);
-                } else {
-                    self.unsettled += batch.entries_under(prefix);
-                }
+        let ((logs, unapplied), mut unsettled) = (read(disk, rows, &mut directory)?, Vec::new());
+        self.unapplied = unapplied;
+        for (committee, Batches { era, committed, doubted }) in logs {
+            let entries = |batch| entries_of(batch, (committee, era), is_old, &directory);
+            for batch in &committed {
+                entries(batch).for_each(|one| self.unapplied.add(one));
+                take_ops(&mut self.unapplied, batch, (committee, era), &directory);
             }
+            unsettled.extend(doubted.iter().flat_map(entries).filter(|one| prefix.covers(one.ns)));
         }
-        ending
+        self.unsettled = self.unapplied.add_certified(disk, unsettled);
+        Ok(())
     }
+}
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+/// Each committee's batches, and what the node holds beside them.
+type Logs = (BTreeMap<Prefix, Batches>, Unapplied);
+
+/// Reads the journal as a start does.
+fn replay(disk: &Disk, rows: Rows, directory: &mut Directory) -> Result<Logs, StoreError> {
+    let (mut records, mut folded) = (Vec::new(), Folded::new(directory.genesis(), 0));
+    keelway_store::journal_tail(disk, &mut records)?;
+    let mut recovered = recover(disk, u64::MAX, &rows, records, directory, &mut folded)?;
+    let batches = |(committee, Saved { seat, origin, tail, commit, .. })| {
+        let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
+        let count = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
+        let mut committed = Vec::from_iter(
+            tail.iter().map(|(entry, _)| Batch::parse(Batch::bytes_of(entry)).unwrap_or_default()),
+        );
+        (committee, Batches { era: seat.era(), doubted: committed.split_off(count), committed })
+    };
+    recovered.decrees.unapplied.heads = recovered.heads;
+    Ok((recovered.replicas.into_iter().map(batches).collect(), recovered.decrees.unapplied))
+}
+
+/// Reads past damage.
+fn salvage(disk: &Disk, mut rows: Rows, directory: &mut Directory) -> Result<Logs, StoreError> {
+    let (mut salvage, mut folded) = (Salvage::default(), Folded::new(directory.genesis(), 0));
+    for (key, value) in
+        rows.extract_if(.., |(key, _)| matches!(decode(key), Ok(Row::Replica(_) | Row::Carved(_))))
+    {
+        if let Row::Replica(committee) = decode(&key)? {
+            salvage.restore(disk, committee, decode(&value)?)?;
+        }
+    }
+    keelway_store::salvage_tail(disk)?.into_iter().for_each(|record| salvage.replay(record, false));
+    let mut unapplied = recover(disk, u64::MAX, &rows, Vec::new(), directory, &mut folded)?.decrees.unapplied;
+    let logs;
+    (logs, unapplied.heads) = salvage.finish();
+    Ok((logs, unapplied))
 }
 
 /// The entries in `range` that a running node knows to be committed, and has not applied.
@@ -104,28 +144,29 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
     unapplied.heads = host.storage.replayed_heads().clone();
     for replica in committees.iter() {
         for batch in replica.committed_batches() {
-            take_ops(&mut unapplied, batch, (replica.committee, replica.seat), &host.directory);
+            take_ops(&mut unapplied, batch, (replica.committee, replica.seat.era()), &host.directory);
         }
     }
     unapplied
 }
 
 pub(crate) fn unapplied_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {
-    let place = (replica.committee, replica.seat);
+    let place = (replica.committee, replica.seat.era());
     replica
         .committed_batches()
         .flat_map(move |batch| entries_of(batch, place, host.spaces.skipped_0_3, &host.directory))
 }
 
 /// Whether `ns` is of a child that a decree has taken from the committee's history.
-fn is_decreed_away(ns: NsId, (committee, seat): (Prefix, Seat), directory: &Directory) -> bool {
-    directory.decrees().map(|known| &known.decree).any(|decree| {
-        decree.era > seat.era() && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee)
-    })
+fn is_decreed_away(ns: NsId, (committee, era): (Prefix, Era), directory: &Directory) -> bool {
+    directory
+        .decrees()
+        .map(|known| &known.decree)
+        .any(|decree| decree.era > era && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee))
 }
 
 /// Takes a committed batch's tickets and floors.
-fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Seat), directory: &Directory) {
+fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Era), directory: &Directory) {
     for op in batch.header.ops.iter().filter(|_| rule("core.unapplied_ops_count")) {
         match *op {
             Op::Ticket(ref ticket) => unapplied.tickets.push(**ticket),
@@ -139,7 +180,7 @@ fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Seat), dir
 
 fn entries_of(
     batch: &Batch,
-    place: (Prefix, Seat),
+    place: (Prefix, Era),
     is_old: bool,
     directory: &Directory,
 ) -> impl Iterator<Item = Committed> {

@@ -55,3 +55,4 @@ pub(crate) fn wake_waiting(committees: &mut Committees, host: &mut Host) {
         }
     }
 }
+mod salvage;

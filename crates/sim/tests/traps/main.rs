@@ -55,6 +55,7 @@ mod restarts;
 mod restless;
 mod revivals;
 mod rooms;
+mod salvage;
 mod seizures;
 mod senders;
 mod shrinking;
