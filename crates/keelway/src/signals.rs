@@ -3,18 +3,14 @@
 use crate::print;
 use anyhow::Result;
 use keelway_node::ending;
-use rustix::process::{Pid, Signal, kill_process_group};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
 /// The last signal, or 0. The handler itself sets it, before any task can run.
 static DEFERRED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
-
-/// The process group of a command that the first signal does not reach, or 0. The second is passed on to it.
-pub static COMMAND: AtomicI32 = AtomicI32::new(0);
 
 /// A signal that comes this soon after the first is the same request: GNU `timeout` signals the command, and then its group.
 const ECHO: Duration = Duration::from_millis(250);
@@ -40,9 +36,6 @@ pub fn defer() -> Result<CancellationToken> {
                     continue;
                 }
                 print::note("Stopped. Writes with no result may have been saved.");
-                if let Some(group) = Pid::from_raw(COMMAND.load(Ordering::SeqCst)) {
-                    let _ = kill_process_group(group, Signal::TERM);
-                }
                 deliver();
             }
             first = Some(Instant::now());

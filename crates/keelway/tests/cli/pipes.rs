@@ -56,7 +56,9 @@ fn a_command_is_never_empty_and_gets_its_whole_batch_though_the_pipe_is_stopped(
     let pipe =
         |command: &str| format!("keelway pipe bids --from last --cursor place --exec '{command}'; exit $?");
     for (signal, code) in [("KILL", 137), ("TERM", 143)] {
-        assert!(shell.exits(code, &pipe(&format!("kill -{signal} $PPID; cat"))).stdout.trim_end() == last);
+        // Only a reader in a session of its own outlives a killed pipe.
+        let command = format!("setsid sh -c \"kill -{signal} $PPID; cat\"");
+        assert!(shell.exits(code, &pipe(&command)).stdout.trim_end() == last);
     }
     assert_eq!(shell.ok(&pipe("echo again")), "");
 }
@@ -69,4 +71,13 @@ fn only_a_second_signal_to_the_pipes_process_group_reaches_its_command() {
     let endless =
         "trap \"echo stopped; exit\" TERM; for n in $(seq 200); do kill -TERM -$PPID; sleep 0.3; done";
     assert_eq!(shell.exits(143, &pipe(endless)).stdout, "stopped\n");
+}
+
+#[test]
+fn a_command_ends_with_a_killed_pipe() {
+    let shell = with_bids();
+    for kill in ["kill -KILL -$PPID", "kill -KILL $PPID", "trap \"\" TERM; kill -KILL $PPID"] {
+        let pipe = format!("setsid -w keelway pipe bids --exec '{kill}; (sleep 60; echo late)'; exit $?");
+        assert_eq!(shell.exits(137, &pipe).stdout, "", "{kill}");
+    }
 }

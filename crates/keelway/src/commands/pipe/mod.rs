@@ -15,10 +15,15 @@ use keelway_client::{AppBatch, Cursor, Group, Tries};
 use keelway_format::Seq;
 use postgres::Database;
 use rustix::fs::{MemfdFlags, memfd_create};
-use std::{fs::File, os::unix::fs::FileExt, process::ExitStatus};
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{fs::File, os::unix::fs::FileExt, process::ExitStatus, process::Stdio};
+use std::time::Duration;
+use tokio::process::Command;
 use tokio_util::sync::CancellationToken;
 use webhook::Webhook;
+
+/// Ends its own process group once its input closes, which happens however `pipe` ends. A command that ran on could
+/// apply its batch after the next run's.
+const WARDEN: &str = "trap '' TERM HUP; read -r line; kill -TERM 0; sleep 1; kill -KILL 0";
 
 #[derive(clap::Args)]
 #[group(id = "pipe")]
@@ -161,13 +166,14 @@ async fn pause(
 async fn run(command: &str, fence: Option<u64>, input: &[u8]) -> std::io::Result<ExitStatus> {
     let lines = File::from(memfd_create("entries", MemfdFlags::CLOEXEC)?);
     lines.write_all_at(input, 0)?;
-    let mut shell = tokio::process::Command::new("sh");
+    // A terminal sends Ctrl-C to a whole process group, so the command gets its own.
+    let mut warden = Command::new("sh");
+    warden.args(["-c", WARDEN]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut warden = warden.process_group(0).spawn()?;
+    let mut shell = Command::new("sh");
     shell.args(["-c", command]).envs(fence.map(|fence| ("KEELWAY_FENCE", fence.to_string())));
-    // A terminal sends Ctrl-C to a whole process group.
-    let mut child = shell.stdin(lines).process_group(0).spawn()?;
-    signals::COMMAND.store(child.id().map_or(0, u32::cast_signed), Ordering::SeqCst);
-    let status = child.wait().await;
-    signals::COMMAND.store(0, Ordering::SeqCst);
+    let status = shell.stdin(lines).process_group(warden.id().map_or(0, u32::cast_signed)).status().await;
+    warden.kill().await?;
     status
 }
 
