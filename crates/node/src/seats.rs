@@ -24,6 +24,9 @@ pub struct Seats {
     /// The other nodes of which it has said so, to an asker that could not reach them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub others_stopping: Vec<PublicKey>,
+    /// Whether it signs nothing yet, since it is still asking its peers for decrees.
+    #[serde(default)]
+    pub starting: bool,
     pub roster_size: u64,
     /// Whether it has no room for data.
     pub disk_full: bool,
@@ -121,6 +124,7 @@ impl Seats {
             peer_protocol: crate::peers::PROTOCOL,
             process: 0,
             stopping: false,
+            starting: false,
             others_stopping: Vec::new(),
             set_aside: BTreeMap::new(),
             roster_size,

@@ -94,15 +94,17 @@ async fn give_notice(
     told.into_iter().try_for_each(|told| told.map(drop))
 }
 
-/// The fellow members for which there is a notice, or that have stopped or restarted since the survey.
+/// The fellow members for which there is a notice, that are still starting, or that have stopped or restarted since the survey.
 async fn stopping_fellows(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Vec<PublicKey> {
     let fellows = fellows(survey, nodes);
     let ask = async |node: &Node| {
         let Some(before) = &node.seats else { return Vec::new() };
         match http.get::<Seats>(&node.url, "/v1/seats?limit=0").await {
-            Ok(now) if (now.node, now.process) == (node.key, before.process) => {
-                now.others_stopping.into_iter().chain(now.stopping.then_some(node.key)).collect()
-            }
+            Ok(now) if (now.node, now.process) == (node.key, before.process) => now
+                .others_stopping
+                .into_iter()
+                .chain((now.stopping || now.starting).then_some(node.key))
+                .collect(),
             _ => vec![node.key],
         }
     };

@@ -1,5 +1,6 @@
 //! The health checks count only members that are at work, and a node runs once and on its own data.
 
+use crate::commands::eventually;
 use crate::shell::Shell;
 use serde_json::json;
 
@@ -105,4 +106,21 @@ fn a_node_refuses_the_data_of_another() {
     shell.ok("rm home/dev/node2/data/label");
     shell.fails(1, run, "holds the data of node2");
     shell.ok("keelway dev --detach; keelway write room served");
+}
+
+#[test]
+fn no_stop_counts_on_a_member_that_does_not_sign_yet() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway dev stop; sed -i 's/^\\[repair]/&\\nbalance = false/' home/dev/node?/node.toml");
+    shell.ok("keelway dev --detach; keelway dev add 1");
+    let settings =
+        |node| keelway_node::Config::read(&shell.path(&format!("home/dev/{node}/node.toml"))).unwrap();
+    let url = settings("node1").url().unwrap();
+    eventually(&shell, &format!("curl -s {url}/v1/nodes | jq -e '.total == 4'"));
+    kill(&shell, "node4");
+    let _silent = std::net::TcpListener::bind(settings("node4").address().unwrap()).unwrap();
+    shell.ok("kill $(cat home/dev/node1/node.pid); flock home/dev/node1/node.pid true");
+    let _restarted = shell.start("keelway node run --config home/dev/node1/node.toml 2>log");
+    eventually(&shell, "keelway node ok-to-stop node2");
+    shell.ok(&format!("curl -sf {url}/readyz"));
 }

@@ -84,7 +84,8 @@ pub async fn seats(
     let mut others_stopping = api.stopping.nodes(Instant::now());
     let stopping = others_stopping.extract_if(.., |node| *node == api.node).count() > 0;
     let (time, process) = (api.driver.clock.now().wall.0, api.driver.peers.process as u32 | 1);
-    Json(Seats { time, process, stopping, others_stopping, set_aside: api.set_aside.left(), ..seats })
+    let (starting, set_aside) = (!api.driver.has_asked_for_decrees(), api.set_aside.left());
+    Json(Seats { time, process, starting, stopping, others_stopping, set_aside, ..seats })
 }
 
 pub async fn children(

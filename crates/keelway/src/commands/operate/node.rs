@@ -126,7 +126,7 @@ impl Command {
                 )?;
                 if !(out.json || stalls.is_empty() || stopping.is_empty()) {
                     out.text(format_args!(
-                        "{} may be stopping: a yes holds for a minute, or until that node restarts",
+                        "{} may be stopping: a yes holds for a minute, or until that node has restarted and signs again",
                         stopping.join(", ")
                     ))?;
                 }
