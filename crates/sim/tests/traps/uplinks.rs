@@ -4,7 +4,7 @@ use crate::audience::*;
 use crate::stage::*;
 use keelway_format::wire::{Query, Request};
 use keelway_format::{Action, Change, Prefix, Role, Token};
-use keelway_protocol::{Command, Id, Outcome, Question, Read, ReadError};
+use keelway_protocol::{Access, Command, Id, Outcome, Question, Read, ReadError};
 use keelway_sim::{Failure, Plan, World, ms};
 use std::time::Duration;
 
@@ -156,7 +156,7 @@ fn a_neighbours_quick_answer_does_not_pass_for_a_clear_link() {
 #[test]
 fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
     const SOON: &str = "each bid is saved within 1.5 s";
-    needs("core.first_soundings_are_bounded", SOON, || {
+    let script = |start_read: fn(&mut Stage, usize) -> Id| {
         let mut stage = archive_in_pages(&[A, B, C], 200, 20)?;
         stage.take_letters();
         let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
@@ -179,7 +179,15 @@ fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
         reads.into_iter().for_each(|read| stage.cancel(read));
         stage.hosts[A].link_rate = None;
         stage.end()
-    });
+    };
+    holds(|| script(start_read));
+    // Readers with keys first ask for the size. Those with tokens have all asked for pages when the stall comes.
+    let with_token = |stage: &mut Stage, node| {
+        let (user, ns) = (stage.via(node), stage.app.ns);
+        let access = Access::Token(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(300_000)));
+        stage.call(user, Command::Read(Read { access, ..Read::new(ns) }))
+    };
+    needs("core.first_soundings_are_bounded", SOON, || script(with_token));
 }
 
 #[test]
