@@ -13,8 +13,9 @@ The tests in `roster/tests/seizures.rs` search every network of up to 11 nodes a
 
 It costs this: where every possible repair gives some operator a majority, one within its share gets it with no consent. A shrink may have to seat a third operator.
 
-Three attempts failed.
+Four attempts failed.
 
 - Refusing every even size broke scripts that grow a committee by one other operator's node, which harms nobody.
 - A rule of evenness alone lets an operator take the majority from one that has lost a member and has a spare. So whoever has control keeps it while it can.
 - With only growth distrusted, an operator could grow three seats to five, and shrink them to four of which it held two. The search found it.
+- That search kept the asked size. Once owners asked for five, an operator could stop at four and hold two, as `a_change_of_size_gives_no_operator_half_of_the_seats_if_nobody_need_have_them` found. So nobody may reach half by a change to an even size.

@@ -7,7 +7,8 @@
 //!   fewer, or would lose a seat and have fewer.
 //! - It may reach half of the seats, or pass half, only within its share, only for want of others, and only if no
 //!   operator that has as much could keep it.
-//! - A committee that changes to a larger size than was asked for makes its own want, so that does not count.
+//! - A committee that changes to a larger size than was asked for makes its own want, so that does not count. Nor
+//!   may anybody reach half by a change to an even size, which nobody can ask for.
 
 use keelway_format::{NodeInfo, PublicKey};
 use std::cmp::Ordering;
@@ -57,7 +58,11 @@ pub fn gainer<'a>(
             control(had(key), was).min(control(other.seated + other.left, size)) >= control(has, size)
         };
         match gains_control {
-            true => !(is_within_share && is_needed) || others.iter().any(could_keep_control),
+            true => {
+                !(is_within_share && is_needed)
+                    || (size != was && size % 2 == 0)
+                    || others.iter().any(could_keep_control)
+            }
             false => !(is_within_share || is_needed),
         }
     })

@@ -52,19 +52,46 @@ fn judge(present: &[NodeInfo], next: &[NodeInfo], asked: usize, usable: &[NodeIn
     gainer(&operators, &Vec::from_iter(next), asked, usable.iter())
 }
 
+/// The committees to which moves that need no consent can lead.
+fn reach(network: Counts, start: Counts, asked: usize) -> BTreeSet<Counts> {
+    let (all, mut reached, mut open) = (nodes(network), BTreeSet::from([start]), vec![start]);
+    while let Some(present) = open.pop().map(nodes) {
+        let fair = up_to(network).filter(|next| {
+            (asked.min(present.len())..=7).contains(&total(next))
+                && judge(&present, &nodes(*next), asked, &all).is_none()
+        });
+        open.extend(fair.filter(|next| reached.insert(*next)));
+    }
+    reached
+}
+
+#[test]
+fn a_change_of_size_gives_no_operator_half_of_the_seats_if_nobody_need_have_them() {
+    let has_half = |seats: &Counts, at: usize| 2 * seats[at] >= total(seats);
+    for (network, asked) in networks().flat_map(|network| SIZES.map(|asked| (network, asked))) {
+        if up_to(network)
+            .any(|seats| total(&seats) == asked && !(0..OPERATORS).any(|at| has_half(&seats, at)))
+        {
+            for start in committees(network) {
+                for end in reach(network, start, asked) {
+                    let gains = (0..OPERATORS).any(|at| has_half(&end, at) && !has_half(&start, at));
+                    assert!(
+                        !gains,
+                        "{start:?} can become {end:?} among {network:?}, if {asked} are asked for"
+                    );
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn no_series_of_moves_takes_a_healthy_committee_past_an_operators_share_or_gives_it_a_majority() {
     for (network, start) in networks().flat_map(|network| committees(network).map(move |one| (network, one)))
     {
-        let (all, asked) = (nodes(network), total(&start));
+        let asked = total(&start);
+        let reached = reach(network, start, asked);
         let operators = network.iter().filter(|count| **count > 0).count();
-        let (mut reached, mut open) = (BTreeSet::from([start]), vec![start]);
-        while let Some(present) = open.pop().map(nodes) {
-            let fair = up_to(network).filter(|next| {
-                (asked..=7).contains(&total(next)) && judge(&present, &nodes(*next), asked, &all).is_none()
-            });
-            open.extend(fair.filter(|next| reached.insert(*next)));
-        }
         for (end, at) in reached.iter().flat_map(|end| (0..OPERATORS).map(move |at| (end, at))) {
             let (had, has, size) = (start[at], end[at], total(end));
             let kept =
