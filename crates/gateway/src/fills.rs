@@ -22,6 +22,9 @@ pub(crate) const FILLER: Session = Session(Session::FIRST_OWN - 1);
 /// A page may be a copy, which no client is charged for until the poll is over.
 const MADE_BYTES_PER_POLL: usize = 16 << 20;
 
+/// So many queries may be out for one token, so that a reader's few fills do not wait for each other.
+const LANES: u8 = 4;
+
 /// A token's key and expiry, which are all that the leader judges.
 type Right = Option<(PublicKey, Time)>;
 
@@ -29,8 +32,8 @@ type Right = Option<(PublicKey, Time)>;
 enum Need {
     /// The entries from this one on, which are not here.
     Entries(Seq),
-    /// Only the member's word.
-    Judgement(Right),
+    /// Only the member's word, in one of the [`LANES`].
+    Judgement(Right, u8),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -124,8 +127,13 @@ impl Gateway {
         open.sent_to = self.routes.of(open.committee).assign(Kind::Query, &mut self.out);
         let Some(member) = open.sent_to else { return true };
         open.way = Way::Fills;
-        let need = if recent.holds(ns, first) { Need::Judgement(right(open)) } else { Need::Entries(first) };
-        let id = LineId { ns, to: (open.committee, member), need };
+        let line = |need| LineId { ns, to: (open.committee, member), need };
+        let lane = |lane| line(Need::Judgement(right(open), lane));
+        let is_free = |id: &LineId| fills.lines.get(id).is_none_or(|line| line.out.is_none());
+        let id = match recent.holds(ns, first) {
+            true => (0..LANES).map(lane).find(is_free).unwrap_or_else(|| lane(0)),
+            false => line(Need::Entries(first)),
+        };
         fills.lines.entry(id).or_default().waiting.insert((first, call));
         fills.line_of.insert(call, id);
         fills.restless.insert(id);

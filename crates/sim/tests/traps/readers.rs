@@ -147,8 +147,9 @@ fn arrears_wait_at_no_gateway() {
         stage.run_for(ms(1_000))?;
         let (had, user) = (stage.reading(reader).at, stage.via(A));
         stage.freeze(B);
-        (0..6).for_each(|_| _ = send_bid(&mut stage, user, vec![7; 300_000]));
-        stage.run_for(ms(100))?;
+        for bid in [(); 6].map(|()| send_bid(&mut stage, user, vec![7; 300_000])) {
+            stage.await_outcome(bid)?;
+        }
         let revoked = revoke(&mut stage, &key)?;
         stage.demand("the first page comes", |world| world.reading(reader).at > had)?;
         stage.run_for(ms(50))?;
