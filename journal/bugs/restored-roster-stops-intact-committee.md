@@ -7,7 +7,7 @@ A model that tested the operator's tools found it, in [the fix for a lost roster
 
 A node that replaced its copy of the roster built its address book from the new copy alone. So each member dropped its fellows and itself, and a node that is not in its own book introduces itself to nobody.
 
-A node now keeps the listings that the roster has lost, in rows of their own, and treats them as it does retired nodes: each is a peer for as long as it holds a seat. The restored nodes take such a node on the proof of its seat. `keelway_listed` stays 0, and `status` names the node, since a committee with an unlisted member replaces nobody until `node add` is run again.
+A node now keeps the listings that the roster has lost, in rows of their own, and treats them as it does retired nodes: each is a peer for as long as it holds a seat. The restored nodes take such a node on the proof of its seat. `keelway_listed` stays 0, and `status` names the node until `node add` is run again.
 
 The test is `members_that_a_restored_roster_has_lost_go_on_and_can_be_listed_again`, which also restarts the members. The cost is one row for each lost listing.
 

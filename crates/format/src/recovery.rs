@@ -101,6 +101,8 @@ pub struct Seat {
     pub is_copy: bool,
     /// Whether it is gated, and its data has been moved. It then counts only if every member is back.
     pub has_arrived: bool,
+    /// Whether an operator has chosen the members.
+    pub is_pinned: bool,
     pub has_leader: bool,
     /// Whether it leads, and has committed an entry as the leader.
     pub leads: bool,

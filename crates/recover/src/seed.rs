@@ -42,6 +42,8 @@ pub enum Piece {
         ns: NsId,
         entries: Vec<keelway_format::Entry>,
     },
+    /// The members are an operator's choice, and are kept. It is the last piece of its seed.
+    Pin,
 }
 
 impl SeedPart {

@@ -9,7 +9,7 @@ use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
 use crate::message::{Envelope, MemberMessage};
 use crate::record::{Origin, Record, Row, Seat, Step};
-use crate::replica::{Birth, Replica, Saved};
+use crate::replica::{Replica, Saved};
 use bytes::Bytes;
 use keelway_format::{DiskId, Era, Handover, Member, NsId, Prefix, PrefixMap, PublicKey, first_generation};
 use keelway_marks::{mark, rule};
@@ -193,9 +193,9 @@ impl Committees {
     }
 
     /// Starts a replica of a committee that the founding policy or a decree begins. Its first member stands first.
-    pub fn found(&mut self, committee: Prefix, seat: Seat, birth: Birth, host: &mut Host) {
-        let is_first = birth.config.voters.first() == Some(&seat.member);
-        match self.create(committee, seat, birth.origin(), host).filter(|replica| !replica.raft.gated()) {
+    pub fn found(&mut self, committee: Prefix, seat: Seat, origin: Origin, host: &mut Host) {
+        let is_first = origin.base.config.voters.first() == Some(&seat.member);
+        match self.create(committee, seat, origin, host).filter(|replica| !replica.raft.gated()) {
             Some(replica) if is_first => replica.raft.campaign(host.now.elapsed),
             Some(replica) => replica.defers_until = host.now.elapsed + host.tuning.head_start,
             None => {}

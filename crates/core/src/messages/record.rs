@@ -184,6 +184,10 @@ pub(crate) enum Progress {
         time: Time,
     },
     Done,
+    /// As `Loaded`, for a seed that pins its members.
+    Pinned {
+        time: Time,
+    },
 }
 
 impl Row {

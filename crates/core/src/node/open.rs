@@ -143,7 +143,7 @@ impl Node {
             let config = keelway_raft::Config { voters: charter.members, rejoins, ..Default::default() };
             let (time, early) = (Time(0), Default::default());
             let birth = Birth { config, term: 0, seated: time, time, early, next_number, carved: Vec::new() };
-            committees.found(charter.committee, Seat { member, generation: 0 }, birth, host);
+            committees.found(charter.committee, Seat { member, generation: 0 }, birth.origin(), host);
         }
     }
 }

@@ -13,16 +13,34 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A spare takes a seat only if that spreads the members better.
 const SPARE_LOAD: u32 = 1 << 24;
 
+pub(super) type Pins = BTreeMap<Prefix, Vec<PublicKey>>;
+
+/// The members of each harmed committee that one of them says an operator has chosen.
+pub(super) fn pins(inquest: &Inquest, directory: &Directory, harmed: &BTreeSet<Prefix>) -> Pins {
+    let seats =
+        inquest.surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(move |seat| (node, seat)));
+    let pinned = seats.filter(|(_, seat)| {
+        seat.is_pinned && harmed.contains(&seat.committee) && rule("recover.pins_are_kept")
+    });
+    let chosen = pinned.filter_map(|(node, seat)| {
+        let members =
+            Vec::from_iter(directory.latest(&seat.committee)?.members.iter().map(|member| member.node));
+        members.contains(node).then_some((seat.committee, members))
+    });
+    chosen.collect()
+}
+
 /// A new committee for each harmed one, with no members yet. It keeps each child, whether that lives or is decreed
-/// beside it. A harmed child of one namespace joins its harmed parent instead, since there can be very many.
-pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>) -> Vec<Decreed> {
+/// beside it. A harmed child of one namespace joins its harmed parent instead, since there can be very many,
+/// unless it is pinned.
+pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>, pins: &Pins) -> Vec<Decreed> {
     let living = PrefixMap::from_iter(directory.charters().map(|charter| (charter.committee, ())));
     let mut keeps = BTreeMap::<Prefix, Vec<Prefix>>::new();
     for committee in living.keys() {
         let parent = living.covering(*committee.ids().start()).find(|(one, _)| one.is_above(committee));
         let is_harmed = harmed.contains(committee);
         if let Some(keeps) = parent.and_then(|(parent, _)| keeps.get_mut(parent)) {
-            if (is_harmed && committee.bit_len() == Prefix::WHOLE_ID_BITS)
+            if (is_harmed && committee.bit_len() == Prefix::WHOLE_ID_BITS && !pins.contains_key(committee))
                 || !rule("recover.living_children_are_kept")
             {
                 continue;
@@ -36,12 +54,14 @@ pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>) -> Ve
     keeps.into_iter().map(decreed).collect()
 }
 
-/// Seats the nodes that answer and that `roster` lets sit, by the rules that committees use for themselves.
+/// Seats the nodes that answer and that `roster` lets sit, by the rules that committees use for themselves. A pin is
+/// dropped if there are too few, since the committee must then grow.
 pub(super) fn seat(
     decree: &mut Decree,
     inquest: &Inquest,
     roster: &Roster,
-    size: usize,
+    usual_size: usize,
+    pins: &mut Pins,
 ) -> Result<(), Error> {
     let mut candidates = Vec::new();
     for (node, survey) in inquest.answering() {
@@ -54,11 +74,23 @@ pub(super) fn seat(
         candidates.push(Seat { node, load, reluctant: false, is_absent: false, is_outgrown });
     }
     for (salt, new) in (0..).zip(&mut decree.committees) {
-        let wishes = Wishes { size, spread: true, salt, ..Wishes::default() };
-        let mut chosen = placement::plan(&[], &candidates, wishes).ok_or(Error::NoMembers)?.members;
+        let pinned = pins.get(&new.committee);
+        let candidate =
+            |node: &PublicKey| candidates.iter().find(|one| one.node.key == *node && !one.is_outgrown);
+        let kept = Vec::from_iter(pinned.into_iter().flatten().filter_map(candidate).copied());
+        let size = pinned.map_or(usual_size, Vec::len);
+        let wishes = Wishes { size, spread: kept.is_empty(), salt, ..Wishes::default() };
+        let mut chosen = match placement::plan(&kept, &candidates, wishes) {
+            Some(plan) => plan.members,
+            None if kept.is_empty() => return Err(Error::NoMembers),
+            None => kept.iter().map(|one| one.node.key).collect(),
+        };
         // Those rules give no even committee, but a second member is a second copy of the data.
         let left_out = candidates.iter().find(|one| !one.is_outgrown && !chosen.contains(&one.node.key));
         chosen.extend(left_out.filter(|_| chosen.len() < size).map(|one| one.node.key));
+        if chosen.len() < size {
+            pins.remove(&new.committee);
+        }
         candidates.iter_mut().filter(|one| chosen.contains(&one.node.key)).for_each(|one| one.load += 1);
         let member = |(number, node)| {
             let survey = &inquest.surveys[&node];

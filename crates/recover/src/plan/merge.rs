@@ -262,7 +262,7 @@ impl<R: Read + Seek> Backups<R> {
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
     pub fn merge(
         mut self,
-        decree: &mut Decree,
+        (decree, pins): (&mut Decree, &super::decree::Pins),
         rotations: &[Entry],
         (directory, spread): (&Directory, Spread),
         out: impl io::Write,
@@ -308,6 +308,9 @@ impl<R: Read + Seek> Backups<R> {
             tickets
                 .iter()
                 .try_for_each(|ticket| seeds.add(new.committee, Piece::Ticket(Box::new(*ticket))))?;
+            if pins.contains_key(&new.committee) {
+                seeds.add(new.committee, Piece::Pin)?;
+            }
         }
         let sources =
             held.into_iter().map(|((committee, _), (digest, coverage))| ((committee, digest), coverage));

@@ -115,7 +115,9 @@ pub fn plan(
         led.insert((charter.committee, charter.era()));
     }
     let era = remember(&options, &inquest, &led, &mut directory);
-    let committees = decree::committees(&directory, &given_up(&inquest, &options.replace, &led, &directory)?);
+    let harmed = given_up(&inquest, &options.replace, &led, &directory)?;
+    let mut pins = decree::pins(&inquest, &directory, &harmed);
+    let committees = decree::committees(&directory, &harmed, &pins);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
     let (roster, rotations) = if is_roster_lost {
@@ -146,7 +148,13 @@ pub fn plan(
     }
     lost.extend(silent);
     decree.lost.extend(&lost);
-    decree::seat(&mut decree, &inquest, &roster.fold, directory.genesis().settings.members.into())?;
+    decree::seat(
+        &mut decree,
+        &inquest,
+        &roster.fold,
+        directory.genesis().settings.members.into(),
+        &mut pins,
+    )?;
     let postponed = decree::shorten(&mut decree, directory.network());
     concerned.extend(decree.committees.iter().flat_map(|new| &new.members).map(|(member, _)| member.node));
     let nodes = Vec::from_iter(
@@ -158,7 +166,8 @@ pub fn plan(
     }
 
     let origins = backups.origins();
-    let (taken, sources) = backups.merge(&mut decree, &rotations, (&directory, options.spread), seed)?;
+    let (taken, sources) =
+        backups.merge((&mut decree, &pins), &rotations, (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));

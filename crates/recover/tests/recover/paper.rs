@@ -230,6 +230,7 @@ impl Nodes {
             last_index: 9,
             unsettled_entries: 3,
             has_arrived: false,
+            is_pinned: false,
             is_gated,
             is_copy,
             has_leader,

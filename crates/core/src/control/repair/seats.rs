@@ -198,11 +198,9 @@ impl Review<'_> {
                 && (is_dead(member) || is_absent(member, replica, host) && is_named())
                 && rule("core.unlisted_members_are_replaced")
         };
-        let gone = Vec::from_iter(members.iter().filter(is_gone).map(unlisted));
-        let as_gone = |member: &Member| gone.iter().find(|info| info.key == member.node);
         let must_go = |member: &Member| {
             let Some(listing) = roster.nodes.get(&member.node) else {
-                return as_gone(member).map(|_| "a member is silent, and is not in the roster");
+                return is_gone(&member).then_some("a member is silent, and is not in the roster");
             };
             // This node's copy of the roster may be older than the one that the member was chosen from.
             let runs_on =
@@ -219,10 +217,22 @@ impl Review<'_> {
                 is_dead(member).then_some("a member stays silent")
             }
         };
+        // Their operators and sites are unknown, so they stand in the way of all but a repair.
+        let unlisted =
+            Vec::from_iter(members.iter().filter(|one| !roster.nodes.contains_key(&one.node)).map(unlisted));
+        let is_repair =
+            |one| is_gone(&one) || (must_go(one).is_some() && rule("core.unlisted_members_bar_no_repair"));
+        if !(unlisted.is_empty() || members.iter().any(is_repair)) {
+            return None;
+        }
         let seat = |member: &Member| {
             let load =
                 if let Scale::Room(_) = scale { u32::MAX } else { self.load(&member.node, scale, host) };
-            let node = roster.nodes.get(&member.node).map(|listing| &listing.info).or(as_gone(member))?;
+            let node = roster
+                .nodes
+                .get(&member.node)
+                .map(|listing| &listing.info)
+                .or_else(|| unlisted.iter().find(|node| node.key == member.node))?;
             Some(Seat {
                 node,
                 load,

@@ -252,7 +252,7 @@ impl Desk {
     /// The members of a recovered roster may know each other only from its seed, so they fold that first.
     fn take_seats(&mut self, committees: &mut Committees, host: &mut Host) {
         let loaded = host.restore.decrees.unfinished().filter_map(|(id, range)| match range.progress {
-            Progress::Loaded { time }
+            Progress::Loaded { time } | Progress::Pinned { time }
                 if range.epoch <= host.storage.synced || !rule("core.seeds_are_synced") =>
             {
                 Some((id, time))
@@ -328,6 +328,6 @@ fn stage(id: RangeId, disk: DiskId, host: &Host) -> Answer {
         Progress::Archiving | Progress::Forgetting => Answer::Stage(Stage::Clearing),
         Progress::Loading { next, .. } => Answer::Stage(Stage::Loading { next }),
         Progress::Done if range.epoch <= host.storage.synced => Answer::Stage(end),
-        Progress::Loaded { .. } | Progress::Done => Answer::Wait,
+        Progress::Loaded { .. } | Progress::Pinned { .. } | Progress::Done => Answer::Wait,
     }
 }

@@ -162,7 +162,13 @@ impl Host {
                 mark("core.seed_given_up");
                 self.advance(id, Progress::Done)
             }
-            Some((Progress::Archiving | Progress::Forgetting | Progress::Loaded { .. }, _)) => {}
+            Some((
+                Progress::Archiving
+                | Progress::Forgetting
+                | Progress::Loaded { .. }
+                | Progress::Pinned { .. },
+                _,
+            )) => {}
         }
         false
     }

@@ -35,6 +35,7 @@ impl Loading {
         let (mut header, mut writes) = (Header::default(), Writes::default());
         let (mut remains, mut floors, mut claimed) = (VecDeque::<Remains>::new(), Vec::new(), Vec::new());
         let mut leaves = Vec::new();
+        let is_pinned = part.pieces.last() == Some(&Piece::Pin);
         for piece in part.pieces {
             match piece {
                 Piece::Remains(part) => remains.push_back(*part),
@@ -51,6 +52,7 @@ impl Loading {
                 Piece::Floor { ns, floor } => floors.push((ns, floor)),
                 Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
                 Piece::Leave { ns, entries } => leaves.push((ns, entries)),
+                Piece::Pin => {}
                 Piece::Ticket(ticket) => _ = host.apps.keep(*ticket, &mut host.storage),
             }
         }
@@ -69,7 +71,7 @@ impl Loading {
             host.spaces.want(part.ns, id.1, part.time, host.now.elapsed, &mut host.storage);
         }
         let then = if part.next == Hash::default() {
-            Progress::Loaded { time }
+            if is_pinned { Progress::Pinned { time } } else { Progress::Loaded { time } }
         } else {
             Progress::Loading { next: part.next, time }
         };
@@ -184,8 +186,14 @@ pub(super) fn take_seat(id: RangeId, time: Time, committees: &mut Committees, ho
         next_number,
         carved: new.keeps.clone(),
     };
+    let mut origin = birth.origin();
+    origin.ledger.pinned = host
+        .restore
+        .decrees
+        .unfinished()
+        .any(|(other, range)| other == id && matches!(range.progress, Progress::Pinned { .. }));
     mark("core.era_begun");
-    committees.found(committee, Seat { member, generation: first_generation(era) }, birth, host);
+    committees.found(committee, Seat { member, generation: first_generation(era) }, origin, host);
     if let Some(replica) = committees.touch(&committee).filter(|_| !rule("core.decrees_name_their_starts")) {
         replica.raft.vouch(host.now.elapsed);
     }

@@ -55,6 +55,7 @@ impl Surveyor {
                 is_gated: status.gated,
                 is_copy: status.copied,
                 has_arrived: status.arrived,
+                is_pinned: replica.ledger.pinned,
                 has_leader,
                 leads: has_leader
                     && status.leads

@@ -69,7 +69,7 @@ impl Args {
         list_stalls(out, &survey, &stalls, "has")?;
         for name in &unlisted {
             out.text(format_args!(
-                "{name} holds seats, but is not in the roster, so its committees replace no member: run \
+                "{name} holds seats, but is not in the roster, so its committees move only for a repair: run \
                  `keelway node add` for it again"
             ))?;
         }

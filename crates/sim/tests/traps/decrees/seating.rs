@@ -165,3 +165,43 @@ fn apply_with_a_held_index(stage: &mut Stage, plan: &SignedPlan, heir: usize) ->
     _ = Meddler(stage, slow_index).apply_plan(plan)?;
     Ok(())
 }
+
+#[test]
+fn chosen_members_stay_chosen() {
+    const KEPT: &str = "the era begins on the chosen nodes";
+    needs("recover.pins_are_kept", KEPT, || {
+        let (mut stage, chosen) = (staged(two_committees(12), right())?, [A, B, G]);
+        stage.carve_auction()?;
+        stage.move_auction(&chosen)?;
+        stage.settle()?;
+        stage.lose(&[A, B])?;
+        stage.renew(&[A, B])?;
+        let plan = stage.recover()?;
+        let mut heirs = stage.heirs(&plan, stage.child());
+        heirs.sort_unstable();
+        expect(heirs == chosen, KEPT)?;
+        let is_pinned = |node: &usize| stage.replica(*node, stage.child()).is_some_and(|seat| seat.pinned);
+        expect(chosen.iter().all(is_pinned), "balancing will leave them")?;
+        stage.end_in(1, F, &["first"])
+    });
+}
+
+#[test]
+fn a_member_that_the_recovered_roster_lacks_bars_no_repair() {
+    needs("core.unlisted_members_bar_no_repair", "reaches the members", || {
+        let mut plan = Plan { latecomers: vec![G], ..two_committees(7) };
+        (plan.tuning.repair.review_every, plan.tuning.repair.dead_after) = (ms(1_000), ms(5_000));
+        let mut stage = staged(plan, right())?;
+        let backups = stage.backups(&[D])?;
+        stage.join(G, A)?;
+        stage.move_to(left(), &[A, B, G])?;
+        stage.settle()?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.settle()?;
+        expect(stage.status(G).is_some_and(|status| !status.listed), "the roster lacks G")?;
+        stage.kill(B);
+        stage.await_members(left(), |members| members.len() == 3 && !members.contains(&B))?;
+        stage.bid(A, "second").map(drop)
+    });
+}
