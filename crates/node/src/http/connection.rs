@@ -1,7 +1,6 @@
 //! One HTTP connection, and the memory that its caller holds.
 
-use crate::budget::{Account, Hold};
-use crate::driver::Driver;
+use crate::budget::{Account, Hold, LEAST_SHARE_BYTES};
 use axum::Router;
 use bytes::Bytes;
 use hyper::Request;
@@ -15,7 +14,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::{sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_util::io::InspectReader;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 /// How long a connection may take over its handshake, or wait to send a request's headers.
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -37,10 +36,15 @@ struct Buffers {
 }
 
 impl Buffers {
+    fn are_usual(&self) -> bool {
+        self.longest_head <= LEAST_SHARE_BYTES
+    }
+
     fn took_head(&mut self, request: &Request<Incoming>) {
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let target = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-        (self.head_bytes, self.longest_head) = (None, self.longest_head.max(target + headers.sum::<usize>()));
+        (self.head_bytes, self.longest_head) =
+            (None, self.longest_head.max(2 * target + headers.sum::<usize>()));
         self.took(0);
     }
 
@@ -48,40 +52,48 @@ impl Buffers {
     fn took(&mut self, bytes: usize) {
         self.head_bytes = self.head_bytes.map(|before| HEADER_BYTES.min(before + bytes));
         self.longest_read = self.longest_read.max(self.head_bytes.unwrap_or(bytes));
-        let kept = 2 * self.longest_head + self.longest_read;
+        let kept = self.longest_head + self.longest_read;
         if kept > USUAL_BUFFER_BYTES {
             self.charge.grow_to(kept);
         }
     }
 }
 
+/// The caller has held too much.
+pub struct Dropped;
+
 /// Headers and bodies are charged to the caller's account. An answer that is streamed is left to its handler, which gets the account.
 pub async fn converse(
-    driver: &Driver,
     account: Arc<Account>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
-) {
+) -> Result<(), Dropped> {
     let router = TowerToHyperService::new(router);
     // They have an account of their own, so that they take nothing from the caller's share of pages.
     let incoming = account.beside();
     let buffers = Buffers { head_bytes: Some(0), longest_head: 0, longest_read: 0, charge: incoming.hold(0) };
     let buffers = Arc::new(Mutex::new(buffers));
-    let (caller, reading, moving) = (account.clone(), Arc::downgrade(&buffers), incoming.clone());
+    let (caller, reading, moving) = (account.clone(), Arc::downgrade(&buffers), Arc::downgrade(&incoming));
     let stream = InspectReader::new(stream, move |read: &[u8]| {
-        if let Some(buffers) = reading.upgrade() {
+        if let Some((buffers, moving)) = reading.upgrade().zip(moving.upgrade()) {
             moving.note_moved(read.len());
             buffers.lock().took(read.len());
         }
     });
-    let kept = buffers.clone();
+    let writing = Arc::downgrade(&incoming);
+    let stream = InspectWriter::new(stream, move |sent: &[u8]| {
+        writing.upgrade().inspect(|incoming| incoming.note_moved(sent.len()));
+    });
+    let (kept, waiter) = (buffers.clone(), incoming.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         buffers.lock().took_head(&request);
+        let waiting = buffers.lock().are_usual().then(|| waiter.wait());
         let mut request = request.map(|body| Tracked { body, account: caller.clone() });
         request.extensions_mut().insert(caller.clone());
         let (account, buffers, answer) = (caller.clone(), buffers.clone(), router.call(request));
         async move {
             let mut answer = answer.await?;
+            drop(waiting);
             buffers.lock().head_bytes = Some(0);
             // The core now slows this connection, which a reverse proxy would give to its other callers.
             if account.has_forged() {
@@ -109,15 +121,14 @@ pub async fn converse(
         ended = &mut connection => Some(ended),
         () = incoming.dropped() => {
             connection.as_mut().graceful_shutdown();
-            let is_usual = kept.lock().longest_head <= USUAL_BUFFER_BYTES;
+            let is_usual = kept.lock().are_usual();
             tokio::time::timeout(if is_usual { LAST_CALL } else { Duration::ZERO }, connection).await.ok()
         }
     };
-    match ended {
-        Some(Ok(())) => {}
-        Some(Err(error)) => tracing::debug!(%error, "an HTTP connection failed"),
-        None => _ = driver.metrics.slow_clients.inc(),
+    if let Err(error) = ended.ok_or(Dropped)? {
+        tracing::debug!(%error, "an HTTP connection failed");
     }
+    Ok(())
 }
 
 /// A body whose parts are charged to an account. Its length stays known, so an answer keeps its `Content-Length`.
@@ -145,5 +156,34 @@ impl<B: Body<Data = Bytes> + Unpin> Body for Tracked<B> {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::budget::Budget;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::sleep;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_that_has_posted_much_stalls_only_once_it_neither_waits_nor_reads() {
+        let budget = Arc::<Budget>::default();
+        let (_others, (mut caller, node)) = (budget.common(200 << 20), tokio::io::duplex(HEADER_BYTES));
+        let answer_late = async |_: Bytes| {
+            sleep(Duration::from_secs(20)).await;
+            axum::body::Body::from_stream(futures::stream::repeat_with(|| {
+                std::io::Result::Ok(vec![0; 10_000])
+            }))
+        };
+        let ended = tokio::spawn(converse(budget.open_account(), node, Router::new().fallback(answer_late)));
+        tokio::spawn(budget.drop_stalled_clients());
+        let post = format!("POST / HTTP/1.1\r\nContent-Length: 200000\r\n\r\n{}", "x".repeat(200_000));
+        caller.write_all(post.as_bytes()).await.unwrap();
+        for _ in 0..20 {
+            caller.read_exact(&mut vec![0; 300_000]).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert!(tokio::time::timeout(PATIENCE, ended).await.unwrap().unwrap().is_err());
     }
 }

@@ -129,7 +129,7 @@ impl Server {
             lookout: Lookout::new(SILENCE),
             _pass: pass,
         };
-        match tls {
+        let ended = match tls {
             // Boxed, so that a connection in clear text does not carry the handshake's large state.
             Some(tls) => {
                 let secured = async {
@@ -138,12 +138,14 @@ impl Server {
                         () = caller.dropped() => return None,
                     };
                     stream.get_mut().0.handshake = None;
-                    converse(&self.driver, caller, stream, self.router.clone()).await;
-                    Some(())
+                    Some(converse(caller, stream, self.router.clone()).await)
                 };
                 Box::pin(secured).await?
             }
-            None => converse(&self.driver, caller, admitted, clear_text).await,
+            None => converse(caller, admitted, clear_text).await,
+        };
+        if ended.is_err() {
+            self.driver.metrics.slow_clients.inc();
         }
         Some(())
     }
