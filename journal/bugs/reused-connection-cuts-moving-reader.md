@@ -9,4 +9,4 @@ A caller posts a write of 100 KB, and opens an event stream on the same connecti
 
 [A fix](buffers-pass-budget.md) had charged a connection's buffers to an account of their own. Only bytes from the caller counted as its progress, and it never counted as waiting, so it stalled 5 s after the request.
 
-Now bytes in both directions count, and a call with up to 16 KiB of headers waits for the node until its answer begins. Only the URL is charged for a second copy. The test is `a_caller_that_has_posted_much_stalls_only_once_it_neither_waits_nor_reads`. A silent stream on such a connection is still closed while memory is short.
+Now bytes in both directions count, and a call with up to 16 KiB of headers waits for the node until its answer is whole. A first attempt waited only for its beginning, and still cut off streams that the node had no room for. Only the URL is charged for a second copy. The test is `a_caller_that_has_posted_much_stalls_only_once_it_neither_waits_nor_reads`. It costs this: such calls give up their buffers only past 512 MiB.

@@ -3,6 +3,7 @@
 use crate::budget::{Account, Hold, LEAST_SHARE_BYTES};
 use axum::Router;
 use bytes::Bytes;
+use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::{CONNECTION, HeaderValue};
@@ -93,7 +94,6 @@ pub async fn converse(
         let (account, buffers, answer) = (caller.clone(), buffers.clone(), router.call(request));
         async move {
             let mut answer = answer.await?;
-            drop(waiting);
             buffers.lock().head_bytes = Some(0);
             // The core now slows this connection, which a reverse proxy would give to its other callers.
             if account.has_forged() {
@@ -102,7 +102,8 @@ pub async fn converse(
             }
             Ok::<_, std::convert::Infallible>(answer.map(|body| match body.size_hint().exact() {
                 Some(_) => axum::body::Body::new(Tracked { body, account }),
-                None => body,
+                // A stream waits for the node too. If it is not read, the caller's other account stalls.
+                None => axum::body::Body::new(body.map_frame(move |frame| (frame, &waiting).0)),
             }))
         }
     });
@@ -172,9 +173,11 @@ mod tests {
         let (_others, (mut caller, node)) = (budget.common(200 << 20), tokio::io::duplex(HEADER_BYTES));
         let answer_late = async |_: Bytes| {
             sleep(Duration::from_secs(20)).await;
-            axum::body::Body::from_stream(futures::stream::repeat_with(|| {
-                std::io::Result::Ok(vec![0; 10_000])
-            }))
+            let part = async |_| {
+                sleep(Duration::from_secs(20)).await;
+                std::io::Result::Ok(vec![0; 3_000_000])
+            };
+            axum::body::Body::from_stream(futures::StreamExt::then(futures::stream::iter(0..2), part))
         };
         let ended = tokio::spawn(converse(budget.open_account(), node, Router::new().fallback(answer_late)));
         tokio::spawn(budget.drop_stalled_clients());
