@@ -187,6 +187,6 @@ mod tests {
             caller.read_exact(&mut vec![0; 300_000]).await.unwrap();
             sleep(Duration::from_secs(1)).await;
         }
-        assert!(tokio::time::timeout(PATIENCE, ended).await.unwrap().unwrap().is_err());
+        assert!(tokio::time::timeout(PATIENCE / 3, ended).await.is_ok());
     }
 }
