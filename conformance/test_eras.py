@@ -261,3 +261,24 @@ def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
         assert trim(network.home, one, "--id", "archived") == trim(idle, other) == "not_yet: other_era"
     assert network.payloads(one) == network.payloads(other) == [b"new"]
     assert trim(idle, one) == trim(idle, other, "--era", "1") == 4
+
+
+def test_a_former_stewards_old_decree_counts_and_a_new_one_does_not(
+    network: Network, connect: Connect
+) -> None:
+    ns = connect().create()
+    network.recover(network.back_up(ns))
+    network.cli("ns", "resume", ns)
+    backup = network.back_up(ns)
+    network.cli("ns", "rotate", network.id, ALICE.public, "--key", "steward")
+    # The command line keeps the rotation once the first node has folded it.
+    while not any(network.home.glob("networks/*.stewards/*")):
+        network.cli("read", ns, "--node", network.urls[0])
+    client = connect(network.urls[:1], timeout_ms=8000)
+    while fate(client.write(ns, b"bid", id="bid")) != 3:
+        pass
+    network.recover(backup)
+    assert client.read(ns) == "timeout"
+    command = [str(BINARY), "read", ns, "--home", str(network.home), "--timeout", "2s"]
+    assert subprocess.run(command, check=False).returncode == 4
+    assert len(connect().read(ns)) == 2

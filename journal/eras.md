@@ -27,7 +27,7 @@ That check stands outside the cache of verified certificates, because a certific
 ## Former stewards
 
 The first rule was that a later decree may not have fewer rotations. Former stewards can pad their own chain with rotations among keys of their own, so counting stops nothing.
-A later decree's sets of stewards must instead begin with the earlier one's. A client that knows no decree since the rotation can still be misled, so former keys must be destroyed.
+A later decree's sets of stewards must instead begin with the earlier one's. A client that [has not heard of the rotation](bugs/former-steward-misleads-client.md) can still be misled, so former keys must be destroyed.
 
 ## What a reader is told
 

@@ -73,6 +73,7 @@ pub fn reply(bytes: &[u8]) {
                 location.chain.iter().for_each(|handover| drop(directory.learn(handover)));
             }
             Reply::Decree { proof, .. } => drop(directory.learn_decree(&proof)),
+            Reply::Stewards(told) => drop(told.check(directory.founding())),
             _ => {}
         }
     }

@@ -1,10 +1,23 @@
-# A former steward can make a reader undo saved entries
+# A former steward could make a reader undo saved entries
 
 Scripts: `former-steward-misleads-client`
-State: open
+State: fixed
 
 A model that listed the known faults found it. A steward whose key had been rotated out recovered one node that was cut off, from a backup made before the rotation. A reader that resumed through that node exited 6, and was told to undo five of its twelve entries. The other two members still had all twelve.
 
-A decree proves only the rotations that it shows, so [a client that knows no later decree](../eras.md#former-stewards) believes it. Former keys must therefore be destroyed.
+A decree proves only the rotations that it shows, so [a client that knows no later decree](../eras.md#former-stewards) believed it.
 
-No fix has been tried. A client could remember the stewards that it has seen in the roster.
+A client now asks for the rotations as it connects and whenever it looks for nodes, and the command line keeps them in its home. A new decree must be signed by enough of the last stewards, or by their successors. Older decrees must stay good, so the node also lists those that it holds.
+
+| Rejected | Why |
+|---|---|
+| Reading the roster's policy | Every bidder would fetch it from one committee |
+| A new kind of request | An older node would close the connection. It passes over a `Cancel` for an unused tag |
+| Taking each node's list | The former steward's node would list its own decree |
+| Taking only the first list | One node that leaves a decree out would shut the client out for good. So two of the user's URLs overrule it |
+
+It costs nine bytes for each question, and no answer until stewards have changed. After a recovery that loses a rotation, a client that knew of it refuses the decree, as a node does. It must be restarted, or its home's `networks/ID.stewards` deleted.
+
+A client that has never reached an honest node since the rotation has only the network ID, and nothing can protect it. So former keys must still be destroyed.
+
+The tests are `a_former_stewards_decree_counts_only_if_it_was_listed`, `two_nodes_make_up_for_a_list_that_left_a_decree_out` and `test_a_former_stewards_old_decree_counts_and_a_new_one_does_not`.

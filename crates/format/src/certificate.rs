@@ -175,6 +175,6 @@ pub enum ProofError {
     BadDecree,
     #[error("the stewards have signed two different decrees for era {era}")]
     ForkedDecree { era: Era },
-    #[error("the decree of era {era} is signed by stewards who had been replaced before an earlier decree")]
+    #[error("the decree of era {era} is signed by stewards who had been replaced")]
     FormerStewards { era: Era },
 }

@@ -5,7 +5,7 @@
 
 use crate::certificate::ProofError;
 use crate::codec::{decode, encode};
-use crate::ids::{Hash, PublicKey};
+use crate::ids::{Hash, NsId, PublicKey};
 use crate::limits;
 use crate::network::{Charter, Member};
 use crate::policy::{Change, FirstPolicy, Owners};
@@ -120,7 +120,7 @@ pub struct ProvenDecree {
     pub decree: Decree,
     pub proof: Arc<DecreeProof>,
     /// Each set of stewards, from the founders to the signers.
-    lineage: Vec<Owners>,
+    pub(crate) lineage: Vec<Owners>,
 }
 
 impl ProvenDecree {
@@ -150,23 +150,32 @@ impl DecreeProof {
 
     pub fn check(&self, founding: &FirstPolicy) -> Result<ProvenDecree, ProofError> {
         let decree = Decree::of(&self.write).filter(Decree::is_well_formed).ok_or(ProofError::BadDecree)?;
-        let mut stewards = Stewards { lineage: vec![founding.owners.clone()], recovery: None };
-        founding.changes.iter().for_each(|change| stewards.change(change));
-        let network = founding.id();
-        let is_sound = |write: &Write| {
-            write.body.ns == network && check_writes([Hashed::new(write.clone())].iter()) == [Ok(())]
-        };
-        for rotation in &self.rotations {
-            if !(Self::is_rotation(rotation) && stewards.may_sign(rotation) && is_sound(rotation)) {
-                return Err(ProofError::BadDecree);
-            }
-            changes(rotation).iter().for_each(|change| stewards.change(change));
-        }
-        if !(stewards.may_sign(&self.write) && is_sound(&self.write)) {
+        let lineage = lineage(founding, &self.rotations)?;
+        let is_signed = lineage.last().is_some_and(|stewards| stewards.are_signers(&self.write.signers));
+        if !(is_signed && is_sound(&self.write, founding.id())) {
             return Err(ProofError::BadDecree);
         }
-        Ok(ProvenDecree { decree, proof: Arc::new(self.clone()), lineage: stewards.lineage })
+        Ok(ProvenDecree { decree, proof: Arc::new(self.clone()), lineage })
     }
+}
+
+/// Checks rotations, and returns each set of stewards from the founders on.
+pub(crate) fn lineage(founding: &FirstPolicy, rotations: &[Write]) -> Result<Vec<Owners>, ProofError> {
+    let mut stewards = Stewards { lineage: vec![founding.owners.clone()], recovery: None };
+    founding.changes.iter().for_each(|change| stewards.change(change));
+    let network = founding.id();
+    for rotation in rotations {
+        if !(DecreeProof::is_rotation(rotation) && stewards.may_sign(rotation) && is_sound(rotation, network))
+        {
+            return Err(ProofError::BadDecree);
+        }
+        changes(rotation).iter().for_each(|change| stewards.change(change));
+    }
+    Ok(stewards.lineage)
+}
+
+fn is_sound(write: &Write, network: NsId) -> bool {
+    write.body.ns == network && check_writes([Hashed::new(write.clone())].iter()) == [Ok(())]
 }
 
 fn changes(write: &Write) -> &[Change] {

@@ -15,6 +15,7 @@ use crate::page::{Page, PolicyPage};
 use crate::policy::FirstPolicy;
 use crate::proof::Proof;
 use crate::recovery::{Call, SignedAnswer};
+use crate::stewardship::Stewardship;
 use crate::ticket::Ticket;
 use crate::token::Token;
 use crate::write::Write;
@@ -55,6 +56,11 @@ pub enum Request {
         tag: Tag,
         call: Box<Call>,
     },
+}
+
+impl Request {
+    /// Answered by [`Reply::Stewards`], if they have ever changed. A node that does not know it passes it over.
+    pub const STEWARDS: Self = Self::Cancel { tag: (1 << 53) - 1 };
 }
 
 /// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.
@@ -149,6 +155,7 @@ pub enum Reply {
         tag: Tag,
         answer: Box<SignedAnswer>,
     },
+    Stewards(Box<Stewardship>),
 }
 
 impl Reply {

@@ -145,6 +145,10 @@ impl Context {
         let trust = founding.map_or(Ok(Trust::new(network)), |founding| Trust::founded(founding.into()))?;
         // One that does not check is passed over, and is fetched again when it is met.
         self.home.decrees(network).iter().for_each(|proof| drop(trust.learn_decree(proof)));
+        // Stewards whose last rotation was lost must still be able to recover the network.
+        if !self.is_operating {
+            self.home.stewards(network).into_iter().for_each(|kept| drop(trust.learn_stewards(None, kept)));
+        }
         let client = Client::start(Options {
             accept_era: self.accept_era(),
             timeout: self.global.timeout,
@@ -203,6 +207,11 @@ impl Context {
 
     /// Keeps the network's first policy and its decrees.
     pub fn keep_trust(&self) {
+        if let Some(trust) = self.client.get().map(Client::trust)
+            && !trust.stewards().rotations.is_empty()
+        {
+            let _ = self.home.keep_stewards(trust.network(), &trust.stewards());
+        }
         if let Some(directory) = self.client.get().and_then(|client| client.trust().directory()) {
             // Without the cache the next command starts as a new client does.
             if self.founding_was_cached.get() == Some(&false) {

@@ -2,7 +2,9 @@
 
 use crate::{files, keys};
 use anyhow::{Context, Result, anyhow, bail};
-use keelway_format::{DecreeProof, Era, FirstPolicy, NsId, PublicKey, SecretKey, decode, encode};
+use keelway_format::{
+    DecreeProof, Era, FirstPolicy, NsId, PublicKey, SecretKey, Stewardship, decode, encode,
+};
 use keelway_node::durable::{self, Readers};
 use keelway_node::keyfile;
 use serde::{Deserialize, Serialize};
@@ -191,14 +193,34 @@ impl Home {
 
     /// The decrees that earlier commands have met, so that later ones refuse the replaced committees too.
     pub fn decrees(&self, network: NsId) -> Vec<Arc<DecreeProof>> {
-        let files = fs::read_dir(self.path.join(format!("networks/{network}.decrees"))).into_iter().flatten();
-        files.filter_map(|file| decode(&fs::read(file.ok()?.path()).ok()?).ok()).collect()
+        self.kept(&format!("networks/{network}.decrees")).filter_map(|bytes| decode(&bytes).ok()).collect()
     }
 
     /// Each decree has its own file, so commands that run together lose none.
     pub fn keep_decree(&self, network: NsId, era: Era, proof: &DecreeProof) -> Result<()> {
         let path = self.folder(&format!("networks/{network}.decrees"))?.join(era.to_string());
         if path.exists() { Ok(()) } else { files::replace(&path, encode(proof)) }
+    }
+
+    /// What earlier commands have heard of the stewards, oldest first.
+    pub fn stewards(&self, network: NsId) -> Vec<Stewardship> {
+        let mut all: Vec<Stewardship> = self
+            .kept(&format!("networks/{network}.stewards"))
+            .filter_map(|bytes| decode(&bytes).ok())
+            .collect();
+        all.sort_by_key(|one| one.rotations.len());
+        all
+    }
+
+    pub fn keep_stewards(&self, network: NsId, stewards: &Stewardship) -> Result<()> {
+        let path =
+            self.folder(&format!("networks/{network}.stewards"))?.join(stewards.rotations.len().to_string());
+        if path.exists() { Ok(()) } else { files::replace(&path, encode(stewards)) }
+    }
+
+    fn kept(&self, folder: &str) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let files = fs::read_dir(self.path.join(folder)).into_iter().flatten();
+        files.filter_map(|file| fs::read(file.ok()?.path()).ok())
     }
 
     pub fn keep_founding(&self, founding: &FirstPolicy) -> Result<()> {

@@ -317,7 +317,10 @@ impl Client {
             Reply::Policy { tag, page } => self.policy_page(tag, &page)?,
             Reply::Located { tag, location } => self.located(tag, location)?,
             Reply::Decree { tag, proof } => self.decreed(tag, &proof)?,
-            Reply::Recovered { .. } => {}
+            Reply::Stewards(told) if let url @ Some(_) = link.nodes.current_if_given() => {
+                link.trust.learn_stewards(url, *told).map_err(Fault::lie)?
+            }
+            Reply::Stewards(_) | Reply::Recovered { .. } => {}
         }
         Ok(())
     }
@@ -341,6 +344,7 @@ impl Client {
             | Reply::Declined { .. }
             | Reply::Located { .. }
             | Reply::Decree { .. }
+            | Reply::Stewards(_)
             | Reply::Recovered { .. } => None,
         }
     }

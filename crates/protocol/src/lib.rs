@@ -34,6 +34,7 @@ mod read_ahead;
 mod reader;
 mod reads;
 mod receipt;
+mod stewards;
 mod trust;
 mod view;
 mod writer;

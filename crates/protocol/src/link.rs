@@ -345,6 +345,7 @@ impl Link {
         {
             (self.state, self.silent_dials) = (State::Up { node }, 0);
             self.nodes.reached();
+            self.send(Request::STEWARDS);
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.nodes.current().into(), node });
             self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
@@ -387,6 +388,7 @@ impl Link {
         }
         let is_due = self.scout_deadline() <= self.now.elapsed;
         if is_due {
+            self.send(Request::STEWARDS);
             self.scout_at = self.jittered(SCOUT_EVERY);
         }
         is_due

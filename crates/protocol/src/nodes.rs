@@ -62,6 +62,11 @@ impl Nodes {
         &self.current
     }
 
+    /// The URL in use, if the user gave it.
+    pub fn current_if_given(&self) -> Option<&str> {
+        Some(self.current()).filter(|url| self.given.has(url))
+    }
+
     /// Whether the URL in use is the only one that the user gave, and no other can be reached.
     pub fn is_only_way(&self) -> bool {
         self.given.urls == [self.current()] && self.vain_dials >= self.heard.urls.len().min(VAIN_DIALS)

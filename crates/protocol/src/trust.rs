@@ -1,9 +1,10 @@
 //! What clients in one process know of a network: who may sign, and what they have signed lately.
 
+use crate::stewards::Stewards;
 use borsh::BorshDeserialize;
 use keelway_format::{
     Certificate, DecodeError, Decree, DecreeProof, Directory, Era, FirstPolicy, Handover, NsId, Prefix,
-    ProofError, Reach, decode, decode_all, encode, encode_into,
+    ProofError, Reach, Stewardship, decode, decode_all, encode, encode_into,
 };
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -34,6 +35,8 @@ struct Shared {
     directory: OnceLock<RwLock<Directory>>,
     /// Whether the directory holds a decree. Until it does, a remembered certificate costs no look at it.
     has_decrees: AtomicBool,
+    /// Never locked before the directory.
+    stewards: Mutex<Stewards>,
     verified: [Mutex<Option<Arc<Certificate>>>; CACHE_SLOTS],
 }
 
@@ -65,7 +68,13 @@ fn slot_of(certificate: &Certificate) -> usize {
 impl Trust {
     pub fn new(network: NsId) -> Self {
         let verified = std::array::from_fn(|_| Mutex::new(None));
-        Self(Arc::new(Shared { network, directory: OnceLock::new(), has_decrees: false.into(), verified }))
+        Self(Arc::new(Shared {
+            network,
+            directory: OnceLock::new(),
+            has_decrees: false.into(),
+            stewards: Mutex::default(),
+            verified,
+        }))
     }
 
     /// Trusts the network that this policy founds.
@@ -121,9 +130,24 @@ impl Trust {
     /// Checks a decree and adds it.
     pub fn learn_decree(&self, proof: &Arc<DecreeProof>) -> Result<(), ProofError> {
         let mut directory = self.write()?;
+        if !directory.decrees().any(|known| known.proof.write.body == proof.write.body) {
+            let founding = directory.founding();
+            self.0.stewards.lock().expect(POISONED).check(&proof.check(founding)?, founding)?;
+        }
         directory.learn_decree(proof)?;
         self.0.has_decrees.store(true, Ordering::Release);
         Ok(())
+    }
+
+    /// Takes in what the node at one of the user's URLs says of the stewards, or what [`Trust::stewards`] gave.
+    pub fn learn_stewards(&self, url: Option<&str>, told: Stewardship) -> Result<(), ProofError> {
+        let directory = self.read().ok_or(ProofError::BadGenesis)?;
+        self.0.stewards.lock().expect(POISONED).hear(url, told, directory.founding())
+    }
+
+    /// What new decrees are held against.
+    pub fn stewards(&self) -> Stewardship {
+        self.0.stewards.lock().expect(POISONED).known.clone()
     }
 
     /// The decree that began `era`, if it has been met.

@@ -32,6 +32,8 @@ const CHARTER_WITHIN_MS = 300_000;
 const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 /** How often a node's doubtful time is checked against a certified one. */
 const PROBE_EVERY_MS = 10_000;
+/** Asks who the stewards are. A node answers only if they have ever changed. */
+const STEWARDS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER } as const;
 
 export class Session implements Party {
   readonly link: Link;
@@ -78,6 +80,7 @@ export class Session implements Party {
   }
 
   status(status: Status): void {
+    this.link.send(STEWARDS);
     for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
     if (!status.connected) for (const { withdraw } of this.fetching.values()) withdraw();
     for (const side of [this.writes, this.queries]) {
@@ -123,6 +126,7 @@ export class Session implements Party {
   private discover(): void {
     if (!this.options.discover || !this.link.isUp || performance.now() < this.discoverAt) return;
     this.discoverAt = performance.now() + DISCOVER_MS.always;
+    this.link.send(STEWARDS);
     void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
   }
 
@@ -200,6 +204,10 @@ export class Session implements Party {
         return;
       case "decree":
         return this.queries.decreed(reply);
+      case "stewards": {
+        const { url, urls, directory } = this.link;
+        return url && urls.isGiven(url) ? directory.learnStewards(url, reply) : undefined;
+      }
       case "page":
       case "policy":
         return this.queries.answered(reply);

@@ -63,6 +63,10 @@ export class Urls {
     return isOnlyGiven && this.vainDials >= Math.min(VAIN_DIALS, this.named.length);
   }
 
+  isGiven(url: string): boolean {
+    return this.given.some((target) => target.url === url);
+  }
+
   reached(target: Target): void {
     if (!this.given.includes(target)) this.vainDials = 0;
   }

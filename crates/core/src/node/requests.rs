@@ -58,6 +58,7 @@ impl Node {
             Request::Query { tag, query: Query::Decree { era }, .. } => {
                 Desk::show_decree((session, tag), era, host)
             }
+            request if request == Request::STEWARDS => Desk::show_stewards(session, host),
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }

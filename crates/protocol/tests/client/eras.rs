@@ -502,3 +502,43 @@ fn a_reader_keeps_what_the_first_era_wrote_after_fifteen_more() {
     world.run();
     assert_eq!(divergence(&world, id, 16).1.seq, 5);
 }
+
+/// The node says that the founder has handed over to `keys`, of which one must sign, and that it holds these decrees.
+fn show_stewards(world: &mut World, keys: &[u8], decrees: Vec<Hash>) {
+    let mut keys = Vec::from_iter(keys.iter().map(|seed| key(*seed).public()));
+    keys.sort();
+    let action = Action::change(Change::SetOwners(Owners { threshold: 1, keys }));
+    let body = Body::new(world.trust.network(), WriteId::from_text("rotation", Time(0)), action);
+    world.reply(Reply::Stewards(Stewardship { rotations: vec![body.sign(&key(0))], decrees }.into()));
+    world.run();
+}
+
+#[test]
+fn a_former_stewards_decree_counts_only_if_it_was_listed() {
+    for (keys, is_listed, counts) in [(&[7][..], false, false), (&[7], true, true), (&[0, 7], false, true)] {
+        let (mut world, backup) = backed_up(&["one"]);
+        let id = world.read(world.all().follow());
+        world.others_write(3);
+        assert!(world.requests.contains(&Request::STEWARDS));
+        let name = backup.clone().recovered(1).decrees[&1].name();
+        show_stewards(&mut world, keys, Vec::from_iter(is_listed.then_some(name)));
+        // A node that lists it only later may be the former steward's.
+        show_stewards(&mut world, keys, vec![name]);
+        recover(&mut world, &backup, 1);
+        world.run();
+        assert_eq!((world.ended(id).is_some(), lies(&world) == 0), (counts, counts));
+    }
+}
+
+#[test]
+fn two_nodes_make_up_for_a_list_that_left_a_decree_out() {
+    let (mut world, backup) = backed_up(&["one", "two"]);
+    world.read(world.all().follow());
+    show_stewards(&mut world, &[7], Vec::new());
+    let proof = backup.recovered(1).decrees[&1].clone();
+    for (url, counts) in [("one", false), ("one", false), ("two", true)] {
+        let told = Stewardship { decrees: vec![proof.name()], ..world.trust.stewards() };
+        world.trust.learn_stewards(Some(url), told).unwrap();
+        assert_eq!(world.trust.learn_decree(&proof).is_ok(), counts);
+    }
+}

@@ -39,7 +39,7 @@ export class ProvenDecree {
     readonly decree: Decree,
     readonly proof: DecreeProof,
     /** Each set of stewards, from the founders to the signers. */
-    private readonly lineage: Owners[],
+    readonly lineage: Owners[],
   ) {
     this.charters = decree.committees.map(({ committee, members }) => ({
       committee,
@@ -53,19 +53,8 @@ export class ProvenDecree {
   }
 
   static async check(proof: DecreeProof, founding: Uint8Array): Promise<ProvenDecree> {
-    const network = namespaceId(founding);
-    const stewards = new Stewards(decode(FirstPolicy, founding));
-    const signed = async (bytes: Uint8Array): Promise<Write> => {
-      const write = decode(Write, bytes);
-      if (write.ns !== network || !stewards.maySign(write) || (await flaw(bytes, network)))
-        throw new ProofError("bad_decree");
-      return write;
-    };
-    for (const rotation of proof.rotations) {
-      const { action } = await signed(rotation);
-      if (action.kind !== "change" || !stewards.rotate(action.change)) throw new ProofError("bad_decree");
-    }
-    const proven = new ProvenDecree(decreeIn(await signed(proof.write)), proof, stewards.lineage);
+    const stewards = await Stewards.after(proof.rotations, founding);
+    const proven = new ProvenDecree(decreeIn(await stewards.signed(proof.write)), proof, stewards.lineage);
     if (!proven.fits()) throw new ProofError("bad_decree");
     return proven;
   }
@@ -80,7 +69,7 @@ export class ProvenDecree {
   }
 
   /** Whether its signers are those of `earlier`, or their successors. */
-  follows(earlier: ProvenDecree): boolean {
+  follows(earlier: { lineage: Owners[] }): boolean {
     return same(this.lineage.slice(0, earlier.lineage.length), earlier.lineage);
   }
 
@@ -115,13 +104,33 @@ function decreeIn({ action }: Write): Decree {
 }
 
 /** The part of the roster's policy that decides who its owners are. */
-class Stewards {
+export class Stewards {
   readonly lineage: Owners[];
   private recovery: string | null = null;
 
-  constructor({ owners, changes }: FirstPolicy) {
+  private constructor(
+    { owners, changes }: FirstPolicy,
+    private readonly network: string,
+  ) {
     this.lineage = [owners];
     for (const change of changes) this.rotate(change);
+  }
+
+  static async after(rotations: Uint8Array[], founding: Uint8Array): Promise<Stewards> {
+    const stewards = new Stewards(decode(FirstPolicy, founding), namespaceId(founding));
+    for (const rotation of rotations) {
+      const { action } = await stewards.signed(rotation);
+      if (action.kind !== "change" || !stewards.rotate(action.change)) throw new ProofError("bad_decree");
+    }
+    return stewards;
+  }
+
+  /** Checks that they have signed this write to the roster. */
+  async signed(bytes: Uint8Array): Promise<Write> {
+    const write = decode(Write, bytes);
+    if (write.ns !== this.network || !this.maySign(write) || (await flaw(bytes, this.network)))
+      throw new ProofError("bad_decree");
+    return write;
   }
 
   maySign({ action, signers }: Write): boolean {

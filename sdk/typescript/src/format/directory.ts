@@ -7,10 +7,19 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytes, type Codec, decode, encode, type Hash, Output, toBytes, u16 } from "./codec.js";
 import { eraOf, firstGeneration, isWellFormed, ProvenDecree, same } from "./decree.js";
+import { Stewardship } from "./stewardship.js";
 import { Domain, hashing } from "./hash.js";
 import { message, verify } from "./signature.js";
 import { climb, type Placed, ProofError } from "./tree.js";
-import { bitsOf, Certificate, certified, type Certified, Charter, FirstPolicy } from "./types.js";
+import {
+  bitsOf,
+  Certificate,
+  certified,
+  type Certified,
+  Charter,
+  FirstPolicy,
+  type ReplyOf,
+} from "./types.js";
 import {
   type Decree,
   DecreeProof,
@@ -56,6 +65,7 @@ interface Link {
 }
 
 export class Directory {
+  private readonly stewardship = new Stewardship();
   readonly network: string;
   /** Each era's committees, with their generations from the first, without a gap. */
   private readonly eras = new Map<number, Map<string, Link[]>>([[0, new Map()]]);
@@ -125,10 +135,16 @@ export class Directory {
     }
     for (const [other, known] of this.decrees)
       if (!(other < era ? next.follows(known) : known.follows(next))) throw new ProofError("former_stewards");
+    if (!this.stewardship.admits(next)) throw new ProofError("former_stewards");
     this.decrees.set(era, next);
     this.eras.set(era, new Map());
     for (const charter of next.charters) this.add({ charter });
     return era;
+  }
+
+  /** Takes in what the node at one of the user's URLs says of the stewards. */
+  learnStewards(url: string, told: ReplyOf<"stewards">): Promise<void> {
+    return this.stewardship.hear(url, told, this.founding);
   }
 
   /** Checks a certificate's signatures. The answers from one batch come in a row, and share one check. */

@@ -351,6 +351,9 @@ export const Reply = variants({
   policy: { tag: u64, page: PolicyPage },
   located: { tag: u64, chain: list(Handover), leader: PublicKey, members: list(NodeInfo), size: u64 },
   decree: { tag: u64, proof: DecreeProof },
+  /** Only the stewards' tools ask for this. */
+  recovered: {},
+  stewards: { rotations: list(encoded(Write)), decrees: list(hex(32, "a hash")) },
 });
 export type Reply = Value<typeof Reply>;
 export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use keelway_flow::{Budget, Rate};
 use keelway_format::recovery::{Answer, Call, SignedAnswer, Stage, Step};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, DiskId, Era, Hash, Hashed, Prefix, decode};
+use keelway_format::{Decline, DiskId, Era, Hash, Hashed, Prefix, Stewardship, decode};
 use keelway_marks::{mark, rule};
 use keelway_recover::{Range, SeedPart};
 use std::time::Duration;
@@ -97,6 +97,14 @@ impl Desk {
             None => Reply::Declined { tag, why: Decline::Unavailable },
         };
         host.out.reply(session, reply);
+    }
+
+    pub fn show_stewards(session: Session, host: &mut Host) {
+        let rotations = host.control.folded.roster.admissions.recoveries.rotations.clone();
+        if !rotations.is_empty() {
+            let decrees = host.directory.decrees().map(|known| known.proof.name()).collect();
+            host.out.reply(session, Reply::Stewards(Stewardship { rotations, decrees }.into()));
+        }
     }
 
     /// Returns the answer, unless that comes later.
