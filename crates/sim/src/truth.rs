@@ -7,7 +7,8 @@ use keelway_core::Session;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Reply, Request, Tag};
 use keelway_format::{
-    Action, Change, Decline, Decree, Era, NsId, Prefix, Refusal, Retention, Seq, Time, Verdict, Write,
+    Action, Change, Decline, Decree, Entry, Era, Hash, NsId, Prefix, Refusal, Retention, Seq, Time, Verdict,
+    Write,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +29,10 @@ struct Namespace {
     sent_at: BTreeMap<Seq, Time>,
     /// The highest floor that any reader has been told in each era. A decree may take a trim back.
     floors: BTreeMap<Era, Seq>,
+    /// The same for floors that a retention only withholds, since its last change.
+    withheld: BTreeMap<Era, Seq>,
+    /// The changes of retention that any node was handed, and whether each has a verdict.
+    retentions: BTreeMap<Hash, bool>,
     /// The latest that it can have been when a write was first refused as too late.
     closed_by: Option<Time>,
     /// The latest era in which its owner has opened it.
@@ -38,18 +43,18 @@ struct Namespace {
 struct Asked {
     ns: NsId,
     floors: BTreeMap<Era, Seq>,
-    /// The latest era in which its session had been served the namespace.
-    era: Era,
+    withheld: BTreeMap<Era, Seq>,
+    retentions: usize,
     opened: Era,
 }
 
 #[derive(Default)]
 pub(crate) struct Truth {
     namespaces: BTreeMap<NsId, Namespace>,
-    sent_at: BTreeMap<keelway_format::Hash, Time>,
+    sent_at: BTreeMap<Hash, Time>,
     queries: BTreeMap<(Session, Tag), Asked>,
-    /// The latest era of the pages that each session has been sent.
-    served: BTreeMap<(Session, NsId), Era>,
+    /// Whether users have been told that each later era has an entry, or that it has lost it.
+    is_kept: BTreeMap<(NsId, Era, Hash), bool>,
     /// The most that each node has had cause to believe its clock to be ahead by.
     ahead_ms: BTreeMap<usize, i64>,
     /// The nodes whose clocks have been slow.
@@ -61,16 +66,6 @@ pub(crate) struct Truth {
 impl Truth {
     pub fn closed_by(&self, ns: NsId) -> Option<Time> {
         self.namespaces.get(&ns)?.closed_by
-    }
-
-    /// The latest era that the stewards have signed for this prefix.
-    pub fn signed_era(&self, prefix: &Prefix) -> Era {
-        self.decrees
-            .iter()
-            .filter(|decree| decree.replaces(prefix))
-            .map(|decree| decree.era)
-            .max()
-            .unwrap_or(0)
     }
 
     /// A node that starts has nothing to compare its clock with.
@@ -86,7 +81,18 @@ impl Truth {
         match request {
             Request::Write { write, .. } if !self.sent_at.contains_key(&write.hash()) => {
                 self.sent_at.insert(write.hash(), now);
-                let changes = &mut self.namespaces.entry(write.body.ns).or_default().changes;
+                let Namespace { changes, withheld, retentions, .. } =
+                    self.namespaces.entry(write.body.ns).or_default();
+                if write
+                    .body
+                    .action
+                    .changes()
+                    .iter()
+                    .any(|change| Retention::default().after(change).is_some())
+                {
+                    retentions.insert(write.hash(), false);
+                    withheld.clear();
+                }
                 match &write.body.action {
                     Action::Create(first) => changes.extend(first.changes.iter().cloned()),
                     Action::Change(change) => changes.push((**change).clone()),
@@ -94,12 +100,13 @@ impl Truth {
                 }
             }
             Request::Query { tag, ns, .. } if tag & ROGUE_TAG == 0 => {
-                let Namespace { floors, opened, .. } = self.namespaces.entry(*ns).or_default();
-                let era = self.served.get(&(session, *ns)).copied().unwrap_or(0);
+                let Namespace { floors, withheld, retentions, opened, .. } =
+                    self.namespaces.entry(*ns).or_default();
                 self.queries.entry((session, *tag)).or_insert(Asked {
                     ns: *ns,
                     floors: floors.clone(),
-                    era,
+                    withheld: withheld.clone(),
+                    retentions: retentions.len(),
                     opened: *opened,
                 });
             }
@@ -120,6 +127,7 @@ impl World {
     pub(crate) fn judge_verdict(&mut self, write: &Write, verdict: Verdict) {
         let latest = self.latest_time();
         let namespace = self.truth.namespaces.entry(write.body.ns).or_default();
+        namespace.retentions.entry(write.hash()).and_modify(|is_judged| *is_judged = true);
         let is_early = match (verdict, &write.body.action) {
             (Verdict::Saved(seq), action) => {
                 if let Action::Change(change) = action
@@ -147,14 +155,21 @@ impl World {
         }
     }
 
-    pub(crate) fn judge_answer(&mut self, session: Session, reply: &Reply) {
-        let latest = self.latest_time();
-        if let Reply::Page { tag, page } = reply
-            && let Some(asked) = self.truth.queries.get(&(session, *tag))
-        {
-            let served = self.truth.served.entry((session, asked.ns)).or_default();
-            *served = page.head.certificate.statement.era().max(*served);
+    /// A user has read this entry in `era`, or has been told to undo it there.
+    pub(crate) fn judge_kept(&mut self, era: Era, entry: &Entry, is_kept: bool) {
+        let (ns, seq) = (entry.write.body.ns, entry.seq);
+        if era > 0 && self.truth.is_kept.insert((ns, era, entry.leaf()), is_kept) == Some(!is_kept) {
+            self.fail(Failure::Misnumbered {
+                ns,
+                era,
+                seq,
+                how: "is read, though a reader was told to undo it",
+            });
         }
+    }
+
+    pub(crate) fn judge_answer(&mut self, node: usize, session: Session, reply: &Reply) {
+        let latest = self.latest_time();
         let (tag, lowest, era) = match reply {
             Reply::Declined { why: Decline::TokenTime { now }, .. }
                 if latest < *now && !is_challenge(*now) =>
@@ -172,20 +187,22 @@ impl World {
         };
         let Some(asked) = self.truth.queries.get(&(session, *tag)) else { return };
         let ns = asked.ns;
-        // A decline names no era. It is of one from that which its session had reached to the last that is signed.
-        let eras = era.map_or(asked.era..=self.truth.signed_era(&Prefix::whole(ns)), |era| era..=era);
-        let era = Some(*eras.start()).filter(|first| first == eras.end());
-        let known = eras.map(|era| asked.floors.get(&era).copied().unwrap_or(0)).min().unwrap_or(0);
+        // A decline names no era. It is of the one that its node is in.
+        let process = self.hosts[node].process.as_ref();
+        let own_era = || Some(process?.node.directory().era_at(&Prefix::whole(ns)));
+        let Some(era) = era.or_else(own_era) else { return };
+        let namespace = self.truth.namespaces.entry(ns).or_default();
+        let withheld = asked.withheld.get(&era).filter(|_| asked.retentions == namespace.retentions.len());
+        let known = asked.floors.get(&era).max(withheld).copied().unwrap_or(0);
         if lowest < known {
             return self.fail(Failure::FloorFell { ns, from: known, to: lowest });
         }
         if matches!(reply, Reply::Declined { .. }) {
-            let namespace = self.truth.namespaces.entry(ns).or_default();
             // Until a recovered namespace is open, a retention only withholds entries, and its end gives them back.
-            let has_retention =
-                namespace.changes.iter().any(|change| Retention::default().after(change).is_some());
-            if let Some(era) = era.filter(|era| *era <= asked.opened || !has_retention) {
-                let floor = namespace.floors.entry(era).or_default();
+            let is_final = era <= asked.opened || namespace.retentions.is_empty();
+            if is_final || namespace.retentions.values().all(|is_judged| *is_judged) {
+                let floors = if is_final { &mut namespace.floors } else { &mut namespace.withheld };
+                let floor = floors.entry(era).or_default();
                 *floor = lowest.max(*floor);
             }
             let sent_at = namespace

@@ -277,11 +277,13 @@ impl World {
             }
             protocol::Event::Entries(id, batch) => {
                 let consumed = Input::Command(id, Command::Consumed { bytes: batch.weight() });
+                let era = batch.page.head.certificate.statement.era();
+                batch.entries.iter().for_each(|entry| self.judge_kept(era, entry, true));
                 let reading = self.calls.readings.get_mut(&id).expect("it is a read");
                 self.record.read(reading.reader, &batch.entries);
                 reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
                 reading.entries.extend(batch.entries);
-                reading.eras.resize(reading.entries.len(), batch.page.head.certificate.statement.era());
+                reading.eras.resize(reading.entries.len(), era);
                 let wait = self.dice.of(Source::User(user)).around(self.plan.read, self.plan.stray);
                 self.after(wait, Event::UserInput(user, Box::new(consumed)));
             }
@@ -315,7 +317,13 @@ impl World {
             ReadError::Diverged { at, recovery: Some(recovery) }
                 if recovery.cursor.seq < *at
                     && self.truth.decrees.contains(&recovery.decree)
-                    && recovery.decree.replaces(&Prefix::whole(recovery.cursor.ns)) => {}
+                    && recovery.decree.replaces(&Prefix::whole(recovery.cursor.ns)) =>
+            {
+                let mut read = self.calls.readings.get(&id).into_iter().flat_map(|reading| &reading.entries);
+                if let Some(undone) = read.find(|entry| entry.seq > recovery.cursor.seq).cloned() {
+                    self.judge_kept(recovery.cursor.era, &undone, false);
+                }
+            }
             ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::Behind { .. } => {
                 self.fail(Failure::Forked { user, why: error.to_string() });
             }

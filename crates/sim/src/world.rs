@@ -343,7 +343,7 @@ impl World {
     /// Holds a node to each verdict at the moment when it gives it, whether or not a client hears.
     pub(crate) fn watch_reply(&mut self, node: usize, session: Session, reply: Reply) {
         self.rogue.hear(session, &reply);
-        self.judge_answer(session, &reply);
+        self.judge_answer(node, session, &reply);
         if matches!(reply, Reply::Verdicts(_) | Reply::Page { .. } | Reply::Live(_)) {
             self.churn.progress();
         }
