@@ -3,13 +3,14 @@
 //! Over TLS, a node shows a certificate for the URL's host from an authority that the system trusts, or else its
 //! own key. That key must be the one that follows `#` in the URL, or the one that the roster now lists at that
 //! host and port. Until then nothing is sent to it but requests for the roster, which is public and certified.
+//! Any operator can list any name, so the roster's word does not count where a certificate has been seen.
 
 use crate::identity::Identity;
 use crate::metered::Metered;
 use crate::{Client, ConnectError, Fault, Options, Trust};
 use http::Uri;
 use keelway_format::{NodeInfo, PublicKey, wire};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::error::Error;
 use std::sync::{Arc, Mutex};
 use tokio_websockets::{Connector, MaybeTlsStream};
@@ -63,6 +64,32 @@ impl NodeUrl {
     }
 }
 
+/// Each `HOST:PORT` that has shown an authority's certificate. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct CertifiedPlaces(Arc<Mutex<BTreeSet<String>>>);
+
+impl CertifiedPlaces {
+    pub fn new(places: impl IntoIterator<Item = String>) -> Self {
+        Self(Arc::new(Mutex::new(places.into_iter().collect())))
+    }
+
+    pub fn all(&self) -> BTreeSet<String> {
+        self.0.lock().expect("no panic").clone()
+    }
+
+    fn add(&self, url: &NodeUrl) {
+        let mut places = self.0.lock().expect("no panic");
+        if places.len() < PLACES {
+            places.insert(Self::name(url));
+        }
+    }
+
+    fn name(url: &NodeUrl) -> String {
+        let (host, port) = url.place();
+        format!("{host}:{port}")
+    }
+}
+
 /// The default believes only certificates, and keys in URLs.
 #[derive(Clone, Default)]
 pub struct Dialler {
@@ -72,6 +99,7 @@ pub struct Dialler {
     tls: Option<Arc<rustls::ClientConfig>>,
     /// Whether a founder needs the roster's word as any other node does.
     doubts_founders: bool,
+    certified: CertifiedPlaces,
     /// The keys that the roster has vouched for.
     listed: Arc<Mutex<HashMap<Place, PublicKey>>>,
     /// Where the last dial has begun to read the roster, and not finished.
@@ -88,6 +116,10 @@ impl Dialler {
 
     pub(crate) fn believing_founders(self, believes: bool) -> Self {
         Self { doubts_founders: !believes, ..self }
+    }
+
+    pub(crate) fn remembering(self, certified: CertifiedPlaces) -> Self {
+        Self { certified, ..self }
     }
 
     /// Says so if a dial ran out of time only for want of the roster.
@@ -114,13 +146,21 @@ impl Dialler {
         let listed = self.listed.lock().expect("no panic").get(&url.place()).copied();
         let identity = Identity::new(url.key.or(listed));
         let (error, shown) = match connect(identity.connector()).await {
-            Ok(stream) => return Ok(stream),
+            Ok(stream) => {
+                if url.key.is_none() && identity.is_certified() {
+                    self.certified.add(url);
+                }
+                return Ok(stream);
+            }
             Err(error) => (error, identity.refused_key()),
         };
         let (shown, trust) = match (shown, url.key, &self.trust) {
             (None, ..) => return Err(error),
             (Some(shown), Some(_), _) => {
                 return Err(format!("it has another key than the URL's, {shown}").into());
+            }
+            _ if self.certified.all().contains(&CertifiedPlaces::name(url)) => {
+                return Err(format!("it had a certificate, and now has none that is good ({error}). If that is meant, {NAME_THE_KEY}").into());
             }
             (Some(_), None, None) => return Err(format!("it has no certificate: {NAME_THE_KEY}").into()),
             (Some(shown), None, Some(trust)) => (shown, trust),
@@ -147,7 +187,7 @@ impl Dialler {
     }
 }
 
-/// The most hosts whose turns are counted. Nodes can name any number.
+/// The most hosts that are remembered. Nodes can name any number.
 const PLACES: usize = 1024;
 const NAME_THE_KEY: &str = "use the URL with #KEY that `keelway status --nodes` shows";
 

@@ -98,12 +98,14 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options { urls, trust, discover, believe_founders, tuning, tls, lies, .. } = options;
+        let Options { urls, trust, discover, believe_founders, tuning, tls, certified, lies, .. } = options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
         tokio::spawn(Self {
-            dialler: Dialler::new(trust.clone(), tls).believing_founders(believe_founders),
+            dialler: Dialler::new(trust.clone(), tls)
+                .believing_founders(believe_founders)
+                .remembering(certified),
             hopes: urls.clone(),
             machine: keelway_protocol::Client::new(
                 Config { urls, discover, tuning },

@@ -37,11 +37,12 @@ fn system_roots() -> Arc<RootCertStore> {
 pub(crate) struct Identity {
     expected: Option<PublicKey>,
     refused: OnceLock<PublicKey>,
+    certified: OnceLock<()>,
 }
 
 impl Identity {
     pub fn new(expected: Option<PublicKey>) -> Arc<Self> {
-        Arc::new(Self { expected, refused: OnceLock::new() })
+        Arc::new(Self { expected, refused: OnceLock::new(), certified: OnceLock::new() })
     }
 
     pub fn connector(self: &Arc<Self>) -> Connector {
@@ -52,6 +53,11 @@ impl Identity {
             .with_custom_certificate_verifier(self.clone())
             .with_no_client_auth();
         Connector::Rustls(Arc::new(config).into())
+    }
+
+    /// Whether an authority has vouched for the host.
+    pub fn is_certified(&self) -> bool {
+        self.certified.get().is_some()
     }
 
     /// The Ed25519 key in a certificate that was refused. Its sender has not proved that it holds it.
@@ -77,6 +83,7 @@ impl ServerCertVerifier for Identity {
             verify_server_cert_signed_by_trust_anchor(&certificate, &system_roots(), chain, now, algorithms)
                 .and_then(|()| verify_server_name(&certificate, name))
                 .inspect_err(|_| _ = shown.map(|key| self.refused.set(key)))?;
+            _ = self.certified.set(());
         }
         Ok(ServerCertVerified::assertion())
     }

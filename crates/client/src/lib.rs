@@ -56,6 +56,7 @@ pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};
 pub use closing::ClosingWatch;
+pub use dial::CertifiedPlaces;
 #[doc(hidden)]
 pub use group::Tries;
 pub use group::{Claim, Group, GroupError, Lag, Shares, Worker};

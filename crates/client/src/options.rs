@@ -1,5 +1,6 @@
 //! How to connect, and why that can fail.
 
+use crate::dial::CertifiedPlaces;
 use keelway_format::{Era, NsId, limits};
 use keelway_protocol::{Fault, Trust, Tuning};
 use std::sync::{Arc, mpsc};
@@ -24,6 +25,8 @@ pub struct Options {
     pub tuning: Tuning,
     /// In place of the system's root certificates and the roster, for URLs that name no key.
     pub tls: Option<Arc<rustls::ClientConfig>>,
+    /// Where a URL that names no key must show a certificate, since it has before.
+    pub certified: CertifiedPlaces,
     /// Is told of each node that sends something false. The client leaves that node, and goes on through another.
     pub lies: Option<mpsc::Sender<ConnectError>>,
 }
@@ -43,6 +46,7 @@ impl Options {
             accept_era: 0,
             tuning: Tuning::default(),
             tls: None,
+            certified: CertifiedPlaces::default(),
             lies: None,
         }
     }

@@ -6,7 +6,7 @@ use crate::exit::Exit;
 use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
 use anyhow::{Context as _, Result, bail};
-use keelway_client::{Access, Client, Options, Read, ReadError, Start, Trust, Tuning};
+use keelway_client::{Access, CertifiedPlaces, Client, Options, Read, ReadError, Start, Trust, Tuning};
 use keelway_format::{Directory, Era, FirstPolicy, NsId, SecretKey, Seq};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
@@ -23,6 +23,7 @@ pub struct Context {
     /// Whether the command is one of those that run a network.
     is_operating: bool,
     client: OnceLock<Client>,
+    certified: OnceLock<CertifiedPlaces>,
     /// Whether the network's first policy was on disk when the client started.
     founding_was_cached: OnceLock<bool>,
 }
@@ -51,6 +52,7 @@ impl Context {
             profile,
             is_operating,
             client: OnceLock::new(),
+            certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
         })
     }
@@ -63,6 +65,7 @@ impl Context {
             profile: self.profile.clone(),
             is_operating: self.is_operating,
             client: self.client()?.clone().into(),
+            certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
         })
     }
@@ -153,6 +156,10 @@ impl Context {
             accept_era: self.accept_era(),
             timeout: self.global.timeout,
             tuning,
+            certified: self
+                .certified
+                .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
+                .clone(),
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;
@@ -205,7 +212,7 @@ impl Context {
         self.client.get()
     }
 
-    /// Keeps the network's first policy and its decrees.
+    /// Keeps the network's first policy, stewards and decrees, and where it has certificates.
     pub fn keep_trust(&self) {
         if let Some(trust) = self.client.get().map(Client::trust)
             && !trust.stewards().rotations.is_empty()
@@ -216,6 +223,9 @@ impl Context {
             // Without the cache the next command starts as a new client does.
             if self.founding_was_cached.get() == Some(&false) {
                 let _ = self.home.keep_founding(directory.founding());
+            }
+            for place in self.certified.get().into_iter().flat_map(CertifiedPlaces::all) {
+                let _ = self.home.keep_certified(directory.network(), &place);
             }
             for known in directory.decrees() {
                 let _ = self.home.keep_decree(directory.network(), known.decree.era, &known.proof);

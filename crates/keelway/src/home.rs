@@ -218,6 +218,18 @@ impl Home {
         if path.exists() { Ok(()) } else { files::replace(&path, encode(stewards)) }
     }
 
+    /// The hosts and ports at which earlier commands have been shown a certificate.
+    pub fn certified(&self, network: NsId) -> impl Iterator<Item = String> + use<> {
+        let files =
+            fs::read_dir(self.path.join(format!("networks/{network}.certified"))).into_iter().flatten();
+        files.filter_map(|file| file.ok()?.file_name().into_string().ok())
+    }
+
+    pub fn keep_certified(&self, network: NsId, place: &str) -> Result<()> {
+        let path = self.folder(&format!("networks/{network}.certified"))?.join(place);
+        if path.exists() { Ok(()) } else { Ok(fs::write(path, "")?) }
+    }
+
     fn kept(&self, folder: &str) -> impl Iterator<Item = Vec<u8>> + use<> {
         let files = fs::read_dir(self.path.join(folder)).into_iter().flatten();
         files.filter_map(|file| fs::read(file.ok()?.path()).ok())

@@ -46,3 +46,9 @@ fn a_follow_tells_of_an_outage_and_takes_up_an_authority_that_the_host_has_come_
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/authorities.sh");
     Shell::offline().ok(&format!("unshare --map-root-user --net sh -c 'ip link set lo up && bash {script}'"));
 }
+
+#[test]
+fn a_listed_key_is_not_believed_where_a_certificate_has_been_seen() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/posing.sh");
+    Shell::offline().ok(&format!("unshare --map-root-user --net sh -c 'ip link set lo up && bash {script}'"));
+}
