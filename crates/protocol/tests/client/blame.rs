@@ -77,6 +77,7 @@ fn an_old_grant_that_crosses_an_audit_is_no_lie() {
     });
     world.run_for(Duration::from_secs(200));
     assert_eq!((crossed.get(), world.faults(), &world.entries(id)[..]), (true, vec![], world.log()));
+    world.requests.retain(|sent| *sent != Request::STEWARDS);
     let count = |is: fn(&&Request) -> bool| world.requests.iter().filter(is).count();
     let follows = count(|sent| matches!(sent, Request::Query { query: Query::Follow, .. }));
     assert_eq!(follows - count(|sent| matches!(sent, Request::Cancel { .. })), 1);

@@ -284,6 +284,7 @@ fn the_users_url_is_dialled_before_members_that_may_be_hidden() {
 fn a_client_knows_other_nodes_from_its_first_connection() {
     let mut world = discovering("balancer");
     assert_eq!(world.bid(), Outcome::Saved(2));
+    world.requests.retain(|sent| *sent != Request::STEWARDS);
     assert!(matches!(
         world.requests[..],
         [Request::Founding, Request::Write { .. }, Request::Query { .. }, ..]
