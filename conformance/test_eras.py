@@ -256,7 +256,12 @@ def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
     for ns in spaces:
         network.cli("ns", "resume", ns)
         network.cli("write", ns, "new")
-    subprocess.run([BINARY, "read", one, "--home", idle], check=True)
+    with subprocess.Popen(
+        [BINARY, "read", one, "--follow", "--home", idle], stdout=subprocess.PIPE
+    ) as follow:
+        assert follow.stdout
+        follow.stdout.readline()
+        follow.kill()
     for _ in range(2):
         assert trim(network.home, one, "--id", "archived") == trim(idle, other) == "not_yet: other_era"
     assert network.payloads(one) == network.payloads(other) == [b"new"]

@@ -258,3 +258,16 @@ def test_one_callers_read_does_not_renew_anothers_number(network: Network) -> No
         assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"
         assert proxy.fate("write", ns, body=b"late", expect_seq=4) == "not_yet: other_era"
         assert proxy.fate("trim", ns, body={"below": 4}, era=1) == 4
+        assert proxy.fate("delete", ns) == 5
+
+
+def test_a_restarted_proxy_keeps_the_era_of_a_repeat(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+        ns = proxy("create", body={"name": "orders"})["ns"]
+        backup = network.back_up(ns)
+        assert proxy.fate("write", ns, body=b"lost") == 2
+        assert proxy.fate("trim", ns, body={"below": 3}, id="archived") == 3
+    network.recover(backup)
+    network.cli("ns", "resume", ns)
+    with running(network, "--admin") as proxy:
+        assert proxy.fate("trim", ns, body={"below": 3}, id="archived") == "not_yet: other_era"

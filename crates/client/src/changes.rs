@@ -69,6 +69,23 @@ impl Changes {
         self.id.as_deref()
     }
 
+    /// The write of the last change, which stands for them all.
+    pub fn last_draft(&self, ns: NsId, key: Arc<SecretKey>) -> Draft {
+        self.draft(ns, key, self.list.len() - 1)
+    }
+
+    fn draft(&self, ns: NsId, key: Arc<SecretKey>, part: usize) -> Draft {
+        let Changes { list, id, expect_seq, numbering } = self;
+        let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
+        Draft {
+            id: if part == list.len() - 1 { id.clone() } else { name(part) },
+            expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
+            numbering: *numbering,
+            after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
+            ..Draft::shared(ns, key, Action::change(list[part].clone()))
+        }
+    }
+
     pub fn list(&self) -> &[Change] {
         &self.list
     }
@@ -91,15 +108,7 @@ impl Sending {
     }
 
     fn draft(&self, part: usize) -> Draft {
-        let Changes { list, id, expect_seq, numbering } = &self.changes;
-        let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
-        Draft {
-            id: if part == self.last() { id.clone() } else { name(part) },
-            expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
-            numbering: *numbering,
-            after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
-            ..Draft::shared(self.ns, self.key.clone(), Action::change(list[part].clone()))
-        }
+        self.changes.draft(self.ns, self.key.clone(), part)
     }
 
     /// Finds out first whether the ID is taken, so that a conflict adds nothing to the log.

@@ -80,6 +80,7 @@ pub(crate) struct Driver {
     stopwatch: Stopwatch,
     dialler: Dialler,
     lies: Option<std::sync::mpsc::Sender<ConnectError>>,
+    sightings: Option<std::sync::Arc<dyn crate::Sightings>>,
     socket: Option<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
@@ -98,7 +99,9 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options { urls, trust, discover, believe_founders, tuning, tls, certified, lies, .. } = options;
+        let Options {
+            urls, trust, discover, believe_founders, tuning, tls, certified, lies, sightings, ..
+        } = options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
@@ -115,6 +118,7 @@ impl Driver {
             origin: Instant::now(),
             stopwatch: Stopwatch::start(),
             lies,
+            sightings,
             socket: None,
             messages: Some(messages),
             is_closed: false,
@@ -276,7 +280,13 @@ impl Driver {
             Event::Started(id, head, cursor) => {
                 self.tell_reader(id, ReadEvent::Started(Box::new(head), cursor))
             }
-            Event::Entries(id, batch) => self.tell_reader(id, ReadEvent::Entries(batch)),
+            Event::Entries(id, batch) => {
+                if let Some(sightings) = &self.sightings {
+                    let head = &batch.page.head;
+                    sightings.read_in(head.item.ns, head.certificate.statement.era());
+                }
+                self.tell_reader(id, ReadEvent::Entries(batch))
+            }
             Event::Ended(id, result) => {
                 self.tell_reader(id, ReadEvent::Ended(result));
                 self.listeners.remove(&id);

@@ -69,7 +69,7 @@ pub use keelway_protocol::{
     ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
-pub use options::{ConnectError, Options};
+pub use options::{ConnectError, Options, Sightings};
 pub use proofs::{Export, ExportError};
 pub use reader::Reader;
 pub use socket::network_of;

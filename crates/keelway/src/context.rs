@@ -160,6 +160,10 @@ impl Context {
                 .certified
                 .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
                 .clone(),
+            sightings: Some(Arc::new(crate::numbers::Marks::new(
+                Home::new(self.global.home.clone())?,
+                trust.clone(),
+            ))),
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;

@@ -72,6 +72,12 @@ pub struct Home {
     secrets: OnceLock<BTreeMap<[u8; 32], Label>>,
 }
 
+impl fmt::Debug for Home {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "home in {}", self.path.display())
+    }
+}
+
 impl Home {
     pub fn new(path: Option<PathBuf>) -> Result<Self> {
         let path = path.or_else(|| Some(std::env::home_dir()?.join(".keelway")));

@@ -72,12 +72,6 @@ fn with_context(
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.spawn(context.clone().tell_of_outages());
-    let early = context.clone();
-    runtime.spawn(async move {
-        // A follow may never get to its end.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        numbers::keep_seen(&early, false).await
-    });
     let result = runtime.block_on(work(&context, &mut out));
     let _ = runtime.block_on(numbers::keep_seen(&context, matches!(result, Ok(Exit::Done))));
     if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown

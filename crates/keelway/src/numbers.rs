@@ -3,14 +3,16 @@
 //! A running client knows when it last saw a namespace, and what it has signed. Each command is a new client, so the
 //! home folder remembers both. A command whose home cannot be written to knows only what a new client does.
 
-use crate::{context::Context, files};
+use crate::{context::Context, files, home::Home};
 use anyhow::Result;
-use keelway_client::{Draft, Numbering, Written};
+use keelway_client::{Draft, Numbering, Sightings, Trust, Written};
 use keelway_format::{Decree, Era, Hash, NsId, Prefix, limits};
-use std::{fs, fs::File, path::PathBuf};
+use std::{collections::HashSet, fs, fs::File, path::PathBuf, sync::Mutex};
 
 /// How many of one namespace's named commands are remembered.
 const CALLS: usize = 1024;
+/// How many of its marks a command remembers having made.
+const MARKS: usize = 65_536;
 
 #[derive(clap::Args)]
 pub struct EraFlag {
@@ -19,27 +21,70 @@ pub struct EraFlag {
     pub era: Option<Era>,
 }
 
-impl EraFlag {
-    /// Has `send` sign for the right era. `draft` is its write, or its last.
-    pub async fn send(
-        &self,
-        context: &Context,
-        draft: &Draft,
-        send: impl AsyncFnOnce(Numbering) -> Result<Written>,
-    ) -> Result<Written> {
-        if draft.last_named() == 0 {
-            return send(self.era.into()).await;
+/// Has `send` sign for the right era. `draft` is its write, or its last.
+pub async fn send<F: Future<Output = Result<Written>>>(
+    context: &Context,
+    draft: &Draft,
+    send: impl FnOnce(Numbering) -> F,
+) -> Result<Written> {
+    if draft.last_named() == 0 {
+        return send(draft.numbering).await;
+    }
+    let (ns, call) = (draft.ns, draft.id.as_ref().map(|id| draft.call(id)));
+    let numbering = match (draft.numbering, call.and_then(|call| signed_era(context, ns, call))) {
+        (Numbering::Era(era), _) | (_, Some(era)) => Numbering::Era(era),
+        (Numbering::LastSeen, None) => seen_era(context, ns).into(),
+        (Numbering::FirstSeen(_), None) => Numbering::FirstSeen(seen_era(context, ns)),
+    };
+    let keep = |call: Option<Hash>, era| drop(call.map(|call| keep_signed(context, ns, call, era)));
+    if let Numbering::Era(era) = numbering {
+        keep(call, era);
+    }
+    let written = send(numbering).await?;
+    if let Some(write) = &written.write {
+        let retry = written.saved().is_err().then(|| draft.call(&write.body.id.to_string()));
+        keep(call.or(retry), write.body.order.era());
+    }
+    Ok(written)
+}
+
+/// Notes each era as soon as its entries are read. A follow may never end, and `pipe`'s command may trim them at once.
+#[derive(Debug)]
+pub struct Marks {
+    home: Home,
+    trust: Trust,
+    made: Mutex<HashSet<(NsId, Era)>>,
+}
+
+impl Marks {
+    pub fn new(home: Home, trust: Trust) -> Self {
+        Self { home, trust, made: Mutex::default() }
+    }
+
+    fn make(&self, ns: NsId, era: Era) -> Result<()> {
+        let network = self.trust.network();
+        let mark = folder_in(&self.home, network)?.join(format!("{ns}@{era}"));
+        if mark.exists() {
+            return Ok(());
         }
-        let (ns, call) = (draft.ns, draft.id.as_ref().map(|id| draft.call(id)));
-        let era = self.era.or_else(|| signed_era(context, ns, call?)).or_else(|| seen_era(context, ns));
-        let keep = |call: Option<Hash>, era| drop(call.map(|call| keep_signed(context, ns, call, era)));
-        era.into_iter().for_each(|era| keep(call, era));
-        let written = send(era.into()).await?;
-        if let Some(write) = &written.write {
-            let retry = written.saved().is_err().then(|| draft.call(&write.body.id.to_string()));
-            keep(call.or(retry), write.body.order.era());
+        if era > 0
+            && let Some(known) = self.trust.directory().as_ref().and_then(|all| all.decree(era))
+        {
+            self.home.keep_decree(network, era, &known.proof)?;
         }
-        Ok(written)
+        Ok(fs::write(mark, "")?)
+    }
+}
+
+impl Sightings for Marks {
+    fn read_in(&self, ns: NsId, era: Era) {
+        let mut made = self.made.lock().expect("no holder of this lock panics");
+        if made.len() >= MARKS {
+            made.clear();
+        }
+        if made.insert((ns, era)) {
+            _ = self.make(ns, era);
+        }
     }
 }
 
@@ -76,7 +121,11 @@ pub async fn keep_seen(context: &Context, has_succeeded: bool) -> Result<()> {
 }
 
 fn folder(context: &Context) -> Result<PathBuf> {
-    context.home.folder(&format!("networks/{}.eras", context.network()?))
+    folder_in(&context.home, context.network()?)
+}
+
+fn folder_in(home: &Home, network: NsId) -> Result<PathBuf> {
+    home.folder(&format!("networks/{network}.eras"))
 }
 
 fn signed_era(context: &Context, ns: NsId, call: Hash) -> Option<Era> {

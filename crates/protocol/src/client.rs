@@ -456,7 +456,7 @@ impl Client {
             return Err(Fault::lie("it answered another question"));
         }
         mark("protocol.decree-fetched");
-        self.link.trust.learn_decree(proof).map_err(Fault::lie)?;
+        self.link.trust.learn_decree(proof).map_err(Fault::unproven)?;
         match open.asker {
             Asker::Era(ns) => self.era_told(tag, ns),
             _ => drop(self.reads.queries.replace(&mut self.link, tag, Query::Locate)),

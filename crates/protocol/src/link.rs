@@ -81,6 +81,8 @@ impl Fault {
     pub(crate) fn unproven(error: ProofError) -> Self {
         match error {
             ProofError::Replaced { era, .. } => Self::Replaced(era),
+            // An honest node shows such a decree if a recovery has lost the rotation.
+            ProofError::FormerStewards { .. } => Self::Closed(error.to_string()),
             error => Self::lie(error),
         }
     }

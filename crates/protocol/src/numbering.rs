@@ -16,8 +16,9 @@ pub enum Numbering {
     #[default]
     LastSeen,
     /// The first in which the client saw the log reach that number. It is for a client whose callers do not know
-    /// of each other, where one may have seen a recovery that another has missed.
-    FirstSeen,
+    /// of each other, where one may have seen a recovery that another has missed. If it has never seen the
+    /// namespace, it is the one given here, or the present one.
+    FirstSeen(Option<Era>),
     Era(Era),
 }
 

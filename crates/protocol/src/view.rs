@@ -43,11 +43,10 @@ impl View {
         Some(self.seen(ns)?.height.era)
     }
 
-    /// The first era in which it saw entry `seq`, or else the last in which it saw the namespace. [`Seq::MAX`] stands
-    /// for a log's last entry.
+    /// The first era in which it saw entry `seq`, or else the last in which it saw the namespace.
     pub fn first_era(&self, ns: NsId, seq: Seq) -> Option<Era> {
         let Seen { earlier, height, .. } = self.seen(ns)?;
-        Some(earlier.iter().find(|then| seq <= then.size || seq == Seq::MAX).unwrap_or(height).era)
+        Some(earlier.iter().find(|then| seq <= then.size).unwrap_or(height).era)
     }
 
     pub fn eras(&self) -> Vec<(NsId, Era)> {

@@ -119,7 +119,7 @@ impl Writes {
             // A takeover is for the present era, which its signers may have no right to read.
             _ if draft.last_named() == 0 => return None,
             Numbering::LastSeen => view.era(draft.ns),
-            Numbering::FirstSeen => view.first_era(draft.ns, draft.last_named()),
+            Numbering::FirstSeen(before) => view.first_era(draft.ns, draft.last_named()).or(before),
         };
         self.signed_eras.of(draft).or(seen)
     }

@@ -6,7 +6,7 @@ use crate::numbers::{self, EraFlag};
 use crate::values::{self, When};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::{Changes, Draft, Written};
+use keelway_client::{Changes, Written};
 use keelway_format::{Action, Change, NsId, SecretKey, Seq, Time};
 use std::{path::PathBuf, sync::Arc};
 
@@ -93,15 +93,10 @@ impl Delivery {
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
-        let last = changes.len() - 1;
-        let last = Draft {
-            id: self.id.clone(),
-            expect_seq: self.expect_seq.map(|seq| seq.saturating_add(last as u64)),
-            ..Draft::shared(ns, signer.key.clone(), Action::change(changes[last].clone()))
-        };
         let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
-        let send = async |numbering| send(&signer.key, changes.clone().numbering(numbering)).await;
-        let written = self.numbers.send(context, &last, send).await?;
+        let last = changes.last_draft(ns, signer.key.clone()).numbering(self.numbers.era.into());
+        let send = |numbering| send(&signer.key, changes.clone().numbering(numbering));
+        let written = numbers::send(context, &last, send).await?;
         let exit =
             Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
         if written.saved().is_err() && changes.list().len() > 1 {

@@ -3,7 +3,7 @@
 use super::{lines, proof, rights};
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::numbers::EraFlag;
+use crate::numbers::{self, EraFlag};
 use crate::{print, print::Out, report::Report, signals, stdio::Waiting, values};
 use anyhow::Result;
 use bytes::Bytes;
@@ -61,9 +61,14 @@ impl Args {
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
         let draft = Draft::shared(ns, signer.key, data(payload.into(), invitation));
-        let draft = Draft { id: self.id.clone(), expect_seq: self.expect_seq, ..draft };
+        let draft = Draft {
+            id: self.id.clone(),
+            expect_seq: self.expect_seq,
+            numbering: self.numbers.era.into(),
+            ..draft
+        };
         let send = async |numbering| Ok(context.client()?.send(draft.clone().numbering(numbering)).await);
-        let written = self.numbers.send(context, &draft, send).await?;
+        let written = numbers::send(context, &draft, send).await?;
         let exit = Report::new(&written, self.id.as_deref(), Some(&signer.name)).show(out)?;
         proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)

@@ -400,7 +400,7 @@ fn a_shared_client_holds_back_only_the_numbers_that_it_has_shown_twice() {
     let held = Outcome::NotYet(NotYet::OtherEra);
     for (floor, expected) in [(6, Outcome::Saved(13)), (7, held), (10, held), (11, Outcome::Saved(13))] {
         let (mut world, ()) = renumbered(|_| ());
-        let trim = trim(&world, floor).numbering(Numbering::FirstSeen);
+        let trim = trim(&world, floor).numbering(Numbering::FirstSeen(None));
         assert_eq!(draft(&mut world, trim).outcome, expected, "below {floor}");
     }
 }
@@ -526,7 +526,7 @@ fn a_former_stewards_decree_counts_only_if_it_was_listed() {
         show_stewards(&mut world, keys, vec![name]);
         recover(&mut world, &backup, 1);
         world.run();
-        assert_eq!((world.ended(id).is_some(), lies(&world) == 0), (counts, counts));
+        assert_eq!((world.ended(id).is_some(), lies(&world)), (counts, 0));
     }
 }
 

@@ -127,7 +127,11 @@ impl Call<Changing> {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
         let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(self.query.era));
-        let written = self.client.change_all(ns, &self.signer.key, &changes).await;
+        let (last, changes) = (changes.last_draft(ns, self.signer.key.clone()), &changes);
+        let send = |numbering| async move {
+            Ok(self.client.change_all(ns, &self.signer.key, &changes.clone().numbering(numbering)).await)
+        };
+        let written = crate::numbers::send(&self.proxy.context, &last, send).await?;
         Ok(Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list()))
     }
 }
