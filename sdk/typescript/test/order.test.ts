@@ -260,6 +260,11 @@ for (const fault of ["is being stored", "has just failed"]) {
   test(`a kill while a write ${fault} leaves no later one to pass it`, async (t) => {
     const [store, isStoring] = [memoryStore(), fault === "is being stored"];
     const holds = async (name: string, text: string) => isLast((await store.get(name))!, text);
+    /** The second and third writes each get a spare, a little later. */
+    const signings = async () => {
+      const values = await Promise.all((await store.names()).map((name) => store.get(name)));
+      return values.flatMap((value) => split(value!)).length;
+    };
     const never = new Promise<void>(() => {});
     const dying: Store = {
       ...store,
@@ -274,7 +279,7 @@ for (const fault of ["is being stored", "has just failed"]) {
         if (request.kind !== "write" || !carries(request, "18")) return [request];
         const why = { kind: "not_yet", why: { kind: "disk_full" } } as const;
         const refuse = async () => {
-          while ((await store.names()).length < 3) await sleep(10);
+          while ((await signings()) < 5) await sleep(10);
           answer({ kind: "declined", tag: request.tag, why });
         };
         return (void refuse(), []);
