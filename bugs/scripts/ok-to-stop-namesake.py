@@ -16,7 +16,7 @@ with Network(4, ("--no-tickets", "--members", "3")) as net:
     net.ok("node", "retire", old.name, "--key", f"op-{old.name}", "--timeout", "30s")
     new = join(net, "new", operator=f"op-{old.name}", site=old.name, called=name)
     while key_of(new) < key_of(old):
-        net.ok("node", "retire", name, "--key", f"op-{old.name}", "--timeout", "30s")
+        net.ok("node", "retire", key_of(new), "--key", f"op-{old.name}", "--timeout", "30s")
         name = f"spare{len(net.nodes)}" if CONTROL else name
         new = join(net, f"new{len(net.nodes)}", operator=f"op-{old.name}", site=old.name, called=name)
     time.sleep(1)
