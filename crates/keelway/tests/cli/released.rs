@@ -31,6 +31,17 @@ fn the_data_of_0_5_0_opens_whole() {
 }
 
 #[test]
+fn the_backup_cursors_and_group_of_0_5_0_go_on() {
+    let shell = Shell::offline();
+    let _node = open(&shell, "0.5.0-places");
+    for place in ["lot --cursor place", "--app house --cursor places", "--app house --group mail"] {
+        assert_eq!(shell.data(&format!("keelway pipe {place} --exec cat")), ["late"], "{place}");
+    }
+    assert_eq!(shell.json(0, "keelway verify backup.kwb")["namespaces"], 4);
+    shell.ok("keelway export lot --backup backup.kwb --out export; grep -q early export");
+}
+
+#[test]
 fn a_very_long_invitation_of_0_2_0_outlasts_the_upgrade() {
     keeps_long_invitations("0.2.0-long-invitation", &["small", "big", "late"]);
 }
