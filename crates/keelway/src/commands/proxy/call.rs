@@ -8,6 +8,7 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
 use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
+use futures::TryStreamExt;
 use keelway_client::{Client, Doubt, Outcome, Written};
 use keelway_format::{NsId, Refusal};
 use percent_encoding::percent_decode_str;
@@ -37,18 +38,28 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
             Report::new(&Written::bare(Outcome::Unknown(Doubt::Overloaded)), None, None).into_response()
         );
     };
-    let body = match timeout(patience, axum::body::to_bytes(body, most)).await.map_err(usage)? {
-        Err(why) if why.to_string().contains("length limit") => {
-            let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
-            return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
-        }
-        body => body.map_err(usage)?,
+    let Some(body) = timeout(patience, collect(body, most)).await.map_err(usage)?.map_err(usage)? else {
+        let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
+        return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     };
     drop(room.split(most - body.len()));
     let may_write = !parts.method.is_safe() && parts.uri.path().starts_with("/v1/ns");
     let _writing = if may_write { Some(proxy.writing.read().await) } else { None };
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
     answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
+}
+
+/// None if the body is longer than `most`. It is copied as it comes, since a chunk keeps a whole buffer of the connection's.
+async fn collect(body: axum::body::Body, most: usize) -> Result<Option<Vec<u8>>, axum::Error> {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::with_capacity(most));
+    while let Some(chunk) = chunks.try_next().await? {
+        if bytes.len() + chunk.len() > most {
+            return Ok(None);
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    bytes.shrink_to_fit();
+    Ok(Some(bytes))
 }
 
 fn status(exit: Exit) -> StatusCode {
@@ -248,5 +259,22 @@ impl Proxy {
     pub fn need_admin(&self) -> Result<()> {
         ensure!(self.admin, usage("the proxy gives no rights and changes no policy: start it with --admin"));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_chunk_of_a_body_is_kept() {
+        for (most, whole) in [(100, Some(vec![b'x'; 100])), (99, None)] {
+            let buffer = Arc::<[u8]>::from(*b"x");
+            let chunks = futures::stream::iter((0..100).map(move |_| {
+                assert_eq!(Arc::strong_count(&buffer), 1);
+                std::io::Result::Ok(Bytes::from_owner(buffer.clone()))
+            }));
+            assert_eq!(collect(axum::body::Body::from_stream(chunks), most).await.unwrap(), whole);
+        }
     }
 }
