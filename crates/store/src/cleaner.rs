@@ -109,6 +109,8 @@ pub struct Cleaner {
     pub wants_erasure: bool,
     /// What waited to be overwritten after the last step.
     pub unerased: Unerased,
+    /// Whether segments of an earlier release wait to be emptied until there is more room.
+    pub awaits_room: bool,
     pass: Option<Pass>,
     /// Whether the last step was the pass's, which takes turns with the other work.
     has_erased: bool,
@@ -214,14 +216,14 @@ impl Cleaner {
         let in_use = segments.iter().filter(|usage| usage.live_bytes > 0).map(|usage| usage.segment);
         self.walked = in_use.filter(|segment| self.walked.contains(segment)).collect();
         segments.retain(|usage| !self.walked.contains(&usage.segment));
+        let is_sparse = |usage: &SegmentUsage| share * usage.live_bytes <= (share - 1) * usage.bytes;
         segments.retain_mut(|usage| {
             if let Some(end) = annex_end.filter(|end| end.segment() == usage.segment) {
                 usage.bytes = end.offset().into();
             } else if usage.live_bytes > 0 {
                 usage.bytes = usage.bytes.max((disk.files.segment_bytes() / LEAST_SHARE).into());
             }
-            let is_sparse = share * usage.live_bytes <= (share - 1) * usage.bytes;
-            !kept.contains(&usage.segment) && (is_sparse || unlisted.has(usage.segment))
+            !kept.contains(&usage.segment) && (is_sparse(usage) || unlisted.has(usage.segment))
         });
 
         let empty = segments.iter().filter(|usage| usage.live_bytes == 0).take(REMOVALS_PER_SURVEY);
@@ -237,12 +239,20 @@ impl Cleaner {
             if rule("store.full_disks_take_small_gains") {
                 worth_bytes = worth_bytes.min(free_bytes.max(segment_bytes) / FREE_BYTES_PER_FREED);
             }
+            let sparse = Vec::from_iter(segments.iter().copied().filter(is_sparse));
             let gain_bytes: u64 =
-                segments.iter().map(|usage| usage.bytes.saturating_sub(usage.live_bytes)).sum();
-            let is_due =
-                gain_bytes >= worth_bytes || segments.iter().any(|usage| unlisted.has(usage.segment));
-            let walk = Walk::over(segments, room_bytes(disk)?);
-            if !is_due || walk.sparse.is_empty() {
+                sparse.iter().map(|usage| usage.bytes.saturating_sub(usage.live_bytes)).sum();
+            let walk = if gain_bytes >= worth_bytes {
+                Walk::over(sparse, room_bytes(disk)?)
+            } else {
+                // It frees little, and so must leave the node's reserve, which is half of the wanted room.
+                let above_reserve = spare_bytes(&*disk.files)?.saturating_sub(self.wanted_bytes / 2);
+                segments.retain(|usage| unlisted.has(usage.segment));
+                Walk::over(segments.clone(), room_bytes(disk)?.min(above_reserve))
+            };
+            self.awaits_room =
+                walk.sparse.is_empty() && segments.iter().any(|usage| unlisted.has(usage.segment));
+            if walk.sparse.is_empty() {
                 return Ok(false);
             }
             mark("store.cleaner_walks");

@@ -87,6 +87,19 @@ fn no_segment_of_an_earlier_release_stays_though_it_is_not_worth_cleaning() {
 }
 
 #[test]
+fn old_segments_wait_for_room_above_the_reserve() {
+    let folder = Folder::old();
+    let (old, disk) = (files_in(&folder.part("journal")), folder.open().unwrap());
+    twin::file(&disk, &mut open(&disk, [3; 16]).unwrap().journal, Update::default());
+    let mut cleaner = Cleaner::default();
+    for (wanted_bytes, waits) in [(u64::MAX, true), (0, false)] {
+        cleaner.wanted_bytes = wanted_bytes;
+        while cleaner.step(&disk, Pos(u64::MAX)).unwrap() {}
+        assert_eq!([cleaner.awaits_room, old.iter().any(|segment| segment.exists())], [waits; 2]);
+    }
+}
+
+#[test]
 fn a_migration_that_was_cut_off_before_the_rename_begins_again() {
     let harms: [fn(&Path); 3] =
         [|_| (), |file| fs::write(file, [0; 100]).unwrap(), |file| fs::remove_file(file).unwrap()];

@@ -324,7 +324,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
 
 pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
-    let measure_at = host.is_nearly_full().then_some(upkeep.measured.1 + host.tuning.retain_every);
+    let measure_at = awaits_room(host).then_some(upkeep.measured.1 + host.tuning.retain_every);
     let due = [measure_at, upkeep.erasure.deadline(), upkeep.seek_at, Some(upkeep.scrub_at)]
         .into_iter()
         .flatten()
@@ -332,12 +332,16 @@ pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     upkeep.resume_at.or(due).filter(|_| !upkeep.busy).into_iter().chain(upkeep.retention.deadline()).min()
 }
 
+fn awaits_room(host: &Host) -> bool {
+    host.is_nearly_full() || host.upkeep.cleaner.awaits_room
+}
+
 fn measure(host: &Host) -> Option<Chore> {
     let (at, when) = host.upkeep.measured;
     let grown = host.storage.end().0 - at.0 > host.tuning.reserve_bytes / 16
         || (host.tuning.reserve_bytes == 0 && !rule("core.measuring_waits_for_growth"));
-    let old = when + host.tuning.retain_every <= host.now.elapsed
-        && (host.is_nearly_full() || host.storage.end() > at);
+    let old =
+        when + host.tuning.retain_every <= host.now.elapsed && (awaits_room(host) || host.storage.end() > at);
     (host.upkeep.free_bytes.is_none() || grown || old).then_some(Chore::Measure)
 }
 
@@ -481,9 +485,10 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
             upkeep.resume_at = None;
         }
         Finished::FreeBytes(bytes) => {
+            let may_have_room = upkeep.cleaner.awaits_room && upkeep.free_bytes < Some(bytes);
             (upkeep.free_bytes, upkeep.measured, upkeep.resume_at) =
                 (Some(bytes), (storage.end(), now.elapsed), None);
-            if !is_nearly_full && bytes < tuning.reserve_bytes {
+            if may_have_room || (!is_nearly_full && bytes < tuning.reserve_bytes) {
                 upkeep.clean_after.insert(0);
             }
         }
