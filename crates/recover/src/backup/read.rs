@@ -227,7 +227,7 @@ pub struct Contents {
     pub entries: u64,
     /// The entries past their namespaces' certified heads. Only their writers' signatures and rights prove them.
     pub uncertified: u64,
-    /// The namespaces that the node was still copying, and that no recovery can use.
+    /// The namespaces that the node was still copying. A plan may join them to other copies.
     pub unfinished: u64,
     /// The namespaces that the node could not read whole. Their entries count up to the first damage.
     pub damaged: u64,

@@ -22,7 +22,7 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
             held = new.next_copy()?;
         }
         let is_held = match &held {
-            _ if !(copy.claim.is_usable || copy.is_damaged()) => true,
+            _ if !(copy.claim.is_usable || copy.is_damaged() || copy.lacks_its_trim()) => true,
             Some(held) if held.claim.ns == ns => {
                 reach(held, &directory) >= reach(&copy, &old_directory)
                     && extends((&mut new, held), (&mut old, &copy))?

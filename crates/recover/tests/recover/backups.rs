@@ -192,6 +192,15 @@ fn a_backup_goes_only_if_the_next_exports_as_much() {
 }
 
 #[test]
+fn an_unfinished_copy_goes_only_for_one_that_extends_it() {
+    let history = History::created("lot").written(9, b"bid");
+    let [mut old, mut new] =
+        [&history, &history.clone().changed(Change::Trim { floor: 4 })].map(|one| Holder::of(&[one]));
+    [&mut old, &mut new].into_iter().for_each(|holder| holder.trim(history.ns(), 4));
+    assert!(outlasts(&old, &Holder::empty()) && !outlasts(&old, &new));
+}
+
+#[test]
 fn a_bad_byte_costs_only_its_own_entry_and_never_the_last_backup() {
     let (long, tiny) =
         (long().written(1, b"rotten").written(3, b"later"), History::created("tiny").written(1, b"small"));

@@ -139,7 +139,7 @@ fn summary(Contents { namespaces, entries, uncertified, unfinished, damaged, .. 
         text += &format!(" ({uncertified} of them past their certified heads)");
     }
     if *unfinished > 0 {
-        text += &format!(", without {unfinished} that the node was still copying,");
+        text += &format!(", with parts of {unfinished} more that the node was still copying,");
     }
     if *damaged > 0 {
         text += &format!(", with gaps in {damaged} that the node could not read whole,");
