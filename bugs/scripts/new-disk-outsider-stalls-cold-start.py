@@ -18,7 +18,7 @@ with Network(4, ("--no-tickets", "--members", "3")) as net:
     print(said)
     is_told = f"new disks, such as {outsider.name}" in said and "Run `keelway node vouch`" in said
     if not serves:
-        for node in [node for node in net.nodes if node is not outsider][:2]:
+        for node in [node for node in net.nodes if node is not outsider]:
             net.text("node", "vouch", "--config", node.config)
     saves = net.text("write", "orders", "later", "--timeout", "20s")[0] == 0
 finish(

@@ -12,3 +12,5 @@ A power cut during `recover apply` can end the same way, and the repeated `apply
 The roll call now remembers who has answered from a new disk. While the silent outsiders could still make a majority, `status` names only those, and says to start or reconnect them, since a silent node may be running behind a closed port. Otherwise it names the new disks, and says to vouch for a majority of the members. The test is `the_status_asks_only_for_outsiders_that_can_still_count`, and the script follows that advice.
 
 The wait itself stays. Counting a new disk would let old images of former members serve, as `an_outsider_that_has_lost_its_disk_does_not_count` shows.
+
+The script later failed in 7 of 14 runs, and in 9 of 14 on 0.5.0. It vouched on only two of the three nodes that `status` names, which left some committees waiting. It now vouches on all three.
