@@ -1,7 +1,7 @@
 # After four recoveries, TypeScript refuses its own cursor
 
 Scripts: `typescript-refuses-own-long-cursor`
-State: open
+State: fixed
 
 A model that tested recovery found it, under load. docs/guarantees.md promises that a cursor resumes with no gap.
 
@@ -9,4 +9,4 @@ A namespace is recovered and resumed four times. A reader's cursor then ends in 
 
 ## Cause
 
-[A lineage now holds 16 eras](reader-undoes-entries-that-came-back.md), but `CURSOR_LINE` in sdk/typescript/src/reader.ts still takes at most four.
+[A lineage now holds 16 eras](reader-undoes-entries-that-came-back.md), but `CURSOR_LINE` in sdk/typescript/src/reader.ts still took at most four. It now takes any number, as Rust does. The test is "a cursor is read back after any number of recoveries".
