@@ -253,6 +253,8 @@ def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
     idle = copytree(network.home, backup.with_name("idle"), ignore=ignore_patterns("dev", "tmp*"))
     assert trim(network.home, one, "--id", "archived") == 4
     network.recover(backup)
+    newcomer = ["--home", str(backup.with_name("new")), "--network", network.id, "--node", network.urls[0]]
+    assert json.loads(subprocess.check_output([BINARY, "ns", "show", one, "--json", *newcomer]))["era"] == 1
     for ns in spaces:
         network.cli("ns", "resume", ns)
         network.cli("write", ns, "new")

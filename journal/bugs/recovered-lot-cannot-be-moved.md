@@ -1,7 +1,7 @@
 # After a recovery, `ns show` names the wrong committee and `ns move` fails
 
 Scripts: `recovered-lot-cannot-be-moved`
-State: open
+State: fixed
 
 A model that tested recovery found it. The changelog promises that clients follow a recovery.
 
@@ -11,4 +11,4 @@ A namespace's own committee is recovered, and the owner resumes. An operator's `
 
 A decreed committee's first charter has no handover, so its `Location` has an empty chain. `located` in crates/protocol/src/client.rs asks for a decree only if the chain names an unknown era. The client's directory thus stays in the old era, and `location` in crates/keelway/src/commands/ns.rs and `to` in crates/ops/src/relocate.rs go by it.
 
-A location could name its era.
+Old clients could not decode a location that named its era. So `ns show`, a move and its consent first ask for a certified head, which costs a round trip. `test_commands_keep_the_era_of_their_numbers` checks `ns show`.

@@ -79,6 +79,7 @@ pub async fn to(
     let (committee, wanted) = (Prefix::whole(ns), BTreeSet::from_iter(nodes.iter().copied()));
     let (mut begun, mut refusals) = (None::<(&str, PublicKey, Option<u64>)>, 0);
     let (mut has_moved, mut is_replaced, mut in_vain) = (false, false, 0);
+    client.learn_era(ns).await?;
     // How far a node had applied the log when it showed this aim. Any other aim past that is a later one.
     let mut in_log_by = None;
     loop {

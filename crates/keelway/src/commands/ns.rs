@@ -273,6 +273,8 @@ async fn set(
 }
 
 pub async fn location(context: &Context, ns: NsId) -> Result<serde_json::Value> {
+    // A decreed committee may have no handover, and then its location names no era.
+    context.client()?.learn_era(ns).await?;
     let location = context.client()?.locate(ns).await?;
     ensure!(location.size > 0, ReadError::NotFound);
     let directory = context.directory()?;

@@ -47,6 +47,7 @@ impl Destination {
 
     pub async fn consent(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (signer, client, (ns, nodes)) = (context.signer()?, context.client()?, self.find(context).await?);
+        client.learn_era(ns).await?;
         ensure!(client.locate(ns).await?.size > 0, ReadError::NotFound);
         let keys: Vec<_> = nodes.iter().map(|node| node.key).collect();
         let consent = relocate::next_move(client, ns, &keys)?.sign(&signer.key);
