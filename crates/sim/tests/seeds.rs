@@ -35,7 +35,6 @@ fn a_gateway_refunds_only_what_it_has_charged() {
 }
 
 #[test]
-#[ignore = "open: restores-that-still-fail"]
 fn no_client_calls_an_honest_certificate_false() {
     run(420_095_735, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
