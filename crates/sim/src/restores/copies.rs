@@ -12,8 +12,6 @@ pub struct Copy {
     pub size: Seq,
     /// The first entry that is not trimmed.
     pub floor: Seq,
-    /// Whether it has passed over trimmed entries, and has yet to copy what allows that.
-    pub lacks_its_trim: bool,
     /// Its policy entries, and the entries that are not trimmed.
     pub writes: BTreeMap<Seq, Hash>,
 }
@@ -54,12 +52,6 @@ impl Copy {
             };
             writes.insert(seq, write.hash());
         }
-        let allows_floor = |entry: &Entry| match change_in(entry) {
-            Some(Change::Trim { floor: allowed }) => floor <= entry.seq.min(*allowed),
-            Some(Change::SetRetention(retention)) => retention.max_bytes.is_some(),
-            _ => false,
-        };
-        let lacks_its_trim = floor > 1 && !stored.policy.iter().any(allows_floor);
-        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, lacks_its_trim, writes })
+        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes })
     }
 }

@@ -185,6 +185,7 @@ impl Run {
                 Fate::Away { .. } => self.disk_numbers[node],
             };
             self.outage.lacks_a_disk |= std::mem::replace(&mut self.disk_numbers[node], number) != number;
+            self.struck_in[node] = self.ledger.begun.iter().map(|decree| decree.era).max().unwrap_or(0);
             self.renewed.extend((*fate == Fate::NewDisk).then_some(node));
             match *fate {
                 Fate::NewDisk => self.world.wipe(node),

@@ -27,6 +27,10 @@ pub struct Ledger {
     logs: BTreeMap<(NsId, Era), BTreeMap<Seq, Hash>>,
     /// The first entry that each reader was told an era lacks.
     undone: BTreeSet<(NsId, Era, Seq, Hash)>,
+    /// The highest floor among the copies that some recovery had to keep. Its trim may be lost.
+    pub floors: BTreeMap<NsId, Seq>,
+    /// The highest floor that each owner has signed.
+    trims: BTreeMap<NsId, Seq>,
     /// The highest era that the stewards have signed for.
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
@@ -61,6 +65,10 @@ impl Ledger {
             && let Change::Resume { era, .. } = **change
         {
             self.resumed.insert((draft.ns, era));
+        }
+        if let [Change::Trim { floor }] = draft.action.changes() {
+            let signed = self.trims.entry(draft.ns).or_default();
+            *signed = *floor.max(signed);
         }
         let (begun_era, revoked_in) = (self.era(draft.ns), self.revoked.get(&draft.key.public()).copied());
         let id = world.send(user, draft, ms(8_000));
@@ -163,17 +171,13 @@ impl Ledger {
     }
 
     /// The era must keep each of these copies that has the latest `Resume`. A lone creation may have been repeated.
-    /// No log has a gap, so it ends before the first entry that no copy holds and no copy's policy has trimmed.
     pub fn owe(&mut self, ns: NsId, era: Era, copies: &[Copy]) -> Verdict {
         let resumed = copies.iter().map(|copy| copy.resumed).max();
         let owed = copies.iter().filter(|copy| Some(copy.resumed) == resumed && copy.size > 1);
-        let mut last =
-            owed.clone().filter(|copy| !copy.lacks_its_trim).map(|copy| copy.size).max().unwrap_or(0);
-        while owed.clone().any(|copy| copy.writes.contains_key(&(last + 1))) {
-            last += 1;
-        }
-        owed.flat_map(|copy| copy.writes.range(..=last))
-            .try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
+        let floors = owed.clone().map(|copy| copy.floor).filter(|floor| Some(floor) <= self.trims.get(&ns));
+        let floor = floors.chain(self.floors.get(&ns).copied()).max();
+        self.floors.extend(floor.map(|floor| (ns, floor)));
+        owed.flat_map(|copy| &copy.writes).try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
     }
 
     /// Whether the copy is the whole log of the namespace's present era, as far as anybody has seen that.

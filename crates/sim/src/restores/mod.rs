@@ -56,6 +56,8 @@ struct Run {
     disk_numbers: [u64; NODES],
     /// The nodes that have had more than one.
     renewed: Nodes,
+    /// The latest era that had begun when each node was last struck.
+    struck_in: [keelway_format::Era; NODES],
     outage: Outage,
     /// The nodes that are away for good, and that their operators retire.
     gone: Nodes,
@@ -131,6 +133,7 @@ impl Run {
             mix,
             disk_numbers: [0; NODES],
             renewed: Nodes::new(),
+            struck_in: [0; NODES],
             gone: Nodes::new(),
             disasters: 0,
         })

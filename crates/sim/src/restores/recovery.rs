@@ -166,7 +166,7 @@ impl Run {
             }
             let mut replace = if is_forced { self.stalled() } else { Vec::new() };
             replace.retain(|prefix| !self.seats.living[prefix].survives(&self.outage.lost()));
-            if is_forced && (replace.is_empty() || !self.lacks_a_disk()) {
+            if is_forced && (replace.is_empty() || !self.outage.lacks_a_disk) {
                 break;
             } else if is_forced {
                 mark("sim.committee_is_given_up");
@@ -239,15 +239,19 @@ impl Run {
 
     /// Vouches for each node that has its own disk, and returns whether the manual calls for that.
     fn vouch(&mut self) -> bool {
-        let (lost, is_due) = (self.outage.lost(), self.lacks_a_disk());
+        let (mut lost, is_due) =
+            (self.outage.lost(), self.outage.lacks_a_disk || self.roster_lists_old_disks());
+        // A disk that was put back has lost nothing of an era that began afterwards.
+        lost.retain(|node| {
+            let (replicas, struck_in) = (replicas_of(&self.world, *node), self.struck_in[*node]);
+            self.outage.away.contains(node)
+                || replicas.is_empty()
+                || replicas.iter().any(|one| keelway_format::era_of(one.generation) <= struck_in)
+        });
         for node in (0..NODES).filter(|node| is_due && !lost.contains(node)) {
             self.world.command(node, Command::Vouch);
         }
         is_due
-    }
-
-    fn lacks_a_disk(&self) -> bool {
-        self.outage.lacks_a_disk || self.roster_lists_old_disks()
     }
 
     /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered
@@ -256,7 +260,7 @@ impl Run {
         self.present().into_iter().flat_map(|node| replicas_of(&self.world, node)).any(|one| {
             match one.awaits {
                 Some(Awaited::Vouching { on_new_disks }) => {
-                    nodes_of(&self.world, on_new_disks).is_subset(&self.renewed)
+                    !on_new_disks.is_empty() && nodes_of(&self.world, on_new_disks).is_subset(&self.renewed)
                 }
                 _ => false,
             }
@@ -270,8 +274,6 @@ impl Run {
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
         let mut wanted =
             if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
-        // No source may know of a latecomer, so the plan cannot be left to name it.
-        lost.extend(self.world.plan.latecomers.iter().filter(|node| self.outage.away.contains(node)));
         let mut tries = 0;
         loop {
             for node in self.dice.shuffled(wanted) {
@@ -279,7 +281,7 @@ impl Run {
             }
             let inputs = PlanInputs {
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
-                lost: lost.clone(),
+                lost: [lost.clone(), self.unheard_of(&files, &lost)].concat(),
                 replace: replace.clone(),
                 earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
                 only_signed: self.stewards.only_signed.clone(),
@@ -312,6 +314,19 @@ impl Run {
                 }
             };
         }
+    }
+
+    /// The absent latecomers that no source of a plan knows of, and that only the stewards can name.
+    fn unheard_of(&self, files: &[File], lost: &[usize]) -> Vec<usize> {
+        let is_known = |key: PublicKey| {
+            let heard = self.present().into_iter().filter(|node| !lost.contains(node));
+            let mut processes = heard.filter_map(|node| self.world.hosts[node].process.as_ref());
+            processes.any(|process| process.node.has_listed(&key))
+                || files.iter().any(|file| file.kwb.bytes.windows(key.0.len()).any(|bytes| bytes == key.0))
+        };
+        let absent =
+            self.world.plan.latecomers.iter().copied().filter(|node| self.outage.away.contains(node));
+        absent.filter(|node| !is_known(self.world.key_of(*node))).collect()
     }
 
     /// Each first member of a replaced committee must be stopped or named lost. No plan can be unaware of those.

@@ -134,7 +134,8 @@ impl Run {
         let trimmed = log.iter().filter_map(trim).fold(1, u64::max);
         let has_retention =
             log.iter().filter_map(change_in).any(|change| matches!(change, Change::SetRetention(_)));
-        if floor < trimmed || floor > trimmed && !has_retention {
+        let is_inherited = Some(&floor) <= self.ledger.floors.get(&ns);
+        if floor < trimmed || floor > trimmed && !has_retention && !is_inherited {
             return fail(floor, "is the first that can be read, which is not what the log's trims say");
         }
         let (ledger, committee) = (&self.ledger, self.seats.owner(ns));

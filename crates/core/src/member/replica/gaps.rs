@@ -4,6 +4,7 @@
 //! much. One that has reached the offer's position and still holds those entries shows that the source is at fault.
 //! A voter that hears from nobody fetches the owners' trims and retentions first, and checks their signatures and that
 //! they give [grounds](crate::upkeep::grounds) for the gap.
+//! Every member keeps those, since it may hold the last copy before it has reached them in the log.
 //!
 //! Each question is about the namespaces that come next too, so a distant voter is not waited for at every gap.
 
@@ -39,7 +40,8 @@ struct Inquiry {
     ask_at: Duration,
     /// Whether a voter has said that it still holds the last of those entries.
     is_denied: bool,
-    has_asked_for_leave: bool,
+    /// Whether the leave was needed when it was last asked for.
+    asked_for_leave: Option<bool>,
 }
 
 impl Gaps {
@@ -83,22 +85,31 @@ impl Gaps {
         let is_needed = (peers.is_alone || !offer.is_current()) && may_go_alone;
         let has_grounds = self.grounds.get(&ns).is_some_and(|grounds| grounds.explain(last, since))
             || !rule("core.lone_voters_want_grounds");
-        if (is_needed && has_grounds)
+        let may_pass = (is_needed && has_grounds)
             || peers.others().next().is_none()
             || self.floors.get(&ns).is_some_and(|floor| last < *floor)
-            || !rule("core.gaps_have_a_witness")
-        {
+            || !rule("core.gaps_have_a_witness");
+        let keeps_leave = rule("core.catch_ups_keep_their_leave");
+        let has_tried = self.open.as_ref().is_some_and(|inquiry| {
+            (inquiry.ns, inquiry.last) == (ns, last)
+                && (self.asked.is_none() || inquiry.since + VOTER_WAITS <= now)
+        });
+        if may_pass && (has_grounds || has_tried || !keeps_leave) {
+            if let Some(grounds) = self.grounds.get(&ns).filter(|_| has_grounds && keeps_leave) {
+                host.storage.keep_leave(ns, grounds.leave.clone());
+            }
             return Verdict::MayPass;
         }
         self.open.take_if(|inquiry| (inquiry.ns, inquiry.last) != (ns, last));
         let inquiry = self.open.get_or_insert_with(|| {
             self.floors.clear();
-            Inquiry { ns, last, since: now, ask_at: now, is_denied: false, has_asked_for_leave: false }
+            Inquiry { ns, last, since: now, ask_at: now, is_denied: false, asked_for_leave: None }
         });
         let most =
             if rule("core.gaps_are_asked_about_together") { host.tuning.catch_up_namespaces } else { 1 };
         let namespaces = || Vec::from_iter(coming.clone().take(most));
-        if is_needed && !std::mem::replace(&mut inquiry.has_asked_for_leave, true) {
+        if (is_needed || keeps_leave) && inquiry.asked_for_leave < Some(is_needed) {
+            inquiry.asked_for_leave = Some(is_needed);
             let (token, mut namespaces) = (*self.asked.insert(host.out.token()), namespaces());
             namespaces.dedup();
             let fetch = MemberMessage::Fetch { stamp: offer.stamp, token, want: Want::Leave(namespaces) };
@@ -109,9 +120,10 @@ impl Gaps {
             mark("core.gap_has_no_witness");
             return Verdict::Waits(Some(now));
         }
-        if inquiry.since + if self.asked.is_some() { GROUNDS_WAIT } else { DOUBT_LASTS } <= now {
+        if inquiry.since + if is_needed && self.asked.is_some() { GROUNDS_WAIT } else { DOUBT_LASTS } <= now {
             mark("core.gap_unconfirmed");
-            if inquiry.is_denied || (inquiry.has_asked_for_leave && self.grounds.contains_key(&ns)) {
+            if inquiry.is_denied || (inquiry.asked_for_leave == Some(true) && self.grounds.contains_key(&ns))
+            {
                 host.out.event(Event::Unexplained { ns, last });
             }
             return Verdict::Unconfirmed;

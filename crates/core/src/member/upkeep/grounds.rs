@@ -19,8 +19,10 @@ const READ_PER_ANSWER: usize = 1 << 16;
 const SENT_PER_ANSWER: usize = 1 << 10;
 
 /// Why a node's disk may lack the first entries of a namespace.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Grounds {
+    /// The signed entries that give them.
+    pub leave: Vec<Entry>,
     /// A trim or a limit on bytes explains a gap below this.
     below: Seq,
     /// A limit on age explains the loss of what was stamped before this.
@@ -29,7 +31,7 @@ pub(crate) struct Grounds {
 
 impl Grounds {
     /// Whether they explain a gap up to entry `last`, which was stamped `since` or later.
-    pub fn explain(self, last: Seq, since: Time) -> bool {
+    pub fn explain(&self, last: Seq, since: Time) -> bool {
         last < self.below || since < self.aged
     }
 }
@@ -148,7 +150,7 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
         }
         let History { trimmed, aged, sized, .. } = History::of(&known, now);
         let sized = sized.filter(|(fewest, _)| *fewest <= bytes).map_or(0, |(_, until)| until);
-        all.push((ns, Grounds { below: trimmed.max(sized), aged }));
+        all.push((ns, Grounds { leave: known, below: trimmed.max(sized), aged }));
     }
     Ok(all)
 }

@@ -183,8 +183,14 @@ fn half_copied(step: u32, is_heard: bool, crash: Option<fn(&mut Stage, usize)>) 
     expect(stage.held(B, ns) == stage.held(G, ns), TWO_HISTORIES)?;
     let is_whole = is_heard && copied == last;
     expect(!is_whole || stage.held(G, ns).0 == last, "a whole copy is kept")?;
+    expect(!is_heard || stage.held(G, ns).0 >= copied, "all that B had copied is kept")?;
     [A, C].into_iter().for_each(|node| stage.wipe(node));
     stage.reopen(B, 1)?;
+    if is_heard && (7..last - 1).contains(&copied) {
+        stage.tell("B had passed the gap and not reached the trim, so the owner repeats that");
+        let (user, app) = (stage.via(B), stage.app.clone());
+        stage.save(user, ns, &app.owner, keelway_format::Action::change(Change::Trim { floor: 8 }))?;
+    }
     stage.end().map(|()| if crash.is_some() { was_partial } else { copied < last })
 }
 
@@ -193,6 +199,17 @@ fn what_a_catch_up_had_copied_at_any_step_is_on_every_member_or_on_none() {
     for is_heard in [true, false] {
         at_each_step(4, |step| half_copied(step, is_heard, None));
     }
+}
+
+#[test]
+fn a_catch_up_that_has_passed_a_gap_gives_a_recovery_all_that_it_has_copied() {
+    needs("core.catch_ups_keep_their_leave", "had copied is kept", || {
+        (0..)
+            .map(|step| half_copied(step, true, None))
+            .find(|more| !matches!(more, Ok(true)))
+            .unwrap()
+            .map(drop)
+    });
 }
 
 fn crashes_half_copied(crash: fn(&mut Stage, usize)) {
