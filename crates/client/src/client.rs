@@ -36,6 +36,7 @@ pub struct Client {
     shared: Arc<Shared>,
     pub(crate) timeout: Duration,
     pub(crate) accept_era: Era,
+    pub(crate) lost_revocations: Arc<crate::lost::LostRevocations>,
 }
 
 #[derive(Debug)]
@@ -102,6 +103,7 @@ impl Client {
             shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers, changes }),
             timeout,
             accept_era,
+            lost_revocations: Arc::default(),
         })
     }
 

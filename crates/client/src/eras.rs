@@ -16,6 +16,7 @@ impl Client {
 
     /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
     /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
+    /// Before it opens, this repeats the revocations that a recovery found and had to leave out.
     ///
     /// It is safe to repeat: nothing is written, and None is returned, if the namespace is already as asked.
     pub async fn resume(
@@ -24,8 +25,12 @@ impl Client {
         owner: &SecretKey,
         open: bool,
     ) -> Result<Option<Written>, ReadError> {
-        let (era, is_due) = self.resumable(ns, owner.into(), open).await?;
-        Ok(if is_due { Some(self.change(ns, owner, Change::Resume { era, open }).await) } else { None })
+        let (_, steps) = self.resumption(ns, owner.into(), open).await?;
+        Ok(match &steps[..] {
+            [] => None,
+            [only] => Some(self.change(ns, owner, only.clone()).await),
+            _ => Some(self.change_all(ns, &owner.clone().into(), &crate::Changes::new(steps)).await),
+        })
     }
 
     /// Learns the decree that a namespace is under, if there is one. That needs no right to read it.
@@ -35,6 +40,16 @@ impl Client {
 
     /// The era that a namespace is in, and whether it lacks a `Resume` for that era which is as `open` as asked.
     pub async fn resumable(&self, ns: NsId, access: Access, open: bool) -> Result<(Era, bool), ReadError> {
+        self.resumption(ns, access, open).await.map(|(era, steps)| (era, !steps.is_empty()))
+    }
+
+    /// That era, and the changes that [`Client::resume`] would send, in order.
+    pub async fn resumption(
+        &self,
+        ns: NsId,
+        access: Access,
+        open: bool,
+    ) -> Result<(Era, Vec<Change>), ReadError> {
         let policy = self.policy(ns, access).await?;
         let era = policy.head.certificate.statement.era();
         let is_open = |entry: &Entry| match entry.write.body.action.changes() {
@@ -42,7 +57,13 @@ impl Client {
             _ => None,
         };
         let is_open = policy.entries.iter().rev().find_map(is_open).unwrap_or(false);
-        Ok((era, era > 0 && (Eras::of(&policy.entries).last(), is_open) != (era, open)))
+        let is_frozen = Eras::of(&policy.entries).last() != era;
+        if era == 0 || (!is_frozen && is_open == open) {
+            return Ok((era, Vec::new()));
+        }
+        let lost = if open { self.lacking_revocations(era, &policy.entries).await? } else { Vec::new() };
+        let shut = (is_frozen && !lost.is_empty()).then_some(Change::Resume { era, open: false });
+        Ok((era, shut.into_iter().chain(lost).chain([Change::Resume { era, open }]).collect()))
     }
 
     /// The `Resume` expects number 2, so it never thaws or opens a namespace that has a history.

@@ -36,6 +36,7 @@ mod extension;
 mod group;
 mod identity;
 mod line;
+mod lost;
 mod metered;
 mod options;
 mod proofs;

@@ -140,6 +140,9 @@ pub(crate) enum Domain {
     Answer = 25,
     AppInvitation = 26,
     Seal = 54,
+    LostLabel = 60,
+    LostCheck = 61,
+    LostStream = 62,
 }
 
 impl Hash {

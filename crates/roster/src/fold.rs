@@ -156,7 +156,7 @@ impl Roster {
             }
             Record::Standing(node, _) => is_own(listed(node)?),
             Record::Disk(_) => listed(&signer).map(drop),
-            Record::Handovers(_) | Record::Decree(_) | Record::Decrees(_) => Ok(()),
+            Record::Handovers(_) | Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) => Ok(()),
         }
     }
 
@@ -200,7 +200,7 @@ impl Roster {
                 folded.nodes.push(signer);
             }
             Record::Handovers(handovers) => folded.handovers = handovers,
-            Record::Decree(_) | Record::Decrees(_) => {}
+            Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) => {}
         }
         folded
     }

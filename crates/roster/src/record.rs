@@ -23,6 +23,8 @@ pub enum Record {
     Decree(Decree),
     /// From the stewards: the earlier decrees that a recovered roster lacks.
     Decrees(Vec<DecreeProof>),
+    /// From the stewards: the revocations in the copies that a recovery has left out.
+    Revocations(Vec<keelway_format::LostRevocation>),
 }
 
 impl Record {

@@ -9,7 +9,7 @@ use crate::{print, print::Out};
 use anyhow::Result;
 use futures::TryStreamExt;
 use keelway_client::{AppChange, AppError, Swept};
-use keelway_format::{Change, Era, NsId};
+use keelway_format::{Era, NsId};
 use serde_json::json;
 
 /// One policy may be tens of megabytes.
@@ -36,9 +36,9 @@ impl Args {
         if self.app {
             return unknown_if_unheard(resume_app(context, out, ns, &self.ns, open).await);
         }
-        match context.client()?.resumable(ns, context.access()?, open).await? {
-            (era, true) => self.delivery.send(context, out, ns, vec![Change::Resume { era, open }]).await,
-            (era, false) => {
+        match context.client()?.resumption(ns, context.access()?, open).await? {
+            (_, steps) if !steps.is_empty() => self.delivery.send(context, out, ns, steps).await,
+            (era, _) => {
                 let why = if era == 0 { "it was never recovered" } else { "it is resumed already" };
                 out.result(&json!({"outcome": "unchanged", "era": era}), format_args!("unchanged: {why}"))?;
                 Ok(Exit::Done)

@@ -397,3 +397,38 @@ fn a_member_is_found_at_a_url_that_only_the_profile_has() {
     ));
     eventually(&shell, &format!("keelway status --node {moved} --timeout 5s"));
 }
+
+#[test]
+fn a_revocation_in_a_copy_that_is_left_out_is_repeated_before_the_namespace_opens() {
+    let shell = Shell::with_network(3);
+    let recover = |backups: &str| {
+        shell.ok("keelway dev stop; rm -r home/dev/node?/data");
+        let renew = |node: &Value| {
+            let name = text(&node["name"]);
+            let run = shell.start(&format!("{} 2>>home/dev/{name}/again.log", on(&name, "--new-disk")));
+            eventually(&shell, &format!("curl -sf {}/livez", text(&node["url"])));
+            run
+        };
+        let running = Vec::from_iter(shell.nodes().iter().map(renew));
+        shell.ok(&format!("keelway recover plan {backups} --out plan --replace --timeout 5s"));
+        shell.ok("keelway sign plan --key steward; keelway recover apply plan; keelway ns resume lot");
+        running
+    };
+    let back_up = |file: &str, last: Seq| {
+        let backup = format!("keelway node backup {file} --config home/dev/node1/node.toml --replace");
+        let export = format!("keelway export lot --backup {file} --out lot.export --json");
+        eventually(&shell, &format!("rm -f lot.export; {backup} && {export} | jq -e '.last_seq == {last}'"));
+    };
+    let last = || shell.json(0, "keelway write lot bid")["seq"].as_u64().unwrap();
+    shell.ok("cp home/dev/keys/steward.key home/keys; keelway key new cheat; keelway ns create lot --open");
+    back_up("early.kwb", last());
+    shell.ok("keelway revoke lot cheat");
+    back_up("late.kwb", last());
+    let running = recover("early.kwb");
+    shell.ok("keelway write lot bid --key cheat");
+    back_up("resumed.kwb", last());
+    drop(running);
+    let _running = recover("resumed.kwb late.kwb");
+    assert_eq!(shell.json(3, "keelway write lot bid --key cheat")["reason"], "revoked");
+    shell.ok("keelway key new honest; keelway write lot bid --key honest");
+}

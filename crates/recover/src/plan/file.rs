@@ -52,7 +52,7 @@ impl Plan {
             }
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
-                matches!(record, Some(Record::Handovers(_) | Record::Decrees(_)))
+                matches!(record, Some(Record::Handovers(_) | Record::Decrees(_) | Record::Revocations(_)))
             }
         };
         let is_sound = |write: &Write| {

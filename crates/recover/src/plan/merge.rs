@@ -6,6 +6,7 @@
 //! A copy's gaps are filled from the others, and it ends at the first one that none fills. A copy that lacks
 //! the trim for its floor can only add to another, as far as it has the entries that come next.
 
+use super::revocations::Revocations;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
 use crate::backup::gaps::{Shortened, runs};
@@ -16,7 +17,8 @@ use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use keelway_format::{
-    Decree, Directory, Entry, Era, Hash, NsId, Prefix, PrefixMap, Run, Seq, Ticket, Time, encode,
+    Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket, Time,
+    encode,
 };
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
@@ -56,6 +58,8 @@ pub struct Taken {
     pub totals: BTreeMap<Prefix, Totals>,
     pub tails: Vec<Tail>,
     pub passed_over: Vec<PassedOver>,
+    /// Those that only such copies hold.
+    pub revocations: Vec<LostRevocation>,
 }
 
 pub(super) struct Backups<R> {
@@ -274,8 +278,18 @@ impl<R: Read + Seek> Backups<R> {
         while let Some((ns, copies)) = self.ahead.pop_first() {
             let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
             if let Some((&committee, _)) = owner {
-                let best =
-                    self.take_best(&copies, &mut checker, |data| seeds.add(committee, piece(ns, data)))?;
+                let (mut seeded, mut left_out) = (Revocations::default(), Revocations::default());
+                let may_differ = copies.iter().any(|(_, copy)| {
+                    copy.is_damaged()
+                        || !copy.claim.is_usable
+                        || copy.claim.resumed != copies[0].1.claim.resumed
+                });
+                let best = self.take_best(&copies, &mut checker, |data| {
+                    if may_differ {
+                        seeded.take(data);
+                    }
+                    seeds.add(committee, piece(ns, data))
+                })?;
                 let best = best.as_ref().map(|(at, claim)| (*at, claim));
                 for entry in rotations.iter().filter(|_| ns == self.network) {
                     let runs = vec![Run { time: entry.time, count: 1, writes: encode(&entry.write).into() }];
@@ -291,6 +305,19 @@ impl<R: Read + Seek> Backups<R> {
                     seeds.add(committee, Piece::ClaimedFloor { ns, floor })?;
                 }
                 let kept = taken.note(committee, &copies, best, directory);
+                for ((at, copy), _) in
+                    copies.iter().zip(&kept).filter(|(_, is_kept)| !**is_kept && ns != self.network)
+                {
+                    let mut unread = copy.clone();
+                    for _ in 0..=copy.gaps.len() {
+                        let take = |data| {
+                            left_out.take(&data);
+                            Ok(())
+                        };
+                        self.readers[*at].read_on(&mut unread, |why| blame(&self.names[*at], why), take)?;
+                    }
+                }
+                taken.revocations.extend(left_out.lacking_from(&seeded));
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
                     let (digest, coverage) =
                         held.entry((committee, *at)).or_insert((Hash::default(), Coverage::All));

@@ -8,6 +8,7 @@ mod decree;
 mod file;
 mod inquest;
 mod merge;
+mod revocations;
 pub(crate) mod roster;
 mod succession;
 
@@ -180,7 +181,7 @@ pub fn plan(
     let seated = decree::ever_seated(&decree, &directory);
     let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
     let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();
-    let writes = roster.writes_for(&decree, &directory);
+    let writes = roster.writes_for(&decree, &taken.revocations, &directory);
     let head = file::Head {
         founding: options.founding,
         rotations: roster.rotations,

@@ -1,8 +1,8 @@
 //! What a copy of the roster tells a plan, and what the stewards must add to it.
 
 use keelway_format::{
-    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Owners, Prefix, PublicKey,
-    Time, Write, WriteId, limits,
+    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, LostRevocation, Owners,
+    Prefix, PublicKey, Time, Write, WriteId, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::{Record, Recoveries, Roster};
@@ -51,7 +51,12 @@ impl RosterCopy {
 
     /// The stewards' writes, unsigned. A recovered roster takes their `Resume` and all that it has lost before the
     /// decree, and each write waits for the one before it.
-    pub fn writes_for(&self, decree: &Decree, directory: &Directory) -> Vec<Write> {
+    pub fn writes_for(
+        &self,
+        decree: &Decree,
+        revocations: &[LostRevocation],
+        directory: &Directory,
+    ) -> Vec<Write> {
         let whole = Prefix::whole(directory.network());
         let era = if decree.replaces(&whole) { decree.era } else { directory.era_at(&whole) };
         let held = BTreeSet::from_iter(self.decrees().map(|decree| decree.era));
@@ -72,6 +77,7 @@ impl RosterCopy {
                 .filter(|one| !held.contains(&(one.item.committee, one.item.generation)));
             actions.extend(in_records(lacking).map(|handovers| Record::Handovers(handovers).action()));
         }
+        actions.extend(in_records(revocations.iter()).map(|lost| Record::Revocations(lost).action()));
         actions.extend(own.into_iter().map(record));
         actions.push(decree.action());
 
@@ -90,13 +96,15 @@ fn id(courier: PublicKey, at: usize) -> WriteId {
     WriteId::Named { deadline: NEVER, name: crate::hash("keelway plan", &(courier, at as u64)).short() }
 }
 
-fn in_records<'a>(handovers: impl Iterator<Item = &'a Handover>) -> impl Iterator<Item = Vec<Handover>> {
-    let mut handovers = handovers.peekable();
+fn in_records<'a, T: borsh::BorshSerialize + Clone + 'a>(
+    items: impl Iterator<Item = &'a T>,
+) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.peekable();
     std::iter::from_fn(move || {
         let (mut record, mut bytes) = (Vec::new(), 0);
-        while let Some(handover) = handovers.next_if(|_| bytes < RECORD_BYTES) {
-            bytes += borsh::object_length(handover).expect("a handover has a length");
-            record.push(handover.clone());
+        while let Some(item) = items.next_if(|_| bytes < RECORD_BYTES) {
+            bytes += borsh::object_length(item).expect("an item has a length");
+            record.push(item.clone());
         }
         (!record.is_empty()).then_some(record)
     })

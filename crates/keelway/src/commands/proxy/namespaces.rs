@@ -196,7 +196,11 @@ pub async fn resume(
     call: Call<Changing>,
     Body(Resumption { era, shut }): Body<Resumption>,
 ) -> Answer<Report> {
-    call.change(ns, Changes::new(vec![Change::Resume { era, open: shut != Some(true) }])).await
+    call.proxy.need_admin()?;
+    let open = shut != Some(true);
+    let (asked, (_, steps)) =
+        (Change::Resume { era, open }, call.client.resumption(ns, (&*call.signer.key).into(), open).await?);
+    call.change(ns, Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] })).await
 }
 
 /// The owners and settings, as `keelway ns policy --json` prints them.
