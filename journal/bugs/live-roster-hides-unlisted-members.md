@@ -1,7 +1,7 @@
 # While a recovered roster answers, a plan calls running members silent without asking them
 
 Scripts: `live-roster-hides-unlisted-members`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/guarantees.md promises that a saved write is never lost while a majority survives.
 
@@ -9,4 +9,4 @@ Three nodes join and take a namespace. The roster is recovered from a backup tha
 
 ## Cause
 
-[Nodes now name the peers that their roster lacks](recovered-roster-lacks-members.md), but `Inquest::hold` in crates/recover/src/plan/inquest.rs asks for those lists only if the roster cannot be read. It could also ask when a charter seats a node that the roster lacks.
+[Nodes now name the peers that their roster lacks](recovered-roster-lacks-members.md), but `Inquest::hold` in crates/recover/src/plan/inquest.rs asks for those lists only if the roster cannot be read. It now also asks if the roster has ever been recovered, which costs each node's list. The test is `a_plan_finds_unlisted_members_while_the_recovered_roster_answers`.

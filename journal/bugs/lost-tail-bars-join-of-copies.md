@@ -10,3 +10,5 @@ An old backup holds entries 1 to 26. A first recovery keeps 1 to 21. The owner r
 ## Cause
 
 `Backups::join` in crates/recover/src/plan/merge.rs reads its whole base, and takes the unfinished copy only from the base's end. The base's lost entries then spoil the root. It could stop reading the base where the unfinished copy's entries begin.
+
+The script now passes, since a catch-up keeps its leave and its copy needs no join. The fault remains for a copy that has no leave, such as one that 0.5.0 made.

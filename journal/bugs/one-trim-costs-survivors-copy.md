@@ -1,7 +1,7 @@
 # A trim of a few entries costs a recovery all that a survivor has copied
 
 Scripts: `one-trim-costs-survivors-copy`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/guarantees.md promises that a recovery keeps what some survivor knows to be committed.
 
@@ -11,4 +11,4 @@ The owner trims the first 9 entries of 2,001. A member on a new disk has copied 
 
 This is the case that [the join](unfinished-copy-loses-its-entries.md) leaves, and that the judge of the random restores no longer demands. A catch-up passes over trimmed entries before it has stored the `Trim` that allows that, so `Shortened::claim` in crates/recover/src/backup/gaps.rs refuses the copy's floor.
 
-A catch-up could fetch and store the signed trim first, and a seed could carry it.
+A catch-up now fetches and stores the signed trim first, a seed carries it, and the judge demands those entries again. The test is `a_catch_up_that_has_passed_a_gap_gives_a_recovery_all_that_it_has_copied`.

@@ -1,7 +1,7 @@
 # A plan replaces a committee whose newcomers are only down, and names neither
 
 Scripts: `plan-ignores-silent-newcomers`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/recovery.md promises that a plan stops at silent nodes, until they are started or named lost.
 
@@ -9,4 +9,4 @@ Two newcomers crash just as a move to them begins. No disk is lost. A plan with 
 
 ## Cause
 
-`Inquest::harmed` in crates/recover/src/plan/inquest.rs [now counts an uncertified move](plan-misses-uncertified-move.md), and takes a silent incoming member for one with no data. But `plan` awaits only `decree::ever_seated`, which reads certified charters. It could also await each replaced committee's `Seat::incoming`.
+`Inquest::harmed` in crates/recover/src/plan/inquest.rs [now counts an uncertified move](plan-misses-uncertified-move.md), and takes a silent incoming member for one with no data. But `plan` awaits only `decree::ever_seated`, which reads certified charters. It now also awaits each replaced committee's `Seat::incoming`. The test is `a_committee_is_lost_with_most_incoming_members_of_a_move_that_it_never_certified`.

@@ -1,7 +1,7 @@
 # A repeated `apply` leaves half a seed on a node for ever
 
 Scripts: `repeated-apply-leaves-half-a-seed`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/storage.md promises that a committee which moves away leaves nothing, even on a member that was down. docs/recovery.md promises that an interrupted `apply` can be repeated.
 
@@ -11,4 +11,4 @@ A first member stops while it loads the seed, and the committee moves off it. It
 
 `Run::seed` in crates/recover/src/apply.rs [returns early for a committee that has moved](repeated-apply-founds-era-twice.md), and `clear_others` skips first members. So the node's range stays at `Progress::Loading`. `is_left_over` in crates/core/src/restore/decrees/stragglers.rs takes only ranges with no progress, and `Selection::of_leavings` only those that are done.
 
-A node could give up and forget a seed once its committee's latest charter does not seat it.
+A repeat now finishes the members that have begun, which then leave as any former member does. The test is `a_repeat_after_a_move_leaves_no_member_with_half_a_seed`. With no repeat, the half stays.

@@ -419,7 +419,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         }
         // First members that are back from older images would found it a second time.
         if self.moved.contains(&new.committee) && rule("recover.moved_committees_get_no_seed") {
-            return Ok(());
+            return self.finish_loading(new);
         }
         let members = self.members(new);
         let is_source = |node: &&NodeInfo| {
@@ -450,6 +450,22 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
             return Ok(());
         }
         plan_again(format!("most new members of committee {} have lost their disks", new.committee))
+    }
+
+    /// A member that has begun to load keeps that data until it has taken its seat, and has learned of the move.
+    fn finish_loading(&mut self, new: &Decreed) -> Result<(), Error> {
+        let (mut members, mut loading) = (self.members(new), Vec::new());
+        members
+            .retain(|node| !self.unfinished.contains(&node.key) && rule("recover.begun_seeds_are_finished"));
+        let step = Step::Stage { era: self.decree.era, committee: new.committee };
+        self.caller.converse(members.iter().map(|node| (*node, step.clone())).collect(), |at, answer| {
+            loading.extend(
+                matches!(answer, Answer::Stage(Stage::Clearing | Stage::Loading { .. }))
+                    .then_some(members[at]),
+            );
+            Ok(Next::Done)
+        })?;
+        self.clear(new, &loading, true).map(drop)
     }
 
     fn clear_others(&mut self, new: &Decreed) -> Result<(), Error> {

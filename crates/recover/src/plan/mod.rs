@@ -101,8 +101,12 @@ pub fn plan(
         patience: Patience::Tries(TRIES),
         refusals: None,
     };
+    // A recovered roster may lack nodes that hold seats.
+    let lists_all = live
+        .as_ref()
+        .is_some_and(|live| live.resumed == 0 || !rule("recover.recovered_rosters_may_lack_nodes"));
     let mut inquest =
-        Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, live.is_some()), &options.urls)?;
+        Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, lists_all), &options.urls)?;
     let lost = options.lost.iter().filter(|text| !options.silent_urls.contains(text));
     let mut lost = lost.map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
     let all_surveys = inquest.surveys.clone();
@@ -131,6 +135,12 @@ pub fn plan(
 
     let mut concerned = decree::ever_seated(&decree, &directory);
     concerned.extend(inquest.nodes.keys().filter(|_| decree::concerns_all(&decree, &directory)));
+    let replaced = inquest
+        .surveys
+        .values()
+        .flat_map(|survey| &survey.seats)
+        .filter(|seat| decree.replaces(&seat.committee));
+    concerned.extend(replaced.flat_map(|seat| &seat.incoming).map(|member| member.node));
     let is_awaited = |key: &PublicKey| {
         !lost.contains(key) && (!inquest.retired.contains(key) || rule("recover.retired_nodes_are_awaited"))
     };

@@ -124,6 +124,13 @@ pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<V
     for (ns, Unapplied { changes, bytes }) in namespaces {
         let mut entries = bearing(disk, ns, &mut read)?;
         changes.into_iter().for_each(|entry| keep(&mut entries, entry));
+        // A recovery may have lost the trim that this disk's floor rests on.
+        for entry in store::kept_leave(disk, ns)? {
+            if !entries.contains(&entry) {
+                keep(&mut entries, entry);
+            }
+        }
+        entries.sort_by_key(|entry| entry.seq);
         sent += entries.len();
         all.push(Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes });
         if read >= READ_PER_ANSWER || sent >= SENT_PER_ANSWER {

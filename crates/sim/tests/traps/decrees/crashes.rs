@@ -184,6 +184,13 @@ fn half_copied(step: u32, is_heard: bool, crash: Option<fn(&mut Stage, usize)>) 
     let is_whole = is_heard && copied == last;
     expect(!is_whole || stage.held(G, ns).0 == last, "a whole copy is kept")?;
     expect(!is_heard || stage.held(G, ns).0 >= copied, "all that B had copied is kept")?;
+    for node in [F, G] {
+        let found = keelway_recover::backup::skim(
+            stage.network(),
+            std::io::Cursor::new(stage.take_backup(node)?.bytes),
+        );
+        expect(found.is_ok_and(|found| found.unfinished == 0), "a later member's backup is of use")?;
+    }
     [A, C].into_iter().for_each(|node| stage.wipe(node));
     stage.reopen(B, 1)?;
     if is_heard && (7..last - 1).contains(&copied) {

@@ -80,3 +80,15 @@ fn a_lost_member_is_replaced_though_the_recovered_roster_does_not_list_it() {
         })
     });
 }
+
+#[test]
+fn a_plan_finds_unlisted_members_while_the_recovered_roster_answers() {
+    needs("recover.recovered_rosters_may_lack_nodes", "nothing is lost", || {
+        let (mut stage, backups) = seated_after_the_backup(&[A, H, I])?;
+        stage.make_leader(left(), H)?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        let planned = stage.world.plan_recovery(PlanInputs::default())?;
+        expect(matches!(planned, Err(keelway_recover::Error::NothingLost)), "nothing is lost")
+    });
+}

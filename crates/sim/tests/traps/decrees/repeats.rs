@@ -103,3 +103,21 @@ fn a_repeat_does_not_found_a_committee_again_once_it_has_moved() {
         stage.apply(&plan)
     });
 }
+
+#[test]
+fn a_repeat_after_a_move_leaves_no_member_with_half_a_seed() {
+    use keelway_format::recovery::{Answer, Stage::Done};
+    needs("recover.begun_seeds_are_finished", "is done", || {
+        let (mut stage, plan, others) = planned()?;
+        stage.apply_until(&plan, |steps| steps.iter().any(|step| matches!(step, Step::Load { .. })))?;
+        stage.settle()?;
+        stage.lose(&others[..1])?;
+        stage.apply(&plan)?;
+        let spare = (D..=G).find(|node| !others.contains(node)).expect("some node has no seat");
+        stage.move_to(left(), &[A, others[1], spare])?;
+        stage.start(others[0]);
+        stage.apply(&plan)?;
+        let reached = stage.call_node(others[0], Step::Stage { era: 1, committee: left() }, None)?;
+        expect(reached == Answer::Stage(Done), "the member that was loading is done")
+    });
+}

@@ -44,7 +44,8 @@ fn a_committee_is_lost_with_most_incoming_members_of_a_move_that_it_never_certif
             .demand("a joint log", |world| world.replica(A, left()).is_some_and(|one| one.generation > 0))?;
         stage.lose(&[G, H])?;
         stage.settle()?;
-        stage.recover()?;
+        let plan = stage.recover()?;
+        expect(plan.plan.decree().lost.contains(&stage.key_of(G)), "a silent newcomer is named lost")?;
         stage.reopen(D, 1)?;
         stage.expect_log(D, &stage.app.clone(), &["first"])
     });
