@@ -7,39 +7,24 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
+| [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
+| [A catalog's writer sends the owner's private namespace to the app's sink](catalog-writer-pipes-private-namespace.md) | `catalog-writer-pipes-private-namespace` |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
-| [A crash loses up to five seconds of certified heads](crash-loses-certified-heads.md) | `crash-loses-certified-heads` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [After root runs `node depart`, the node's own user cannot start the copy](departure-by-root-bars-arrival.md) | `departure-by-root-bars-arrival` |
-| [A fifth issuer's grant is saved, and records nothing](fifth-grant-records-nothing.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A former steward can make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
-| [A link that has always been full is taken for distance](full-link-moves-the-lead-once.md) |  |
-| [After a trim, a full member's backup leaves out that whole namespace](full-members-backup-drops-namespace.md) | `full-members-backup-drops-namespace` |
-| [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
+| [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
+| [A cursor with no lineage is told to keep nothing](mid-log-reader-keeps-nothing.md) | `mid-log-reader-keeps-nothing` |
 | [Members whose folders were moved wait for ever for a dead node that holds no seat](moved-folders-wait-for-dead-node.md) | `moved-folders-wait-for-dead-node` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
-| [A payload that was deleted under 0.4.0 stays on the disks](old-deletion-is-never-erased.md) | `old-deletion-is-never-erased` |
-| [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation` |
-| [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
-| [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
-| [After an upgrade, clients of 0.5.0 time out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
-| [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
-| [A relay can read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
-| [A repeated `ns trim --id` drops the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
-| [A leader that has restarted gives a key another amount](restart-renews-rates.md) |  |
-| [About one random restore in 2,200 stalls, misleads or loses an entry](restores-that-still-fail.md) |  |
-| [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
-| [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
 | [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
 | [A caller with no key can make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
+| [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
-| [A deleted payload stays on disk if a failover under 0.4.0 left a second copy](upgrade-keeps-deleted-payload.md) | `upgrade-keeps-deleted-payload` |
 
 ## Open after a failed attempt
 
@@ -47,18 +32,19 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [A group whose workers have another key never trims its log](admin-workers-never-trim-group.md) | `admin-workers-never-trim-group` |
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [A group is not told of a lot that a recovery lost and the app made again](lot-made-again-rewinds-group.md) | `lot-made-again-rewinds-group` |
+| [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
 | [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
-| [An app's guest can write to a listed catalog that only sellers have filled](sellers-catalog-takes-app-invitation.md) |  |
+| [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
+| [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
 
 ## Fixed in part
 
 | Bug | Scripts |
 |---|---|
-| [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
 
 ## Fixed
 
@@ -75,12 +61,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
 | [An app's reader is not told what a recovery did to the catalog](app-cursor-misses-lost-namespace.md) | `app-cursor-misses-lost-namespace`, `app-cursor-skips-trim-after-recovery` |
 | [A follow of an app from `next` misses entries that are saved after the call](app-follow-from-next-starts-late.md) | `app-follow-from-next-starts-late` |
+| [An app's grant revokes a former owner of the catalog for ever](app-grant-revokes-former-owner.md) | `app-grant-revokes-former-owner` |
 | [An `app grant` revoked a key that had been granted anew](app-grant-revokes-regranted-key.md) | `app-grant-revokes-regranted-key` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
+| [After any recovery, an app's reader takes the entries of another job's namespace](app-reader-takes-plain-readers-place.md) | `app-reader-takes-plain-readers-place` |
 | [A proxy's caller could keep an app's ban out of a lot for ever](app-rights-went-by-write-ids.md) | `proxy-writer-blocks-app-ban` |
 | [A recovery erases sound writes that a damaged survivor's backup and archive leave out](apply-erases-what-backup-skipped.md) | `apply-erases-what-backup-skipped` |
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
+| [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -89,8 +78,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A worker's own backlog makes it miss its lease, or exit](backlog-buries-workers-lease.md) | `backlog-buries-workers-lease` |
 | [A backlog stops a group for good if its webhook limits bodies to 1 MiB](backlog-is-too-large-for-webhook.md) | `backlog-is-too-large-for-webhook` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
+| [A backup follows another user's link, and replaces the node's journal](backup-follows-another-users-link.md) | `backup-follows-another-users-link` |
 | [A backup opened a stopped folder as a node does](backup-migrates-old-folder.md) | `backup-migrates-old-folder`, `read-only-disk-gives-no-backup`, `backup-keeps-node-from-starting` |
 | [Commands took every path for a plain file](backup-replaces-its-link.md) | `backup-replaces-its-link`, `backup-to-pipe-hangs`, `piped-backup-is-called-unsound`, `stopped-backups-leave-hidden-copies` |
+| [One bad byte in a killed survivor's last seconds costs other namespaces their later writes](bad-byte-ends-journal-tail.md) | `bad-byte-ends-journal-tail` |
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
@@ -99,6 +90,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
 | [A block stopped an app's ban in every lot](block-stops-app-ban-in-every-lot.md) | `block-stops-app-ban-in-every-lot` |
 | [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
+| [Buffers escape the budget for clients, and the budget turns on the wrong clients](buffers-pass-budget.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A busy container took a lock whose holder was alive](busy-container-takes-live-lock.md) | `busy-container-takes-live-lock` |
 | [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
@@ -117,8 +109,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A new program that used the Rust client did not compile](client-crate-does-not-compile.md) |  |
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
+| [A `--close-at` that follows a first `--extend` ignored the last bid](close-at-after-extend-ignores-last-bid.md) | `close-at-after-extend-ignores-last-bid` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
+| [`app revoke` exited 0 though a trim hid lots from it](command-line-ban-misses-trimmed-listing.md) |  |
+| [`pipe` never books a backlog in a slow table if it cannot have a second connection](connection-limit-stops-slow-table.md) | `connection-limit-stops-slow-table` |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
 | [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
 | [The console said untrue things in a stall, under a retention and after a change](console-misleads-in-a-stall.md) |  |
@@ -129,7 +124,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
+| [A first `--extend` that is corrected or taken back still kept the lot open](corrected-extend-keeps-lot-open.md) | `corrected-extend-keeps-lot-open` |
 | [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
+| [A crash loses up to five seconds of certified heads](crash-loses-certified-heads.md) | `crash-loses-certified-heads` |
 | [A spare that crashed while it was copying stopped all later repairs](crashed-spare-never-repairs.md) | `crashed-spare-never-repairs` |
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
@@ -142,6 +139,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`--arrive` passes a copy whose archive is cut, and the move then deletes the last copy](cut-archive-arrives.md) | `cut-archive-arrives` |
 | [A lot whose name ended in half an emoji was missed by bans](cut-emoji-hides-lot-from-bans.md) | `cut-emoji-hides-lot-from-bans` |
 | [An HTTP answer that was cut short paired its `next` with the `era` of entries that it did not send](cut-page-names-wrong-era.md) | `cut-page-names-wrong-era` |
+| [The nightly job replaces a sound backup with a damaged one that gives nothing back](damaged-backup-replaces-sound-one.md) | `damaged-backup-replaces-sound-one` |
 | [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
 | [A following `pipe` exits if PostgreSQL comes back before the nodes](database-back-first-ends-follower.md) | `database-back-first-ends-follower` |
 | [One restart of PostgreSQL ends every following worker](database-restart-ends-all-workers.md) | `database-restart-ends-all-workers` |
@@ -151,6 +149,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |
 | [After a recovery, a deleted lot was frozen for ever, and every read of its app failed](deleted-lot-stays-frozen.md) | `deleted-lot-stays-frozen` |
+| [After root runs `node depart`, the node's own user cannot start the copy](departure-by-root-bars-arrival.md) | `departure-by-root-bars-arrival` |
 | [`keelway dev` could not reopen a network with a retired node](dev-after-retire.md) | `dev-after-retire` |
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
 | [A client never settled on the nodes that worked](dial-leader-livelock.md) | `dial-leader-livelock`, `one-name-first-address` |
@@ -195,6 +194,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`fate --signer` said "never" of a write that a frozen log may have lost](fate-expires-write-of-frozen-log.md) |  |
 | [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
 | [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write`, `fate-says-not-so-far-during-trim` |
+| [A fifth issuer's grant was saved, and recorded nothing](fifth-grant-records-nothing.md) |  |
 | [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) | `fills-outlast-rights` |
 | [A lot's first bidder could shut out the app's guests](first-bid-shuts-out-apps-guests.md) | `first-bid-shuts-out-apps-guests` |
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
@@ -203,23 +203,31 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
 | [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
+| [A home forgets the era of a lot that its follow met late, so a trim drops new writes](follow-forgets-era-of-later-lot.md) | `follow-forgets-era-of-later-lot` |
 | [An open follow outlasted its token after the members were paused](follow-outlasts-token-after-pause.md) |  |
 | [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
+| [A running follow of an app never reads a lot whose deletion a recovery lost](follower-skips-undeleted-lot.md) | `follower-skips-undeleted-lot` |
+| [One foreign listing makes every grant of its app fail](foreign-listing-fails-every-app-grant.md) | `foreign-listing-fails-every-app-grant` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
+| [A former steward could make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
 | [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
 | [Two founders could have names that differ only in case](founders-differ-in-case.md) | `founders-differ-in-case` |
+| [A member that was full at its upgrade keeps old deletions, even once it has room](freed-disk-keeps-old-deletion.md) | `freed-disk-keeps-old-deletion` |
 | [Every client called a frozen lot closed, and it later took bids](frozen-auction-is-proved-closed.md) | `frozen-auction-is-proved-closed` |
 | [A container that was frozen in the middle of a save erased another's cursor](frozen-container-undoes-save.md) | `frozen-container-undoes-save` |
 | [One frozen lot ended a whole `app grant`](frozen-lot-ends-app-grant.md) | `frozen-lot-ends-app-grant` |
 | [A guest's watch failed if its private lot was frozen at the closing time](frozen-lot-ends-the-watch.md) | `frozen-lot-ends-the-watch` |
+| [The example's running auctioneer died of `frozen`](frozen-prices-end-auctioneer.md) |  |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
+| [One slow round trip is taken for distance](full-link-moves-the-lead-once.md) |  |
 | [A member whose disk filled under load kept deleted payloads](full-member-keeps-deleted-payloads.md) | `full-member-keeps-deleted-payloads` |
 | [A full member kept changes of policy that a restore had lost](full-member-keeps-lost-policy.md) |  |
 | [A member that was too full to follow kept a moved namespace for ever](full-member-keeps-moved-data.md) | `full-member-keeps-moved-data`, `small-disk-is-refilled-for-ever` |
 | [A full member that misses a deletion is left behind](full-member-misses-deletion.md) | `full-member-misses-deletion` |
 | [A full member that had missed no data never caught up](full-member-stays-behind.md) |  |
+| [After a trim, a full member's backup leaves out that whole namespace](full-members-backup-drops-namespace.md) | `full-members-backup-drops-namespace` |
 | [A newcomer whose disk filled held a repair for good](full-newcomer-holds-repair.md) | `full-newcomer-holds-repair` |
 | [A node at its limit of connections failed `/livez`, and told TLS callers nothing](full-node-fails-probes.md) | `full-node-fails-probes` |
 | [A full ticket kept an app's ban out of its catalog](full-quota-stops-app-ban.md) | `full-quota-stops-app-ban` |
@@ -228,15 +236,20 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
 | [A gateway refunded a session more than it had charged](gateway-refunds-too-much.md) |  |
+| [Nodes that go back to 0.5.0 start, and then call their sound folders damaged](going-back-calls-folders-damaged.md) | `going-back-calls-folders-damaged` |
 | [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
 | [A group passes over the trimmed entries of a later lot without a word](group-skips-trimmed-new-lot.md) | `group-skips-trimmed-new-lot` |
+| [An app's guest can list in a nested catalog whose seller also bids in the app](guest-enters-catalog-of-bidding-seller.md) | `guest-enters-catalog-of-bidding-seller` |
 | [`--arrive` took a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |
 | [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
+| [`pipe` hangs without a word on a connection that goes silent in the middle of a batch](half-sent-statement-hangs-pipe.md) | `half-sent-statement-hangs-pipe` |
 | [A member that half served was never left](half-serving-member-stays.md) |  |
 | [A reader that was revoked just after a handover missed the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
+| [The backup after a recovery has no heads, and replaces the only file that gave exports](headless-backup-replaces-exportable-one.md) | `headless-backup-replaces-exportable-one` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
+| [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
 | [An HTTP reader that waited for a later entry got `broken_promise` when it passed `era`](http-era-breaks-waiting.md) | `http-era-breaks-waiting` |
 | [Floods over HTTP escape the shares that hold on a socket](http-forger-is-not-slowed.md) | `http-forger-is-not-slowed`, `streams-after-recovery-shut-out-readers` |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
@@ -245,10 +258,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
 | [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
+| [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
 | [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
+| [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
 | [`operator remove NAME` removes another operator for ever if a local key has that name](key-name-removes-wrong-operator.md) | `key-name-removes-wrong-operator` |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [A member that was killed as it forgot a namespace kept a lost history's floor](kill-keeps-lost-floor.md) |  |
+| [A TypeScript test failed one run in ten on a loaded host](kill-test-outruns-the-spare.md) |  |
+| [A recovery from killed nodes' backups leaves a new app with no quota](killed-backup-lifts-quota.md) | `killed-backup-lifts-quota` |
 | [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
@@ -258,11 +275,13 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
 | [TypeScript left a healthy node just after a large write had crossed a slow link](large-write-leaves-its-node.md) |  |
 | [An app's cursor file with no last line end gives a whole lot again](last-place-needs-its-line-end.md) | `last-place-needs-its-line-end` |
+| [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
 | [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A worker without `--follow` ends though lots from before its start are unread](late-worker-misses-new-lots.md) | `late-worker-misses-new-lots` |
+| [A later voter's signature made an honest certificate false](later-voter-spoils-certificate.md) |  |
 | [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
 | [A former member still erases the last copy at its start, if it has left the parent committee too](leaving-parent-erases-last-copy.md) | `leaving-parent-erases-last-copy` |
@@ -270,7 +289,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
 | [Nodes that never ran split the network's committees](listed-nodes-split-committees-for-ever.md) | `listed-nodes-split-committees-for-ever` |
+| [While a recovered roster answers, a plan calls running members silent without asking them](live-roster-hides-unlisted-members.md) | `live-roster-hides-unlisted-members` |
 | [Keyless look-ups broke links between nodes](locate-breaks-links.md) | `locate-breaks-links` |
+| [A test misses a reply that is not the first of its message](location-behind-a-verdict-fails-test.md) |  |
 | [Workers use up PostgreSQL's connections while a table is locked](locked-table-uses-up-connections.md) | `locked-table-uses-up-connections` |
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
 | [After a short outage a worker sleeps for a third of its lease](long-lease-sleeps-after-outage.md) | `long-lease-sleeps-after-outage` |
@@ -284,12 +305,16 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
 | [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-backup-brings-lost-child` |
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
+| [A catalog's place from a lost era hides a trimmed listing](lost-mark-hides-trimmed-listing.md) | `lost-mark-hides-trimmed-listing` |
 | [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
 | [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
+| [A lot that is down when a job begins from `next` is later given whole](lot-down-at-next-replays-history.md) | `lot-down-at-next-replays-history` |
 | [A lot that is down when a group begins hides a later trim](lot-down-at-start-hides-later-trim.md) | `lot-down-at-start-hides-later-trim` |
+| [A group is not told of a lot that a recovery lost and the app made again](lot-made-again-rewinds-group.md) | `lot-made-again-rewinds-group` |
+| [A bidder that a lot has granted can shut out the app's guests](lots-own-bidder-shuts-out-guests.md) | `lots-own-bidder-shuts-out-guests` |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
@@ -301,11 +326,13 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
 | [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
 | [`--new-disk` refuses a founder whose journal is gone, and says that it never ran](missing-journal-bars-new-disk.md) | `missing-journal-bars-new-disk` |
+| [A mistyped log level kept an upgraded node from starting](mistyped-log-level-stops-upgrade.md) |  |
 | [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
 | [`ns move` failed when a restarted node took the lead](move-fails-on-stale-admin-token.md) | `move-fails-on-stale-admin-token` |
 | [A move after a restore handed a namespace to a child that nobody held](move-hands-namespace-to-lost-child.md) |  |
 | [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
 | [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
+| [After a recovery from a full member and a move, no backup of the namespace is usable](moved-lot-loses-its-leave.md) | `moved-lot-loses-its-leave` |
 | [Named writes ended `unknown` before they were in TypeScript's outbox](named-writes-miss-outbox.md) | `named-writes-miss-outbox` |
 | [An app's guest could write to a catalog that the app listed](nested-catalog-takes-app-invitation.md) | `nested-catalog-takes-app-invitation` |
 | [A member at a new address never caught up](new-address-deadlocks-committee.md) | `new-address-deadlocks-committee` |
@@ -327,14 +354,17 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Nodes reuse numbers after a rollback that their restart notes prove](note-proves-rollback-in-vain.md) | `note-proves-rollback-in-vain` |
 | [`ns set --max-size` put back an age that had just been lifted](ns-set-restores-lifted-retention.md) | `ns-set-restores-lifted-retention`, `three-sets-restore-retention` |
 | [Three commands reported a sent change as never sent, or not at all](null-id-lands.md) | `null-id-lands`, `submit-ignores-first-signal` |
+| [A worker whose places are numbers skips entries after a restore of its database](numbered-places-skip-after-restore.md) | `numbered-places-skip-after-restore` |
 | [A proposal with a later number put back a lifted age](numbered-proposal-restores-retention.md) | `numbered-proposal-restores-retention` |
 | [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
+| [`ok-to-stop` counts on a restarted node that does not sign yet](ok-to-stop-counts-starting-node.md) | `ok-to-stop-counts-starting-node` |
 | [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
 | [A backup from before 0.4.0 that was written back in place passed for the original](old-backup-in-place-forks.md) | `old-backup-in-place-forks`, `old-backup-without-token-forks` |
 | [An old bad block costs a killed node's backup its last writes in every namespace](old-bad-block-drops-journal-tail.md) | `old-bad-block-drops-journal-tail` |
 | [What a leader had said before a restore let in a charter that the restore had undone](old-claim-lets-lost-charter-in.md) |  |
 | [A command that 0.4.0 had saved was refused when it was repeated](old-command-repeats-as-conflict.md) |  |
+| [A payload that was deleted under 0.4.0 stays on the disks](old-deletion-is-never-erased.md) | `old-deletion-is-never-erased` |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
 | [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
 | [A dropped plan and a later change of stewards barred every recovery](old-plan-and-rotation-bar-recovery.md) | `old-plan-and-rotation-bar-recovery` |
@@ -344,6 +374,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One character that the database cannot hold stops the booking of every lot](one-character-stops-postgres-sink.md) | `one-character-stops-postgres-sink` |
 | [One gateway could end a client's follows as `diverged`](one-gateway-says-diverged.md) | `one-gateway-says-diverged` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
+| [A trim of a few entries costs a recovery all that a survivor has copied](one-trim-costs-survivors-copy.md) | `one-trim-costs-survivors-copy` |
 | [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
 | [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
@@ -353,7 +384,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An idle ordered writer went on past writes that a recovery had lost](ordered-writer-passes-lost-writes.md) |  |
 | [Entries of `clients.origins` that could never match were taken in silence](origin-typo-shuts-out-page.md) | `origin-typo-shuts-out-page` |
 | [A read with only a token never timed out beside other reads](other-pages-hide-doubt.md) |  |
+| [Nodes were slow to read a recovered roster after a long outage](outage-delays-recovered-roster.md) |  |
 | [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
+| [TypeScript's outbox keeps a worker's records for the next run](outbox-revives-dead-worker.md) |  |
+| [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
@@ -369,10 +403,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Bids landed after a close that had passed while the members were paused](paused-members-take-late-bids.md) |  |
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
 | [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
+| [A `pipe` job that trims fails at every run after a recovery that lost nothing](pipe-that-trims-sticks-after-recovery.md) | `pipe-that-trims-sticks-after-recovery` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A recovery ignored silent nodes that only the steward knew](plan-ignores-silent-later-nodes.md) | `plan-ignores-silent-later-nodes` |
+| [A plan replaces a committee whose newcomers are only down, and names neither](plan-ignores-silent-newcomers.md) | `plan-ignores-silent-newcomers` |
+| [A plan saw nothing to recover in a committee that had stalled in a move](plan-misses-uncertified-move.md) |  |
+| [The manual's steps leave out a damaged survivor's sound writes, and say nothing](plan-passes-over-set-aside-survivor.md) | `plan-passes-over-set-aside-survivor` |
 | [A recovery gave private payloads to a removed operator](plan-seats-removed-operator.md) | `plan-seats-removed-operator` |
 | [A recovery passed over a silent retired member that held the only copy](plan-skips-retired-members.md) | `plan-skips-retired-members` |
+| [An idle node turns away callers who ask for a small policy](policy-calls-wait-in-one-line.md) | `policy-calls-wait-in-one-line` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
 | [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
 | [Behind pgbouncer, one pipe's rows go into another pipe's table](pooler-crosses-tables.md) | `pooler-crosses-tables` |
@@ -384,50 +423,70 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
 | [The proxy ignored `Idempotency-Key` on batches and changes](proxy-ignores-idempotency-key.md) | `proxy-ignores-idempotency-key` |
+| [The proxy collects bodies outside its budget](proxy-keeps-chunks-of-bodies.md) |  |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
 | [A proxy's stream that cannot start answers 200, and never says why](proxy-stream-hides-why.md) | `proxy-stream-hides-why` |
 | [The proxy silently chose between two IDs for one write](proxy-takes-one-of-two-ids.md) |  |
+| [In Python, a read of an app from "last" now begins with an empty batch](python-app-from-last-gets-empty-batch.md) | `python-app-from-last-gets-empty-batch` |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Closing a Python client makes follows of apps and groups raise](python-close-fails-app-follow.md) | `python-close-fails-app-follow` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
 | [`False` or 0 as a limit dropped every bid](python-false-limit-drops-all-bids.md) | `python-false-limit-drops-all-bids` |
+| [A program that stores its batches' cursors misses a trim after a first read with no entries](quiet-first-read-stores-no-start.md) | `quiet-first-read-stores-no-start` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
+| [A reader was told to undo entries that a later recovery had kept](reader-undoes-entries-that-came-back.md) |  |
 | [The outside check's own readers fell behind on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
+| [After a recovery of a catalog, a trim of unread listings is not reported](recovered-catalog-hides-later-trim.md) | `recovered-catalog-hides-later-trim` |
 | [After a recovery, a crowding namespace waits 64 times `lasting` before it moves](recovered-crowder-waits-64-times.md) | `recovered-crowder-waits-64-times` |
+| [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
+| [After a recovery, `ns show` names the wrong committee and `ns move` fails](recovered-lot-cannot-be-moved.md) | `recovered-lot-cannot-be-moved` |
+| [After an upgrade, clients of 0.5.0 timed out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
+| [Members that a recovered roster did not list were neither found nor replaced](recovered-roster-lacks-members.md) |  |
 | [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
 | [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
+| [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
 | [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
 | [A recovery revives a removed operator's ticket, and lifts the app's quota](recovery-revives-removed-operators-ticket.md) | `recovery-revives-removed-operators-ticket` |
 | [After a recovery a group gives new entries under numbers that it has already given](recovery-rewinds-group-silently.md) | `recovery-rewinds-group-silently` |
 | [A refused `app grant` reached later lots](refused-app-grant-reaches-later-lots.md) | `refused-app-grant-reaches-later-lots` |
+| [A plan that `apply` turned down has a later one replace a whole committee](refused-apply-replaces-whole-committee.md) | `refused-apply-replaces-whole-committee` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
 | [A member that rejected a batch elected its two holders in turn](rejecting-member-elects-in-turn.md) |  |
+| [A relay could read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A lot that was listed again missed a ban's fall](relisted-lot-keeps-fallen-grants.md) | `relisted-lot-keeps-fallen-grants` |
 | [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
 | [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |
+| [A repeated `apply` founded a committee again after it had moved](repeated-apply-founds-era-twice.md) |  |
+| [A repeated `apply` leaves half a seed on a node for ever](repeated-apply-leaves-half-a-seed.md) | `repeated-apply-leaves-half-a-seed` |
 | [A repeated `recover apply` says to plan again over its own half-loaded seed](repeated-apply-says-plan-again.md) | `repeated-apply-says-plan-again` |
 | [A member whose seed was ready only after a move kept its seat](repeated-apply-strands-a-member.md) | `repeated-apply-strands-a-member` |
 | [Listing a partner's lot again made an empty twin](repeated-create-makes-twin-namespace.md) | `repeated-create-makes-twin-namespace` |
+| [A repeated `ns set --extend --id` undid a later closing time](repeated-extend-undoes-later-close.md) | `repeated-extend-undoes-later-close` |
 | [A key that a list repeated broke a retry, and could stop a revocation](repeated-key-breaks-retry.md) | `repeated-key-breaks-retry`, `repeated-key-stops-revocation` |
 | [A move that was asked for again and again never began while a member was down](repeated-move-never-begins.md) |  |
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
 | [Repeating `node retire NAME --wait` retires the replacement of that name for ever](repeated-retire-takes-the-replacement.md) | `repeated-retire-takes-the-replacement` |
+| [A repeated `ns trim --id` dropped the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
 | [`node backup --replace` destroyed the last copy in three more ways](replace-destroys-last-copy-again.md) | `replace-destroys-last-copy-again`, `replace-destroys-earlier-era`, `replace-destroys-rolled-back-history` |
+| [`node backup --replace` overwrites an unfinished copy that a plan could use](replace-overwrites-unfinished-copy.md) | `replace-overwrites-unfinished-copy` |
 | [A replaced committee saves writes beside a node that holds the decree](replaced-committee-never-asks-informed-node.md) | `replaced-committee-never-asks-informed-node`, `retired-lost-majority-saves-writes`, `drained-node-misses-its-drain` |
 | [A request that is replaced gives back its credit too soon](replaced-writes-depose-leader.md) | `replaced-writes-depose-leader`, `forger-gets-gateway-quarantined`, `fills-scan-every-follow` |
 | [Callers with no key make a node hold gigabytes outside its budget](requests-pass-the-budget.md) | `burst-of-fills-passes-budget`, `locates-pass-budget`, `tiny-chunks-pass-budget`, `waiting-posts-pass-budget`, `follows-pass-budget`, `policy-calls-pass-budget`, `answered-pings-keep-memory` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
 | [A pinned committee that grew and shrank again dropped the nodes that `ns move` had chosen](resize-evicts-chosen-members.md) | `resize-evicts-chosen-members` |
 | [One reader's wait let others read what had aged out](respite-serves-aged-entries.md) | `respite-serves-aged-entries` |
+| [Behind pgbouncer, a restart of PostgreSQL ends a following pipe](restart-behind-pooler-ends-follower.md) | `restart-behind-pooler-ends-follower` |
+| [A leader that had restarted gave a key another amount](restart-renews-rates.md) |  |
 | [The example's auctioneer could die just after a restart](restarted-auctioneer-dies.md) |  |
+| [A trim that is repeated through a restarted proxy drops a new era's writes](restarted-proxy-trims-new-era.md) | `restarted-proxy-trims-new-era` |
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
 | [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
 | [Restored former members revived their committee](restored-ex-members-fork.md) | `restored-ex-members-fork`, `two-restores-fork`, `restored-founder-forks` |
@@ -437,6 +496,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Restoring the roster stopped a committee that had lost nothing](restored-roster-stops-intact-committee.md) | `restored-parent-forks-living-child` |
 | [A restored roster undid new addresses, and stopped a committee that had lost nothing](restored-roster-undoes-new-addresses.md) | `restored-parent-forks-living-child` |
 | [A restored database forgets a lot whose listing was trimmed](restored-table-forgets-unlisted-lot.md) | `restored-table-forgets-unlisted-lot` |
+| [About one random restore in 2,200 stalled, misled or lost an entry](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [`ns resume --app` opened a lot that lacked the app's bans](resumed-lot-lacks-the-apps-ban.md) | `resumed-lot-lacks-the-apps-ban` |
@@ -451,7 +511,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A retry of a trim that was told `other_era` dropped the new era's writes](retried-trim-drops-new-era.md) | `retried-trim-drops-new-era` |
 | [Each retry left a copy of a write in the TypeScript outbox](retried-write-stays-in-outbox.md) | `retried-write-stays-in-outbox` |
+| [An owner that gets its catalog back can never ban in sellers' lots](returning-owner-cannot-ban.md) | `returning-owner-cannot-ban` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
+| [A busy node cuts off a fast reader whose connection has carried a post or cookies](reused-connection-cuts-moving-reader.md) | `reused-connection-cuts-moving-reader` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
@@ -469,12 +531,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [The scrubber began again at every restart](scrubber-loses-its-place.md) |  |
 | [An SDK's cursor for an app forgets that a read from `next` has begun](sdk-app-cursor-forgets-its-start.md) | `sdk-app-cursor-forgets-its-start` |
 | [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
+| [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
 | [After a second recovery, a reader was told to undo entries that were never lost](second-recovery-undoes-trimmed-entries.md) | `second-recovery-undoes-trimmed-entries` |
 | [A stop during a replay made a survivor forget what was committed](second-stop-forgets-commits.md) | `second-stop-forgets-commits` |
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
+| [A seek to a whole cursor is ignored by a group's first run into PostgreSQL](seek-before-first-booking-is-ignored.md) | `seek-before-first-booking-is-ignored` |
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
 | [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
 | [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) | `seller-cannot-list-in-nested-catalog` |
@@ -503,9 +567,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A committee whose flushes all took over 2 s answered nothing](slow-flushes-save-nothing.md) | `slow-flushes-save-nothing` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Approvers lose what they need to judge a move](slow-reviews-never-shrink.md) | `slow-reviews-never-shrink`, `repair-waits-twice-dead-after`, `refused-move-stops-consented-move` |
+| [`pipe` never books a backlog in a slow table](slow-table-never-books-backlog.md) | `slow-table-never-books-backlog` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
 | [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
+| [A lot that has left its app fails its group for ever](sold-lot-fails-group-for-ever.md) | `sold-lot-fails-group-for-ever` |
 | [A network was not restored whole if a seat moved between two nodes' backups](staggered-backups-never-restore.md) | `staggered-backups-never-restore` |
+| [A learner that followed a former leader barred every plan](stale-learner-bars-plan.md) |  |
 | [A child stalled because its parent had no quorum](stale-parent-blocks-child.md) | `stale-parent-blocks-child` |
 | [A stale proposal landed by half if its submitter could not read](stale-proposal-lands-by-half.md) | `stale-proposal-lands-by-half` |
 | [A late reply made TypeScript wait 23 s for a frozen node](stale-reply-keeps-frozen-node.md) |  |
@@ -524,6 +591,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
 | [A worker that gets SIGTERM can leave without committing its finished batch](stop-forgets-finished-batch.md) | `stop-forgets-finished-batch` |
 | [An idle following worker cannot be stopped while no node answers](stop-hangs-while-group-is-down.md) | `stop-hangs-while-group-is-down` |
+| [A stopped node's backup takes a damaged last flush for a torn one](stopped-backup-ignores-note.md) |  |
 | [Backups and archives took applied entries for all the committed ones](stopped-backup-lacks-known-writes.md) | `stopped-backup-lacks-known-writes`, `returning-node-drops-committed-writes` |
 | [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
 | [A stopped proxy left a batch half saved, and reported none of it](stopped-proxy-abandons-batch.md) | `stopped-proxy-abandons-batch` |
@@ -532,14 +600,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
 | [TypeScript's `submit` said `not_yet` of a name that was saved](submit-denies-saved-name.md) | `submit-denies-saved-name` |
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
+| [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [Heirs' proposals and running clients could not thaw a namespace](takeover-never-learns-the-era.md) | `takeover-never-learns-the-era` |
 | [Two tests could get one port](tests-share-a-port.md) |  |
+| [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
 | [`--per-key 10k/day` limited bytes, and not writes](thousand-writes-become-bytes.md) | `thousand-writes-become-bytes` |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
+| [Three more traps depend on their seed](three-more-brittle-traps.md) |  |
 | [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
 | [Under `timeout`, `write --lines` saved lines that it never reported](timeout-counts-as-two-signals.md) | `timeout-counts-as-two-signals` |
+| [A pipe's command outlives `timeout -k`, and applies its batch after later ones](timeout-spares-hung-command.md) | `timeout-spares-hung-command` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
 | [A tombstone kept a member out of a child that was born again](tombstone-bars-a-reborn-child.md) |  |
 | [Traps failed after changes that had nothing to do with them](traps-change-with-unrelated-draws.md) |  |
@@ -560,6 +632,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [TypeScript's `app.grant` passed over a key that an inviter had granted](typescript-app-grant-skips-invited-key.md) | `typescript-app-grant-skips-invited-key`, `typescript-app-grant-skips-fallen` |
 | [TypeScript said that a lot was open, while its committee refused bids as closed](typescript-closing-calls-closed-lot-open.md) | `typescript-closing-calls-closed-lot-open` |
 | [TypeScript left a node that was delivering pages](typescript-leaves-busy-node.md) | `typescript-leaves-busy-node` |
+| [After four recoveries, TypeScript refuses its own cursor](typescript-refuses-own-long-cursor.md) | `typescript-refuses-own-long-cursor` |
 | [A TypeScript client stayed with a gateway that ignored a ping and went on declining](typescript-stays-with-declining-gateway.md) |  |
 | [A new TypeScript worker gets a batch with no entries](typescript-worker-gets-empty-batch.md) | `typescript-worker-gets-empty-batch` |
 | [A node that knew an undone move made `ok-to-stop` say yes for a needed member](undone-move-fools-ok-to-stop.md) | `undone-move-fools-ok-to-stop` |
@@ -567,13 +640,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A newcomer that knew an undone move handed namespaces to a lost child](undone-move-seats-a-newcomer.md) |  |
 | [Undoing `--new-disk` lets a folder that has lost flushes take a vouch](undone-new-disk-hides-lost-flushes.md) | `undone-new-disk-hides-lost-flushes` |
 | [Undoing `--new-disk` leaves a node that takes its own data for a copy](undone-new-disk-is-a-copy.md) | `undone-new-disk-is-a-copy` |
+| [A recovery left out all that a member had copied before it reached a trim](unfinished-copy-loses-its-entries.md) |  |
 | [A repeated `ns create` put back a limit that had been lifted](unfinished-create-restores-lifted-retention.md) | `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention` |
+| [A committee with a member that the roster does not list replaces nobody](unlisted-member-bars-repair.md) |  |
 | [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [Unsigned messages of 8 MB took hundreds of MiB once they were decoded](unsigned-message-swells-in-memory.md) | `unsigned-message-swells-in-memory` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
+| [After an upgrade, the cleaner's copies make nodes with room refuse writes](upgrade-eats-the-reserve.md) | `upgrade-eats-the-reserve` |
+| [A deleted payload stays on disk if a failover under 0.4.0 left a second copy](upgrade-keeps-deleted-payload.md) | `upgrade-keeps-deleted-payload` |
 | [A fix lifted the bans that inviters had made](upgrade-lifts-inviters-ban.md) | `upgrade-lifts-inviters-ban` |
 | [A consumer of 0.5.0 passes over a trim in a lot that was added since its last run](upgrade-skips-trimmed-new-lot.md) | `upgrade-skips-trimmed-new-lot` |
+| [After the upgrade, a group of 0.5.0 fails on a lot that had aged out before it began](upgrade-stops-group-at-dormant-lot.md) | `upgrade-stops-group-at-dormant-lot` |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |

@@ -1,6 +1,6 @@
 # A cursor with no lineage is told to keep nothing
 
-Scripts: none
+Scripts: `mid-log-reader-keeps-nothing`
 State: open
 
 Models that tested the clients found it. A reader that began in the middle of a recovered log has no [lineage](second-recovery-undoes-trimmed-entries.md), nor has a cursor of 0.5.0. If a second recovery loses its era, it is told to keep 0 entries, though some remain.
