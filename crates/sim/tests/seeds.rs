@@ -38,3 +38,8 @@ fn a_gateway_refunds_only_what_it_has_charged() {
 fn no_client_calls_an_honest_certificate_false() {
     run(420_095_735, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+fn a_leader_makes_no_batch_behind_an_entry_that_has_no_slot() {
+    run(440_019_104, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}

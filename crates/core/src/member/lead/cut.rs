@@ -242,7 +242,7 @@ impl Lead {
             self.pool.batched(wait, service, host.tuning.credit(), host.now.elapsed);
         }
         self.announce(draft.answers, draft.stamp.doubt(), replica, host);
-        replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked can_propose");
+        replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked may_propose");
         replica.perform_effects(host);
         replica.accept_next(draft.growths, Some(ItemTree::new(draft.leaves)), host);
     }

@@ -266,14 +266,11 @@ impl Lead {
         let now = host.now.elapsed;
         // Nobody could check a certificate of a committee whose birth is not on record.
         let is_born = host.directory.latest(&replica.committee).is_some();
-        if !(is_born && replica.is_checked() && replica.raft.can_propose()) {
+        if !(is_born && replica.may_propose()) {
             return;
         }
         self.steer(replica, host);
-        while replica.is_checked()
-            && replica.raft.can_propose()
-            && (self.queues.has_ready() || !self.ops.is_empty())
-        {
+        while replica.may_propose() && (self.queues.has_ready() || !self.ops.is_empty()) {
             let due = self.pacing.next_batch_at(!self.flights.is_empty(), host);
             if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
             {

@@ -48,6 +48,13 @@ impl Replica {
         self.checked == self.slots.len() && self.import.is_none()
     }
 
+    /// Whether a batch that is judged against the tips would be the next entry. Raft may have added one of its own,
+    /// which has no slot yet.
+    pub fn may_propose(&self) -> bool {
+        let has_all = self.applied + self.slots.len() as Index == self.raft.last_index();
+        self.is_checked() && has_all && self.raft.can_propose()
+    }
+
     /// The first record that is not applied yet.
     pub fn pinned(&self) -> Option<Pos> {
         self.slots.front().map(|slot| slot.placed.record)
