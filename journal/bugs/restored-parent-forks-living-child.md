@@ -22,3 +22,5 @@ The carve-out was in the lost part of the parent's log, and a leader went by its
 A parent that is confirmed while no node that knows of the child reaches it cannot tell that from a history with no child. It [gives way](lost-charter-erases-restored-committee.md) once the child's leader reaches it. The manual says not to confirm while a node with later data is off or cut off.
 
 The tests are the last six in `traps/adoptions.rs`. A new leader of a shared committee looks through its directory once.
+
+`leaderless-child-is-forked` fails in about a third of its runs on a loaded host, and failed in one of ten on 0.5.0. In the one that was traced, the two restored members had seats again, and the plan kept the child, so it needed no backup of n4. With `--control` all ten runs kept every entry. So the script probably demands a refusal that is not always due. It is unchanged until that is confirmed.
