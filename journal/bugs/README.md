@@ -12,6 +12,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
+| [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
 | [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
@@ -85,6 +86,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
+| [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [An app's bans missed the lots of other creators](blind-creator-opens-lot-to-banned-key.md) | `blind-creator-opens-lot-to-banned-key` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
