@@ -21,3 +21,5 @@ It costs nine bytes for each question, and no answer until stewards have changed
 A client that has never reached an honest node since the rotation has only the network ID, and nothing can protect it. So former keys must still be destroyed.
 
 The tests are `a_former_stewards_decree_counts_only_if_it_was_listed`, `two_nodes_make_up_for_a_list_that_left_a_decree_out` and `test_a_former_stewards_old_decree_counts_and_a_new_one_does_not`.
+
+The question at first went ahead of a connection's first write, in the same message. Two scripts, whose relays look at a message's first byte, could then not be set up. Rust's client now sends it after the waiting writes, and before any query.
