@@ -133,6 +133,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A ticket could not be used while the roster's committee was down](create-needs-the-roster.md) | `create-needs-the-roster` |
 | [`ns create` on a lot that existed wiped settings that it was not given](create-wipes-other-limit.md) | `create-wipes-other-limit` |
 | [`fate` called the ID of an unfinished `ns create` saved](creation-id-says-saved.md) | `creation-id-says-saved`, `app-creation-id-says-saved`, `fate-misreads-named-id` |
+| [A test of the console sees a public namespace with no name](creation-straddles-a-second.md) |  |
 | [Ctrl-C in Python's `read_app` or `join` loses a batch](ctrl-c-drops-a-batch.md) | `ctrl-c-drops-a-batch` |
 | [Ctrl-C on `pipe --exec` kills the command in the middle of its batch](ctrl-c-kills-the-command.md) | `ctrl-c-kills-the-command` |
 | [A test of Ctrl-C waited for ever in a background job](ctrl-c-test-hangs.md) |  |

@@ -50,15 +50,20 @@ test("it plots hot namespaces, and names only public ones", async () => {
 
 test("bursts are plotted with the idle seconds between them, and a sleeping namespace keeps its name", async () => {
   const bursty = json("ns", "create", "bursty", "--public").ns;
+  const listedNames = async () => {
+    /** @type {import("../page/api.js").Overview} */
+    const { hottest } = await (await fetch(`${address}overview.json`)).json();
+    return hottest.filter(({ id }) => bursty.startsWith(id)).map(({ name }) => name);
+  };
+  // It is private until its second entry, which may fall in a later second than its first.
+  while (!(await listedNames()).includes("bursty")) keelway(["write", bursty, "bid"]);
   /** @type {(string | null)[]} */
   const names = [];
   // The bursts fall in different parts of their seconds, and after an early one the namespace is asleep when reported.
   for (let burst = 0; burst < 3; burst++) {
     keelway(["write", bursty, "--lines"], "bid\n".repeat(300));
     for (let look = 0; look < 33; look++) {
-      /** @type {import("../page/api.js").Overview} */
-      const { hottest } = await (await fetch(`${address}overview.json`)).json();
-      names.push(...hottest.filter(({ id }) => bursty.startsWith(id)).map(({ name }) => name));
+      names.push(...(await listedNames()));
       await sleep(100);
     }
   }
