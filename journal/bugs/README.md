@@ -20,6 +20,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Members whose folders were moved wait for ever for a dead node that holds no seat](moved-folders-wait-for-dead-node.md) | `moved-folders-wait-for-dead-node` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation` |
+| [After a recovery, readers get an entry that a member has dropped](reader-gets-entry-that-a-member-dropped.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
 | [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |

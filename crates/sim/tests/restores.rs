@@ -66,3 +66,9 @@ fn random_restores_notice_the_loss_of_a_rule() {
 fn a_follower_that_starts_at_a_floor_hears_of_a_recovery() {
     run_restores(510_005_899, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+#[ignore = "open: reader-gets-entry-that-a-member-dropped"]
+fn no_member_drops_what_readers_get_after_a_recovery() {
+    run_restores(440_018_880, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}
