@@ -22,4 +22,4 @@ A client that has never reached an honest node since the rotation has only the n
 
 The tests are `a_former_stewards_decree_counts_only_if_it_was_listed`, `two_nodes_make_up_for_a_list_that_left_a_decree_out` and `test_a_former_stewards_old_decree_counts_and_a_new_one_does_not`.
 
-The question at first went ahead of a connection's first write, in the same message. Two scripts, whose relays look at a message's first byte, could then not be set up. Rust's client now sends it after the waiting writes, and before any query.
+The question at first went ahead of a connection's first write, in the same message. Two scripts, whose relays look at a message's first byte, could then not be set up. Rust's client now ends its message after the question. Sending the question after the waiting writes was tried first. That changed the simulator's timing, and `jitter_seldom_moves_the_lead_from_the_shortest_path` then failed, so that trap has little margin.

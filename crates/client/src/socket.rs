@@ -85,7 +85,8 @@ impl Socket {
         // Room for a typical write at once, in place of several doublings.
         self.filling.reserve(512);
         encode_into(request, &mut self.filling);
-        if self.filling.len() >= MESSAGE_BYTES {
+        // The question about stewards opens each connection, and the first write begins a message of its own.
+        if self.filling.len() >= MESSAGE_BYTES || *request == Request::STEWARDS {
             self.full.push_back(std::mem::take(&mut self.filling));
         }
     }

@@ -125,10 +125,6 @@ impl Client {
             let (roster, give_up) = (self.link.trust.network(), self.link.after(SCOUTING));
             self.reads.queries.ask(&mut self.link, locate(Asker::Scout, roster), give_up);
         }
-        // After the writes that waited for the connection, and before any query, since that could bring a decree.
-        if !is_signing || !self.reads.queries.calls.is_empty() {
-            self.link.ask_for_stewards();
-        }
         self.reads.queries.send_queued(&mut self.link, &self.reads.view);
         while let Err(fault) = self.watch_link() {
             self.leave(fault);

@@ -133,7 +133,6 @@ pub(crate) struct Link {
     discover: bool,
     /// When to ask which nodes there are.
     scout_at: Duration,
-    owes_stewards_question: bool,
     tickets: Vec<Ticket>,
     conn: Conn,
     state: State,
@@ -172,7 +171,6 @@ impl Link {
             tuning: config.tuning,
             out: Vec::new(),
             nodes: Nodes::new(config.urls),
-            owes_stewards_question: false,
             scout_at: if config.discover { AT_FIRST_CONNECTION } else { NEVER },
             discover: config.discover,
             tickets: Vec::new(),
@@ -349,7 +347,7 @@ impl Link {
         {
             (self.state, self.silent_dials) = (State::Up { node }, 0);
             self.nodes.reached();
-            self.owes_stewards_question = true;
+            self.send(Request::STEWARDS);
             self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
             self.emit(Event::Connected { url: self.nodes.current().into(), node });
             self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
@@ -392,16 +390,10 @@ impl Link {
         }
         let is_due = self.scout_deadline() <= self.now.elapsed;
         if is_due {
-            self.owes_stewards_question = true;
+            self.send(Request::STEWARDS);
             self.scout_at = self.jittered(SCOUT_EVERY);
         }
         is_due
-    }
-
-    pub fn ask_for_stewards(&mut self) {
-        if std::mem::take(&mut self.owes_stewards_question) {
-            self.send(Request::STEWARDS);
-        }
     }
 
     pub fn scout_deadline(&self) -> Duration {
