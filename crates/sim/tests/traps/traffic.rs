@@ -150,6 +150,28 @@ fn the_lead_goes_to_the_shortest_path_and_then_stays() {
     keelway_marks::without_rule("core.leaders_recall_their_distances", || holds(script));
 }
 
+#[test]
+fn a_distant_leader_hands_over_though_no_round_trip_beats_those_that_are_recalled() {
+    const SHORTEST: &str = "a member with the shortest path leads";
+    needs("core.recalled_trips_need_no_second", SHORTEST, || {
+        let mut stage = Stage::with(sites_apart())?;
+        stage.remove_jitter();
+        let users = [F, G, 7].map(|node| stage.via(node));
+        bid_everywhere(&mut stage, &[], ms(2_000), apart)?;
+        stage.make_leader(root(), B)?;
+        bid_everywhere(&mut stage, &users, ms(8_000), apart)?;
+        stage.make_leader(root(), C)?;
+        bid_everywhere(&mut stage, &users, ms(8_000), apart)?;
+        stage.tell("the lead falls to A, whose queue adds a millisecond");
+        let queued = |one, other| apart(one, other) + ms(u64::from(one == A));
+        bid_everywhere(&mut stage, &[], ms(100), queued)?;
+        stage.make_leader(root(), A)?;
+        bid_everywhere(&mut stage, &users, ms(12_000), queued)?;
+        expect(matches!(stage.leader(root()), Some(B | C)), SHORTEST)?;
+        stage.end()
+    });
+}
+
 /// Each delay varies by half, and D's path is only a tenth longer than B's. So a few round trips can mislead, and about
 /// one run in six has a second handover.
 #[test]

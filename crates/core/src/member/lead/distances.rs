@@ -93,6 +93,9 @@ impl Distances {
                 Some(Duration::ZERO)
             } else {
                 let (first, second) = *self.round_trips.get(&pair(leader, *other))?;
+                // What is told of a trip to `me` is the shortest that is recalled, so no second may ever come.
+                let is_recalled = *other == me && rule("core.recalled_trips_need_no_second");
+                let second = second.or(is_recalled.then_some(first));
                 if leader == me || !rule("core.jitter_moves_no_leader") { Some(first) } else { second }
             }
         };
