@@ -16,17 +16,21 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
+from multiprocessing.connection import Connection
+from pathlib import Path
 from time import monotonic
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import keelway
-from clients import clean_env
+from clients import Access, clean_env
 from worker import PROGRESS_S, Verdict
 
+T = TypeVar("T")
 LIFE_S, LEASE_S, EXTEND_S = 45, 2, 2
 DISKS_FILL = False
 
@@ -74,11 +78,11 @@ class Record:
     counts: Counter = field(default_factory=Counter)
 
 
-def row(entry) -> Row:
+def row(entry: keelway.Entry) -> Row:
     return Row(entry.seq, entry.time, entry.kind, entry.signer, entry.data, entry.keys)
 
 
-def urls_of(access) -> list[str]:
+def urls_of(access: Access) -> list[str]:
     return [f"http://127.0.0.1:{port}" for port in access.ports]
 
 
@@ -87,7 +91,7 @@ def blames_a_full_disk(said: str) -> bool:
     return DISKS_FILL and bool(re.search(r"disk.*full|full.*disk", said))
 
 
-async def insist(call):
+async def insist(call: Callable[[], Awaitable[T]]) -> T:
     """Repeats a call while it gets no answer."""
     while True:
         try:
@@ -101,7 +105,9 @@ async def insist(call):
 
 
 class House:
-    def __init__(self, access, clients: list, rng: random.Random, name: str, folder) -> None:
+    def __init__(
+        self, access: Access, clients: list[keelway.AsyncClient], rng: random.Random, name: str, folder: Path
+    ) -> None:
         self.access, self.clients, self.rng, self.name, self.folder = access, clients, rng, name, folder / name
         self.owner, self.serials, self.on = keelway.Key.generate(), count(), True
         self.owner.save(access.home / "keys" / f"{name}.key"), self.folder.mkdir()
@@ -110,7 +116,7 @@ class House:
         self.record = Record(clients[0].namespace(name, self.owner.public))
         self.lots, self.bidders, self.workers, self.tasks, self.follows, self.watches = [], [], {}, [], [], []
 
-    def client(self):
+    def client(self) -> keelway.AsyncClient:
         return self.rng.choice(self.clients)
 
     def line(self, *args: object) -> list[str]:
@@ -229,7 +235,7 @@ class House:
                 reason = error.reason
             self.record.bids.append(Bid(ns, key.public, issuer, data, began, seq, reason))
 
-    async def again(self, step, pause: float) -> None:
+    async def again(self, step: Callable[[], Awaitable[None]], pause: float) -> None:
         while self.on:
             await step()
             await asyncio.sleep(self.rng.uniform(0, 2 * pause))
@@ -528,7 +534,7 @@ def judge_all(records: list[Record]) -> Verdict:
     return total
 
 
-async def serve(pipe, access, seed: str, folder) -> None:
+async def serve(pipe: Connection, access: Access, seed: str, folder: Path) -> None:
     rng, urls, houses, endings, calm = random.Random(seed), urls_of(access), [], [], asyncio.Event()
     clients = [
         keelway.AsyncClient(urls[i:] + urls[:i], access.network.hex(), timeout=3) for i in range(min(len(urls), 8))
@@ -559,7 +565,7 @@ async def serve(pipe, access, seed: str, folder) -> None:
             house.close()
 
 
-def main(pipe, access, seed: str, folder) -> None:
+def main(pipe: Connection, access: Access, seed: str, folder: Path) -> None:
     asyncio.run(serve(pipe, access, seed, folder))
 
 
@@ -567,7 +573,7 @@ def keep_books(network: str, catalog: str, key_file: str, *urls: str) -> None:
     db = sqlite3.connect("books.db", timeout=60, isolation_level=None)
     db.execute("pragma synchronous=off")
 
-    def places(claim) -> list[str]:
+    def places(claim: keelway.Claim) -> list[str]:
         db.execute("begin immediate")
         db.executemany(
             "insert into fences values (?, ?) on conflict do update set fence = max(fence, excluded.fence)",

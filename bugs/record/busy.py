@@ -2,21 +2,27 @@
 
 import asyncio
 import copy
+import json
 import pickle
 import random
 import signal
 from array import array
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from itertools import accumulate, count
+from multiprocessing.connection import Connection
+from pathlib import Path
 from time import monotonic
 
 import keelway
+from clients import Access, Json, clean_env
 from story import BUSY_BYTE
 from worker import PROGRESS_S, Verdict
 
 LIFE_S = 35
+Command = Callable[[list[str]], Awaitable[tuple[int, Json]]]
 
 
 @dataclass(slots=True)
@@ -64,7 +70,7 @@ class Room:
 
 
 class Auction:
-    def __init__(self, clients: list, rng: random.Random, name: str, rate: int) -> None:
+    def __init__(self, clients: list[keelway.AsyncClient], rng: random.Random, name: str, rate: int) -> None:
         self.clients, self.rng, self.rate, self.owner = clients, rng, rate, keelway.Key.generate()
         names = (f"{name}.{nonce}" for nonce in count())
         self.name = next(n for n in names if int(clients[0].namespace(n, self.owner.public)[:2], 16) == BUSY_BYTE)
@@ -74,13 +80,13 @@ class Auction:
         self.public, self.dropping = rng.random() < 0.4, rng.choice(("none", "trim", "retention"))
         self.tasks: list[asyncio.Task] = []
 
-    def client(self):
+    def client(self) -> keelway.AsyncClient:
         return self.rng.choice(self.clients)
 
     def payload(self, serial: int) -> bytes:
         return b"%d " % serial + b"." * (serial % 97)
 
-    async def outcome(self, sent: Sent, call) -> Sent:
+    async def outcome(self, sent: Sent, call: Awaitable[keelway.Saved]) -> Sent:
         try:
             sent.seq, sent.outcome = (await call).seq, "saved"
             self.last = max(self.last, sent.seq)
@@ -89,7 +95,7 @@ class Auction:
         sent.ended = monotonic()
         return sent
 
-    def note(self, what: object, key, lane: int | None = None, expect: int | None = None) -> Sent:
+    def note(self, what: object, key: keelway.Key, lane: int | None = None, expect: int | None = None) -> Sent:
         self.room.sent.append(sent := Sent(what, key.public, lane, monotonic(), expect=expect))
         return sent
 
@@ -121,7 +127,7 @@ class Auction:
             key = self.rng.choice(self.writers[-4:])
             writer, lane, queue, failed = self.client().writer(self.ns, key=key), next(self.lanes), asyncio.Queue(), []
 
-            async def collect(queue=queue, failed=failed) -> None:
+            async def collect(queue: asyncio.Queue = queue, failed: list[int] = failed) -> None:
                 while item := await queue.get():
                     if not (await self.outcome(*item)).seq:
                         failed.append(1)
@@ -227,7 +233,7 @@ class Auction:
             if self.dropping == "retention" and self.rng.random() < 0.3:
                 await self.retention(self.rng.choice(("200KB", "2MB", "none")))
 
-    async def begin(self, folder, command) -> None:
+    async def begin(self, folder: Path, command: Command) -> None:
         self.key_name, self.command, self.followers = f"b{self.owner.public[:20]}", command, []
         self.owner.save(folder / "home" / "keys" / f"{self.key_name}.key")
         while True:
@@ -405,7 +411,7 @@ def planted(room: Room) -> dict[str, bool]:
     acks = [i for i, sent in enumerate(room.sent) if sent.seq and sent.lane is not None]
     long = max(range(len(room.got)), key=lambda i: len(room.got[i].seqs))
 
-    def spoilt(check: str, sent: dict = {}, got=None) -> bool:
+    def spoilt(check: str, sent: dict = {}, got: Callable[[Got], object] | None = None) -> bool:
         twin = Room(room.ns, list(room.sent), list(room.got), room.size)
         twin.sent[acks[0]], twin.got[long] = copy.copy(room.sent[acks[0]]), copy.deepcopy(room.got[long])
         for name, value in sent.items():
@@ -423,11 +429,7 @@ def planted(room: Room) -> dict[str, bool]:
     }
 
 
-async def serve(pipe, access, seed: str, rate: int, ballast_mb: int, folder) -> None:
-    import json
-
-    from clients import clean_env
-
+async def serve(pipe: Connection, access: Access, seed: str, rate: int, ballast_mb: int, folder: Path) -> None:
     async def command(args: list) -> tuple[int, dict]:
         child = await asyncio.create_subprocess_exec(access.binaries[0], *args, "--json", env=clean_env(access.home),
                                                      stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.DEVNULL)  # fmt: skip
@@ -492,6 +494,6 @@ def judge_all(rooms: list[Room]) -> Verdict:
     return total
 
 
-def main(pipe, access, seed: str, rate: int, ballast_mb: int, folder) -> None:
+def main(pipe: Connection, access: Access, seed: str, rate: int, ballast_mb: int, folder: Path) -> None:
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     asyncio.run(serve(pipe, access, seed, rate, ballast_mb, folder))

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 from collections import Counter
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from itertools import permutations, product
@@ -29,7 +30,7 @@ OTHER = ("drain", "full", "full", "clock", "slow")
 NAMES = (*PROCESS, *DISK, *LINK, *OTHER)
 
 
-def both_ways(left, right) -> list[tuple[Node, Node]]:
+def both_ways(left: Iterable[Node], right: Iterable[Node]) -> list[tuple[Node, Node]]:
     return [pair for a, b in product(left, right) if a is not b for pair in ((a, b), (b, a))]
 
 
@@ -57,7 +58,7 @@ class Nemesis:
     def pause(self, most: float = 2.5) -> None:
         sleep(self.rng.uniform(0.1, most))
 
-    def rest(self, nodes) -> list[Node]:
+    def rest(self, nodes: list[Node]) -> list[Node]:
         return [node for node in self.nodes if node not in nodes]
 
     def committee(self) -> list[Node]:
@@ -75,7 +76,7 @@ class Nemesis:
         return [leader, *self.rng.sample(followers, len(followers))]
 
     @contextmanager
-    def some(self, what: str, most: int, among: list[Node] | None = None):
+    def some(self, what: str, most: int, among: list[Node] | None = None) -> Iterator[list[Node]]:
         """Nodes whose processes no other fault is working on."""
         pool = among or (self.committee() if self.rng.random() < 0.7 else self.nodes)
         with self.lock:
@@ -190,7 +191,7 @@ class Nemesis:
                 if self.rng.random() < 0.5:
                     self.pause(0.6), self.restart([node], reboot=self.rng.random() < 0.5, down_s=0.5)
 
-    def cut(self, pairs, how: str = "-j DROP") -> None:
+    def cut(self, pairs: Iterable[tuple[Node, Node]], how: str = "-j DROP") -> None:
         """Replaces this thread's rules: what each pair's first sends to its second is dropped."""
         pairs = list(pairs)
         with self.lock:

@@ -8,6 +8,7 @@ from record import Asked, Attempt, History, Outage, Read, Weather
 from rights import NEVER
 from wire import Action, Entry, Invitation, Write, h, settings
 
+DATA = Action("data")
 Plant = Callable[[History, Judge, Weather], object]
 
 
@@ -164,7 +165,7 @@ def early_stamps(history: History, judge: Judge, weather: Weather) -> None:
     weather.epoch_ms += 60_000
 
 
-def owners_write(history: History, judge: Judge, action: Action = Action("data"), **terms: object) -> Write:
+def owners_write(history: History, judge: Judge, action: Action = DATA, **terms: object) -> Write:
     """By the owners of a namespace that is still open."""
     if judge.policy.get("delete", judge.size) or judge.policy.closed(judge.size, NEVER - 1):
         raise NoRoom

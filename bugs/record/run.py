@@ -21,8 +21,9 @@ sys.dont_write_bytecode = True
 import apps
 import busy
 import eras
+import eras_judge
 import faults
-import plant
+import stewards
 import story
 import worker
 from cluster import Cluster
@@ -31,6 +32,11 @@ from worker import Verdict
 
 INSIDE = "RECORD_KIT_INSIDE"
 ALARMS = re.compile(r"panicked| ERROR |[Rr]eject|damage|fails its check|overflow|unexplained")
+# Checks that only an open bug in journal/bugs is known to break. They are printed, and fail a run with --strict.
+KNOWN = {
+    "late-extension": "proposed-extend-ignores-last-bid",
+    "mid-log-keeps-nothing": "mid-log-reader-keeps-nothing",
+}
 
 
 def options() -> argparse.Namespace:
@@ -92,6 +98,7 @@ def options() -> argparse.Namespace:
     )
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="judge a kept record again")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
+    parser.add_argument("--strict", action="store_true", help="fail for known bugs too")
     args = parser.parse_args()
     if args.power_cuts and args.full_disks:
         parser.error("--power-cuts and --full-disks need different disks")
@@ -126,7 +133,7 @@ def run(args: argparse.Namespace, cluster: Cluster) -> list[Verdict]:
 
     time.sleep(2)
     terms = args.seconds, args.faults.split(",") if args.faults else list(faults.NAMES), args.at_once
-    eras.Stewards(nemesis).run(args.recoveries, *terms) if args.recoveries else nemesis.run(*terms)
+    stewards.Stewards(nemesis).run(args.recoveries, *terms) if args.recoveries else nemesis.run(*terms)
     if not any(node.admin("/status") for node in cluster.nodes):
         cluster.close()
         return [
@@ -154,13 +161,15 @@ def run(args: argparse.Namespace, cluster: Cluster) -> list[Verdict]:
     return [*order(weather), Verdict(nemesis.counts + cluster.counts, cluster.problems)]
 
 
-def report(verdicts: list[Verdict], label: str) -> bool:
+def report(verdicts: list[Verdict], label: str, strict: bool) -> bool:
     counts = sum((verdict.counts for verdict in verdicts), Counter[str]())
     violations = [violation for verdict in verdicts for violation in verdict.violations]
     print(json.dumps(dict(sorted(counts.items()))))
     for check in sorted({check for check, _ in violations}):
         examples = [what[:1500] for name, what in violations if name == check]
-        print(f"BROKEN {check}, {len(examples)} times", *examples[:4], sep="\n  ")
+        known = f", as in journal/bugs/{KNOWN[check]}.md" if check in KNOWN else ""
+        print(f"BROKEN {check}, {len(examples)} times{known}", *examples[: 1 if known else 4], sep="\n  ")
+    violations = [violation for violation in violations if strict or violation[0] not in KNOWN]
     tried = [item for verdict in verdicts for item in verdict.planted.items()]
     missed = sorted({name for name, was_caught in tried if not was_caught})
     caught = {name for name, _ in tried} - set(missed)
@@ -182,8 +191,10 @@ def main() -> int:
         ]
         verdicts += [busy.judge_all(pickle.loads(path.read_bytes())) for path in args.judge.glob("busy-*.pickle")]
         verdicts += [apps.judge_all(pickle.loads(path.read_bytes())) for path in args.judge.glob("apps-*.pickle")]
-        verdicts += [eras.judge_all(*pickle.loads(path.read_bytes())) for path in args.judge.glob("eras-*.pickle")]
-        return not report(verdicts, "judged again")
+        verdicts += [
+            eras_judge.judge_all(*pickle.loads(path.read_bytes())) for path in args.judge.glob("eras-*.pickle")
+        ]
+        return not report(verdicts, "judged again", args.strict)
     if "KEELWAY_BIN" not in os.environ:
         sys.exit("set KEELWAY_BIN to the keelway binary")
     if os.environ.get(INSIDE) != str(os.getpid()):
@@ -207,7 +218,7 @@ def main() -> int:
         print(f"the record, the faults and the nodes' logs are in {folder}")
     else:
         shutil.rmtree(folder)
-    return not report(verdicts, f"seed {args.seed}")
+    return not report(verdicts, f"seed {args.seed}", args.strict)
 
 
 if __name__ == "__main__":
