@@ -1,0 +1,12 @@
+# A reader is told to keep entry 1 of a namespace that was lost whole
+
+Scripts: `reader-keeps-lost-creation`
+State: open
+
+A model that tested the core found it, with [the checker of records](../../bugs/record/README.md). docs/clients.md promises that a reader which undoes the entries after the cursor of `diverged` has the log's entries.
+
+A recovery lost a namespace whole. Its owner created it again, and resumed it. A reader that then came with its old cursor was told that 1 entry remains. It kept the lost creation, with another time, and never got the new one. A reader that comes before the new creation is told 0. The checker saw it in Python, TypeScript and readers of apps and groups. No data entry is affected.
+
+## Cause
+
+`Eras::shared_with`, in crates/log/src/eras.rs, takes all entries before the first `Resume` for era 0's, though a creation can be of a later era. crates/protocol/src/reads.rs concludes that a namespace was created again only if `shared` is not below the reader's place, which ends with that `Resume`. The cursor that it gives has no root, so the next read checks nothing.
