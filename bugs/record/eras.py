@@ -166,7 +166,7 @@ class Estate:
                     self.note("mail", "seek", ns, "entry", found[0])
                     cursor = found[1]
                 if cursor and (log or ns == catalog):
-                    with suppress(keelway.KeelwayError):
+                    with suppress(keelway.KeelwayError, ValueError):  # A trim may have passed that place too.
                         await world.client().seek("mail", cursor, app=catalog, key=self.owner.key)
             await world.nap(0.2)
 

@@ -293,7 +293,10 @@ class Judge:
             self.check_view(reader, [seen for seen in view if seen.value.seq <= self.size])
 
     def check_view(self, reader: str, view: list[Step]) -> None:
-        if lost := [seen for seen in view if not self.remains(seen.value)]:
+        lost = [seen for seen in view if not self.remains(seen.value)]
+        if lost and lost[-1].value.seq == 1:
+            self.fail("keeps-lost-creation", f"{reader} was never told to undo {lost[0]}")
+        elif lost:
             self.fail(
                 f"{READERS[reader]}-keeps-lost-entry", f"{reader} was never told to undo {len(lost)}, from {lost[0]}"
             )
@@ -382,6 +385,10 @@ def judge_all(records: list[App], weather: Weather) -> Verdict:
             verdict = (judge := Judge(app, log, weather)).run()
             total.counts += verdict.counts
             total.violations += verdict.violations
-            if not total.planted and not log.behind() and judge.failed.keys() <= {"mid-log-keeps-nothing"}:
+            if (
+                not total.planted
+                and not log.behind()
+                and judge.failed.keys() <= {"mid-log-keeps-nothing", "keeps-lost-creation"}
+            ):
                 total.planted = planted(judge)
     return total

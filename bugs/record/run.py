@@ -34,6 +34,7 @@ INSIDE = "RECORD_KIT_INSIDE"
 ALARMS = re.compile(r"panicked| ERROR |[Rr]eject|damage|fails its check|overflow|unexplained")
 # Checks that only an open bug in journal/bugs is known to break. They are printed, and fail a run with --strict.
 KNOWN = {
+    "keeps-lost-creation": "reader-keeps-lost-creation",
     "late-extension": "proposed-extend-ignores-last-bid",
     "mid-log-keeps-nothing": "mid-log-reader-keeps-nothing",
 }
@@ -57,6 +58,7 @@ def options() -> argparse.Namespace:
         default=0,
         help="lose a majority and recover this often, under the load of eras.py alone",
     )
+    parser.add_argument("--whole-losses", type=float, default=0.7, help="the share of disasters that spare no member")
     parser.add_argument("--no-apps", action="store_true", help="leave out the apps and their groups")
     parser.add_argument(
         "--ballast", type=int, default=0, help="MB a second that are written and trimmed, to drive the cleaner"
@@ -133,7 +135,9 @@ def run(args: argparse.Namespace, cluster: Cluster) -> list[Verdict]:
 
     time.sleep(2)
     terms = args.seconds, args.faults.split(",") if args.faults else list(faults.NAMES), args.at_once
-    stewards.Stewards(nemesis).run(args.recoveries, *terms) if args.recoveries else nemesis.run(*terms)
+    stewards.Stewards(nemesis, args.whole_losses).run(args.recoveries, *terms) if args.recoveries else nemesis.run(
+        *terms
+    )
     if not any(node.admin("/status") for node in cluster.nodes):
         cluster.close()
         return [

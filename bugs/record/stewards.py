@@ -17,7 +17,8 @@ from wire import covers
 
 
 class Stewards:
-    def __init__(self, nemesis: Nemesis) -> None:
+    def __init__(self, nemesis: Nemesis, whole_losses: float) -> None:
+        self.whole_losses = whole_losses
         self.nemesis, self.cluster, self.rng, self.serials = nemesis, nemesis.cluster, nemesis.rng, count()
         self.nightly, self.backed_up = [], 0.0
 
@@ -91,7 +92,7 @@ class Stewards:
         nemesis, rng = self.nemesis, self.rng
         sleep(4), self.cluster.wait_until_whole(PROGRESS_S)
         members, led = nemesis.committee(), self.cluster.leaders()
-        hit = rng.sample(members, len(members) if rng.random() < 0.3 else len(members) // 2 + 1)
+        hit = rng.sample(members, len(members) if rng.random() < self.whole_losses else len(members) // 2 + 1)
         lost, keys, struck = hit[: rng.randint(0, 1)], {node.key for node in hit}, monotonic()
         nemesis.note(f"disaster for {[node.name for node in hit]}, of which {[node.name for node in lost]} stay away")
         left = {

@@ -51,6 +51,8 @@ class Story:
         if payload_size > 1000:
             changes.append(Action("set_retention", (None, 40 * payload_size)))
         self.rates = {"writes_per_key": (rng.randint(2, 6), 1000), "bytes_per_key": (payload_size * 3, 1000)}
+        if rng.random() < 0.4:  # Only a slow rate goes into checkpoints and catch-ups.
+            self.rates["writes_per_key"] = rng.randint(8, 20), 60_000
         self.extends = rng.random() < 0.5
         if room:
             changes.append(wire.settings(app=rng.choice((*APPS, None)), **{"extend_ms": 1500} if self.extends else {}))
