@@ -1,7 +1,7 @@
 # A member that gets a namespace back counts a key's old writes all at once
 
 Scripts: `move-back-counts-writes-again`
-State: open
+State: fixed
 
 A model that tested the core found it. docs/rooms.md promises that a key that has rested may use its whole amount at once.
 
@@ -11,4 +11,8 @@ Under `--per-key 600/min`, a key wrote 9 a second for 40 s. `ns move` took the n
 
 A member that loses its seat keeps the key's account in memory. When it copies the namespace again, `Candidate::check` counts each old write. `Rates::charge`, in crates/core/src/member/admission/rates.rs, takes `now.max(before.at)`, so it dates them all at the key's last write, with no rest between them.
 
-The source's account would prevent that, by `is_taken_over`. But `Rates::copy` sends none that is whole or has no row. `Rates::count` could skip what any account has counted, or a member could drop its accounts with the namespace.
+The source's account would prevent that, by `is_taken_over`. But `Rates::copy` sends none that is whole or has no row.
+
+## Fix
+
+Accounts now [hold only committed entries](retried-write-counts-twice.md), so every account can skip those that it has counted, and the flag is gone. `members_that_get_a_namespace_back_count_its_writes_once` fails without the rule. It costs nothing. Dropping a namespace's accounts with it would have needed a walk through all tables.

@@ -1,7 +1,7 @@
 # A leader that stops with writes in flight later gives a key another amount
 
 Scripts: `stopped-leader-renews-rate`
-State: open
+State: fixed
 
 A model that tested the core found it. docs/rooms.md promises that a restart forgets at most what a key regains in 2 s.
 
@@ -12,3 +12,7 @@ The limit was `--per-key 50/day`. While its followers hung, a leader took 50 wri
 The last checkpoint has the bidder's account with the number of its uncommitted write, here 53. After the start that account `is_taken_over`, so `Rates::count`, in crates/core/src/member/admission/rates.rs, passes over all the key's entries up to 53. But the new leader gave those numbers to other writes. Nor would `Rates::take_over` take a right account with a lower number.
 
 As in [the write that counts twice](retried-write-counts-twice.md), an account holds batches that may never be committed.
+
+## Fix
+
+That bug's fix and trap cover this one, since a checkpoint now holds only committed entries.

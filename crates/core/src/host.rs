@@ -76,10 +76,11 @@ impl Host {
         }
         self.counters.entries_applied += u64::from(growth.extent.count);
         self.spaces.apply(&growth);
-        if self.apps.has_tickets()
-            && let Some(policy) = self.spaces.tip(growth.ns).and_then(|tip| tip.log.policy())
-        {
-            self.apps.charge(policy.creator(), &growth);
+        if let Some(tip) = self.spaces.tip(growth.ns) {
+            self.apps.settle(tip);
+            if let Some(policy) = tip.log.policy().filter(|_| self.apps.has_tickets()) {
+                self.apps.charge(policy.creator(), &growth);
+            }
         }
         self.note_wishes(growth.ns, &growth.policy);
         self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);

@@ -174,7 +174,7 @@ impl Candidate {
             tip.log.set_old_through(self.batch.old_through(section.ns, is_old));
             let age = std::time::Duration::from_millis(host.now.wall.0.saturating_sub(section.time.0));
             let witness =
-                |tip: &Tip, write: &Hashed| host.apps.witness(&tip.log, write, host.now.elapsed, age);
+                |tip: &mut Tip, write: &Hashed| host.apps.witness(tip, write, host.now.elapsed, age);
             let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects, witness);
             tip.log.set_old_through(0);
             if let Err(why) = repeated {
@@ -199,7 +199,7 @@ fn repeat<'a>(
     (committee, era): (Prefix, Option<Era>),
     tip: &mut Tip,
     effects: &mut Effects,
-    mut witness: impl FnMut(&Tip, &Hashed),
+    mut witness: impl FnMut(&mut Tip, &Hashed),
 ) -> Result<(), &'static str> {
     let Section { ns, time, .. } = *section;
     if is_behind(section, tip) {

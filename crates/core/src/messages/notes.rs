@@ -1,7 +1,7 @@
 //! The small values that messages between nodes carry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{DiskId, PublicKey, Seq, Time};
+use keelway_format::{DiskId, PublicKey, Time};
 use keelway_peer::Forwarded;
 use keelway_raft::Term;
 use std::time::Duration;
@@ -95,14 +95,14 @@ pub(crate) struct TicketCursor {
     pub table: u16,
 }
 
-/// How much of its rates a writer had used at one time, up to entry `seq`, and how long it takes to regain that.
+/// How much of its rates a writer had used at one time, up to the entry at `place`, and how long it takes to regain that.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Spent {
     pub writes: f64,
     pub bytes: f64,
     pub at: Time,
     pub lasts_ms: u64,
-    pub seq: Seq,
+    pub place: u64,
 }
 
 /// How far a member's log and clock have come.

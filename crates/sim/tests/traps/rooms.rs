@@ -192,3 +192,60 @@ fn a_key_gets_no_further_amount_from_members_that_have_joined_or_restarted() {
         });
     }
 }
+
+/// How many bids are saved before the first that is not.
+fn amount_left(stage: &mut Stage) -> Result<usize, Failure> {
+    let mut saved = 0;
+    while saved < 100 && matches!(stage.try_bid(G, "again")?, Outcome::Saved(_)) {
+        saved += 1;
+    }
+    Ok(saved)
+}
+
+#[test]
+fn writes_that_a_leader_took_and_lost_neither_use_nor_renew_an_amount() {
+    for (used_meanwhile, restarts) in [(0, false), (0, true), (1, true)] {
+        holds(|| {
+            let mut stage = Stage::new()?;
+            stage
+                .change(Change::set([Setting::WritesPerKey(Some(Rate { amount: 5, per_ms: 86_400_000 }))]))?;
+            stage.tell("A takes three bids while it is cut off, and another leader saves them");
+            let user = stage.via(A);
+            stage.isolate(&[A]);
+            let bids = [(); 3].map(|()| crate::audience::send_bid(&mut stage, user, "a price"));
+            stage.run_for(ms(5_000))?;
+            if restarts {
+                stage.kill(A);
+                stage.start(A);
+            }
+            stage.mend();
+            let outcomes = crate::overload::outcomes(&mut stage, bids.to_vec())?;
+            expect(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Saved(_))), "all are saved")?;
+            (0..used_meanwhile).try_for_each(|_| stage.bid(G, "meanwhile").map(drop))?;
+            stage.make_leader(root(), A)?;
+            expect(amount_left(&mut stage)? == 2 - used_meanwhile, "the rest of its amount is left")?;
+            stage.change(Change::set([Setting::WritesPerKey(None)]))?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
+fn members_that_get_a_namespace_back_count_its_writes_once() {
+    needs("core.entries_count_once", "it has regained its amount", || {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 0;
+        let mut stage = Stage::with(plan)?;
+        stage.change(Change::set([Setting::WritesPerKey(Some(Rate { amount: 90, per_ms: 90_000 }))]))?;
+        for _ in 0..80 {
+            stage.bid(G, "steadily")?;
+            stage.run_for(ms(1_100))?;
+        }
+        stage.move_to(root(), &[D, E, F])?;
+        stage.run_for(ms(15_000))?;
+        stage.move_to(root(), &[A, B, C])?;
+        expect(amount_left(&mut stage)? >= 90, "it has regained its amount")?;
+        stage.change(Change::set([Setting::WritesPerKey(None)]))?;
+        stage.end()
+    });
+}

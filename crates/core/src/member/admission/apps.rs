@@ -8,7 +8,7 @@
 
 use super::allowances::Allowances;
 use super::loans::{Borrower, Lender, Shortfall};
-use super::rates::{Rates, Writer};
+use super::rates::{Numbered, Rates, Writer};
 use super::recall::Recalls;
 use super::tickets::Standing;
 use crate::Now;
@@ -16,10 +16,11 @@ use crate::message::Got;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
 use crate::messages::notes::{Spent, TicketCursor};
 use crate::record::Row;
+use crate::spaces::Tip;
 use crate::storage::Storage;
 use foldhash::HashMap;
 use keelway_format::{Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
-use keelway_log::{Log, Policy, guard};
+use keelway_log::{Limits, Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
 use keelway_store::{Growth, ID_BYTES, Refund, Remains, Removal};
@@ -100,6 +101,12 @@ struct Arriving {
     app: Option<PublicKey>,
     /// The lengths of its policy entries.
     kept: BTreeMap<Seq, u64>,
+}
+
+/// A write as the next entry of `log`, if its key has limits there.
+fn limited<'a>(log: &'a Log, write: &'a Write) -> Option<(Numbered<'a>, &'a Limits)> {
+    let policy = log.policy()?;
+    Some(((write, policy.era(), log.size() + 1), policy.limits_on(write)?))
 }
 
 /// The app that a write would create a namespace for.
@@ -296,15 +303,15 @@ impl Apps {
     /// The leader's word on a write that `log` would accept, for a committee with these voters.
     pub fn admit(
         &mut self,
-        (log, write): (&Log, &Write),
+        (Tip { log, charges, .. }, write): (&mut Tip, &Write),
         voters: impl Iterator<Item = Member> + Clone,
         roster: &Roster,
         time: Time,
         now: Duration,
     ) -> Result<(), Decline> {
-        let charge = match log.policy().and_then(|policy| policy.limits_on(write)) {
-            Some(limits) => {
-                self.rates.check((write, log.size() + 1), limits, now).map_err(Decline::NotYet)?
+        let charge = match limited(log, write) {
+            Some((entry, limits)) => {
+                self.rates.check(entry, limits, charges, now).map_err(Decline::NotYet)?
             }
             None => None,
         };
@@ -318,16 +325,21 @@ impl Apps {
             })?;
         }
         if let Some(charge) = charge {
-            self.rates.pay(charge);
+            charges.pay(charge);
         }
         Ok(())
     }
 
-    /// Counts against its key's rate a write that another leader has added to `log`, `age` ago.
-    pub fn witness(&mut self, log: &Log, write: &Write, now: Duration, age: Duration) {
-        if let Some(limits) = log.policy().and_then(|policy| policy.limits_on(write)) {
-            self.rates.count((write, log.size() + 1), limits, now, age);
+    /// Counts against its key's rate a write that another leader has added to `tip`, `age` ago.
+    pub fn witness(&mut self, tip: &mut Tip, write: &Write, now: Duration, age: Duration) {
+        if let Some((entry, limits)) = limited(&tip.log, write) {
+            self.rates.count(entry, limits, &mut tip.charges, now, age);
         }
+    }
+
+    /// Puts the entries that `tip` has applied in their keys' accounts.
+    pub fn settle(&mut self, tip: &mut Tip) {
+        self.rates.settle(&mut tip.charges, tip.applied);
     }
 
     /// What to ask of the voters for the writes that were just judged.

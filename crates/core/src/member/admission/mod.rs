@@ -12,5 +12,6 @@ mod urgency;
 pub(crate) use crate::messages::notes::TicketCursor;
 pub use apps::AppStatus;
 pub(crate) use apps::{Apps, Told};
+pub(crate) use rates::Pending;
 pub(crate) use tickets::Standing;
 pub(crate) use urgency::Urgency;

@@ -3,14 +3,16 @@
 //! The leader counts in memory and by its own steady clock, so no step of a clock gives or takes anything. Followers
 //! count the batches that they check, so that a new leader goes on from there. Accounts that take long to become
 //! whole go into the checkpoints, and to members that catch up.
+//!
+//! The accounts hold only committed entries. Later ones are [`Pending`] in their namespace's tip, and go with it.
 
 use crate::Now;
 use crate::messages::notes::Spent;
 use foldhash::HashMap;
-use keelway_format::{Author, NotYet, NsId, Rate, Seq, Time, Write};
+use keelway_format::{Author, Era, NotYet, NsId, Rate, Seq, Time, Write};
 use keelway_log::Limits;
 use keelway_marks::{mark, rule};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -25,6 +27,14 @@ const FLEETING: Duration = Duration::from_secs(2);
 
 pub(crate) type Writer = (NsId, Author);
 
+/// A write, with the era and the number that it is given.
+pub(super) type Numbered<'a> = (&'a Write, Era, Seq);
+
+/// Orders entries across recoveries, which give numbers again.
+fn place(era: Era, seq: Seq) -> u64 {
+    (u64::from(era) << 48) | seq
+}
+
 /// How much of its amounts a key had used at one moment.
 #[derive(Clone, Copy, Default)]
 struct Account {
@@ -33,19 +43,17 @@ struct Account {
     at: Duration,
     /// When it will have regained all, and need not be kept.
     whole_at: Duration,
-    /// The last entry that it counts.
-    seq: Seq,
-    /// Whether it is as a checkpoint or another member had it. The batches up to `seq` may then come again.
-    is_taken_over: bool,
+    /// The [`place`] of the last entry that it counts. A copy or a recovery may bring earlier ones again.
+    place: u64,
     has_row: bool,
 }
 
 impl Account {
     fn spent(&self, now: Now) -> Spent {
-        let Self { writes, bytes, at, whole_at, seq, .. } = *self;
+        let Self { writes, bytes, at, whole_at, place, .. } = *self;
         let age_ms = (PAST + now.elapsed).saturating_sub(at).as_millis() as u64;
         let lasts_ms = (whole_at - at).as_millis() as u64;
-        Spent { writes, bytes, at: Time(now.wall.0.saturating_sub(age_ms)), lasts_ms, seq }
+        Spent { writes, bytes, at: Time(now.wall.0.saturating_sub(age_ms)), lasts_ms, place }
     }
 }
 
@@ -63,10 +71,25 @@ pub(super) struct Rates {
 
 /// What a key's account becomes if its write is admitted.
 #[must_use]
+#[derive(Clone, Copy)]
 pub(super) struct Charge {
-    table: usize,
     writer: Writer,
+    seq: Seq,
     account: Account,
+}
+
+/// The charges for one namespace's entries that are not yet committed.
+#[derive(Default)]
+pub(crate) struct Pending {
+    charges: VecDeque<Charge>,
+    latest: HashMap<Author, Charge>,
+}
+
+impl Pending {
+    pub(super) fn pay(&mut self, charge: Charge) {
+        self.latest.insert(charge.writer.1, charge);
+        self.charges.push_back(charge);
+    }
 }
 
 /// How long it takes to regain `used`.
@@ -79,11 +102,12 @@ impl Rates {
         Self { salt, ..Self::default() }
     }
 
-    /// Whether data is within its limits now. It counts only once its charge is [paid](Rates::pay).
+    /// Whether data is within its limits now. It counts only once its charge is [paid](Pending::pay).
     pub fn check(
         &self,
-        (write, seq): (&Write, Seq),
+        entry @ (write, ..): Numbered<'_>,
         limits: &Limits,
+        pending: &Pending,
         now: Duration,
     ) -> Result<Option<Charge>, NotYet> {
         let Limits { max_payload, writes_per_key, bytes_per_key } = *limits;
@@ -97,7 +121,7 @@ impl Rates {
         if writes_per_key.or(bytes_per_key).is_none() || !rule("core.keys_have_rates") {
             return Ok(None);
         }
-        let charge = self.charge((write, seq), limits, PAST + now);
+        let charge = self.charge(entry, limits, pending, PAST + now);
         let Account { writes, bytes, .. } = charge.account;
         let wait_ms =
             |rate: Option<Rate>, used: f64| regain_ms(rate, used - rate.map_or(0, |rate| rate.amount) as f64);
@@ -112,12 +136,34 @@ impl Rates {
     }
 
     /// Counts data that another leader admitted `age` ago.
-    pub fn count(&mut self, (write, seq): (&Write, Seq), limits: &Limits, now: Duration, age: Duration) {
-        let has_it = |account: &Account| account.is_taken_over && seq <= account.seq;
+    pub fn count(
+        &self,
+        entry @ (write, era, seq): Numbered<'_>,
+        limits: &Limits,
+        pending: &mut Pending,
+        now: Duration,
+        age: Duration,
+    ) {
+        let has_it = |account: &Account| place(era, seq) <= account.place && rule("core.entries_count_once");
         if limits.writes_per_key.or(limits.bytes_per_key).is_some()
             && !self.account((write.body.ns, write.author())).is_some_and(has_it)
         {
-            self.pay(self.charge((write, seq), limits, (PAST + now).saturating_sub(age)));
+            pending.pay(self.charge(entry, limits, pending, (PAST + now).saturating_sub(age)));
+        }
+    }
+
+    /// Takes in the charges for a namespace's first `size` entries, which are committed.
+    pub fn settle(&mut self, pending: &mut Pending, size: Seq) {
+        while let Some(Charge { writer, seq, account }) = pending.charges.pop_front_if(|one| one.seq <= size)
+        {
+            if pending.latest.get(&writer.1).is_some_and(|latest| latest.seq == seq) {
+                pending.latest.remove(&writer.1);
+            }
+            self.keep(writer, account);
+            if pending.charges.is_empty() {
+                // Frees what a burst took.
+                *pending = Pending::default();
+            }
         }
     }
 
@@ -133,15 +179,19 @@ impl Rates {
         self.tables.get(self.table_of(writer))?.get(&writer)
     }
 
-    /// Takes an account from a checkpoint or another member, unless its own counts later entries.
-    pub fn take_over(&mut self, writer: Writer, Spent { writes, bytes, at, lasts_ms, seq }: Spent, now: Now) {
+    /// Takes an account from a checkpoint or another member.
+    pub fn take_over(
+        &mut self,
+        writer: Writer,
+        Spent { writes, bytes, at, lasts_ms, place }: Spent,
+        now: Now,
+    ) {
         let at = (PAST + now.elapsed).saturating_sub(Duration::from_millis(now.wall.0.saturating_sub(at.0)));
         let whole_at = at.saturating_add(Duration::from_millis(lasts_ms));
         if whole_at <= PAST + now.elapsed {
             self.unsaved.insert(writer);
-        } else if self.account(writer).is_none_or(|own| own.seq <= seq) {
-            let account = Account { writes, bytes, at, whole_at, seq, is_taken_over: true, has_row: true };
-            self.pay(Charge { table: self.table_of(writer), writer, account });
+        } else {
+            self.keep(writer, Account { writes, bytes, at, whole_at, place, has_row: true });
         }
     }
 
@@ -176,15 +226,16 @@ impl Rates {
 
     fn charge(
         &self,
-        (write, seq): (&Write, Seq),
+        (write, era, seq): Numbered<'_>,
         &Limits { writes_per_key, bytes_per_key, .. }: &Limits,
+        pending: &Pending,
         now: Duration,
     ) -> Charge {
         let len = write.payload().map_or(0, |payload| payload.len() as u64);
         let writer = (write.body.ns, write.author());
-        let table = self.table_of(writer);
-        let before = self.tables.get(table).and_then(|table| table.get(&writer));
-        let had_row = before.is_some_and(|account| account.has_row);
+        let latest = pending.latest.get(&writer.1).map(|charge| &charge.account);
+        let before = self.account(writer).into_iter().chain(latest).max_by_key(|account| account.place);
+        let place = before.map_or(0, |account| account.place).max(place(era, seq));
         let before = before.filter(|account| account.whole_at > now).copied().unwrap_or_default();
         let now = now.max(before.at);
         let rested_ms = now.saturating_sub(before.at).as_secs_f64() * 1e3;
@@ -199,13 +250,21 @@ impl Rates {
             (after(writes_per_key, before.writes, 1), after(bytes_per_key, before.bytes, len));
         let whole_in =
             Duration::from_millis(regain_ms(writes_per_key, writes).max(regain_ms(bytes_per_key, bytes)));
-        let (whole_at, has_row) = (now.saturating_add(whole_in), had_row || whole_in > FLEETING);
-        let account = Account { writes, bytes, at: now, whole_at, seq, is_taken_over: false, has_row };
-        Charge { table, writer, account }
+        let (whole_at, has_row) = (now.saturating_add(whole_in), whole_in > FLEETING);
+        let account = Account { writes, bytes, at: now, whole_at, place, has_row };
+        Charge { writer, seq, account }
     }
 
-    pub fn pay(&mut self, Charge { table, writer, account }: Charge) {
+    /// Stores an account, unless the present one counts later entries.
+    fn keep(&mut self, writer: Writer, mut account: Account) {
+        if let Some(own) = self.account(writer) {
+            if own.place > account.place {
+                return;
+            }
+            account.has_row |= own.has_row;
+        }
         self.tables.resize_with(TABLES, Table::default);
+        let table = self.table_of(writer);
         let table = &mut self.tables[table];
         if table.len() == table.capacity() && !table.contains_key(&writer) {
             let with_rows =
@@ -237,8 +296,11 @@ mod tests {
     use keelway_format::{Action, Body, PublicKey, Signature, Signers, WriteId};
 
     fn send(rates: &mut Rates, limits: &Limits, key: u32, len: usize, at_ms: u64) -> Result<(), NotYet> {
-        let write = (&data(key, len), at_ms);
-        rates.check(write, limits, Duration::from_millis(at_ms)).map(|charge| rates.pay(charge.unwrap()))
+        let (entry, pending) = ((&data(key, len), 0, at_ms), &mut Pending::default());
+        let charge = rates.check(entry, limits, pending, Duration::from_millis(at_ms))?;
+        pending.pay(charge.unwrap());
+        rates.settle(pending, at_ms);
+        Ok(())
     }
 
     fn data(key: u32, len: usize) -> Write {
@@ -298,9 +360,25 @@ mod tests {
         }
         assert_eq!((parts, new.take_unsaved(now).count()), (3, 10_000));
         for key in 0..10_000 {
-            new.count((&data(key, 0), 5), limits, now.elapsed, Duration::ZERO);
+            let pending = &mut Pending::default();
+            new.count((&data(key, 0), 0, 5), limits, pending, now.elapsed, Duration::ZERO);
+            new.settle(pending, 5);
             assert_eq!([6, 7].map(|at_ms| send(new, limits, key, 0, at_ms).is_ok()), [true, false]);
         }
+    }
+
+    #[test]
+    fn a_recovery_counts_its_seed_no_more_and_its_new_entries_under_old_numbers() {
+        let (rates, limits, pending) =
+            (&mut Rates::default(), &writes(3, 86_400_000), &mut Pending::default());
+        let (write, now) = (&data(1, 0), Duration::from_millis(9));
+        send(rates, limits, 1, 0, 9).unwrap();
+        let mut has_room_after = |era, seq| {
+            rates.count((write, era, seq), limits, pending, now, Duration::ZERO);
+            rates.settle(pending, seq);
+            rates.check((write, 1, seq + 1), limits, pending, now).is_ok()
+        };
+        assert_eq!([(0, 9), (1, 4), (1, 5)].map(|(era, seq)| has_room_after(era, seq)), [true, true, false]);
     }
 
     #[test]

@@ -304,7 +304,7 @@ impl Lead {
                 }
                 Decision::Accept => {
                     if let Err(why) =
-                        apps.admit((&growing.tip.log, write), voters.iter().copied(), roster, time, now)
+                        apps.admit((growing.tip, write), voters.iter().copied(), roster, time, now)
                     {
                         draft.decline(&ask, why);
                         continue;

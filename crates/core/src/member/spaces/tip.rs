@@ -1,6 +1,7 @@
 //! One namespace in memory, which judges writes and takes entries.
 
 use crate::ids::Ids;
+use crate::member::admission::Pending;
 use keelway_format::{
     Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
 };
@@ -21,6 +22,8 @@ pub(crate) struct Tip {
     pub applied_time: Time,
     /// The committee whose batches account for the entries past `applied`.
     pub(super) writer: Prefix,
+    /// What those entries use of their keys' rates.
+    pub charges: Pending,
 }
 
 impl Tip {
@@ -32,6 +35,7 @@ impl Tip {
             log,
             ids: Ids::new(stored.horizon, stored.recent),
             writer: Prefix::default(),
+            charges: Pending::default(),
         }
     }
 
