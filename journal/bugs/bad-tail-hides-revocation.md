@@ -9,4 +9,4 @@ The last survivor has one bad byte in a bid of its last second. A revocation and
 
 ## Cause
 
-[The salvage](bad-byte-ends-journal-tail.md) finds the later batches, but `Local::read` in crates/recover/src/holdings.rs skips each that does not continue the log. So the backup has a shorter copy that looks sound, and not one with a gap, and only the damaged batch counts as left out. From reading, no other backup can then fill that gap either.
+[The salvage](bad-byte-ends-journal-tail.md) finds the later batches, but `Local::read` in crates/recover/src/holdings.rs skips each that does not continue the log. So the backup has a shorter copy that looks sound, and not one with a gap, and only the damaged batch counts as left out.
