@@ -24,6 +24,7 @@ fn restores_that_have_failed_pass() {
         420_014_614,
         420_026_300,
         420_037_116,
+        450_013_346,
     ] {
         run_restores(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }
@@ -68,7 +69,6 @@ fn a_follower_that_starts_at_a_floor_hears_of_a_recovery() {
 }
 
 #[test]
-#[ignore = "open: reader-gets-entry-that-a-member-dropped"]
 fn no_member_drops_what_readers_get_after_a_recovery() {
     run_restores(440_018_880, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

@@ -286,6 +286,16 @@ impl Storage {
         self.next.epoch
     }
 
+    /// Takes back the trims that have yet to reach the index.
+    pub fn drop_trims(&mut self, of: &BTreeSet<NsId>) {
+        self.next.removals.retain(|removal| !matches!(removal, Removal::Trim { ns, .. } if of.contains(ns)));
+    }
+
+    #[cfg(test)]
+    pub fn removals(&self) -> &[Removal] {
+        &self.next.removals
+    }
+
     /// Files what catch-up has brought in place of trimmed entries.
     pub fn file(&mut self, remains: Remains, notes_refunds: bool) {
         self.next.notes_refunds = notes_refunds;

@@ -1,7 +1,7 @@
-//! What a node's index holds of a namespace, read without the code that backs it up.
+//! What a node holds of a namespace. Its index is read without the code that backs it up.
 
 use crate::world::{Failure, World};
-use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Seq};
+use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Prefix, Seq};
 use keelway_store::StoreError;
 use std::collections::BTreeMap;
 
@@ -52,6 +52,18 @@ impl Copy {
             };
             writes.insert(seq, write.hash());
         }
-        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes })
+        let mut copy = Self { resumed: last_resume(&stored.policy).0, size, floor, writes };
+        // A decree may have stopped the replica before it had applied all that it knew to be committed.
+        let unapplied = world.hosts[node].process.as_ref().map(|one| one.node.unapplied(Prefix::whole(ns)));
+        for entries in unapplied.iter().flat_map(|all| all.within(ns..=ns)) {
+            let writes = entries.run.decode().map_err(|why| unreadable(why.to_string()))?;
+            for (seq, write) in (entries.first..).zip(writes) {
+                if seq == copy.size + 1 {
+                    (copy.size, copy.resumed) = (seq, write.resumed_era().unwrap_or(copy.resumed));
+                    copy.writes.insert(seq, write.hash());
+                }
+            }
+        }
+        Ok(copy)
     }
 }

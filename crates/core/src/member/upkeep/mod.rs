@@ -197,6 +197,16 @@ impl Upkeep {
         self.left.insert(committee, (epoch, *committee.ids().start()));
     }
 
+    /// These namespaces have left the index. They may come back from another history, so none of their floors may wait.
+    pub fn forgot(&mut self, gone: Vec<NsId>, storage: &mut Storage) {
+        gone.iter().for_each(|ns| self.retention.forget(*ns, storage));
+        if rule("core.trims_go_with_their_namespace") {
+            let gone = BTreeSet::from_iter(gone);
+            self.unchecked.retain(|(_, (ns, ..))| !gone.contains(ns));
+            storage.drop_trims(&gone);
+        }
+    }
+
     /// The cleaner will have work once the index has reached `epoch`.
     pub fn clean_after(&mut self, epoch: u64) {
         self.clean_after.insert(epoch);
@@ -418,7 +428,7 @@ pub(crate) fn finished(finished: Finished, committees: &mut Committees, host: &m
     match finished {
         Finished::Forgot { committee, gone, next } => {
             apps.expect_refunds();
-            gone.into_iter().for_each(|ns| upkeep.retention.forget(ns, storage));
+            upkeep.forgot(gone, storage);
             if let Some(next) = next {
                 upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);
             } else {

@@ -102,7 +102,7 @@ pub(crate) fn next_to_forget(host: &mut Host) -> Option<Forget> {
 pub(crate) fn on_forgot(Forgot { id, gone, next }: Forgot, host: &mut Host) {
     mark("core.range_forgotten");
     host.apps.expect_refunds();
-    gone.into_iter().for_each(|ns| host.upkeep.retention.forget(ns, &mut host.storage));
+    host.upkeep.forgot(gone, &mut host.storage);
     host.restore.decrees.ranges.entry(id).and_modify(|range| range.forget_from = next);
 }
 
