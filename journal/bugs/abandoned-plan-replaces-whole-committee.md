@@ -18,4 +18,6 @@ A home now notes whether it has only signed a plan. Plans that 0.5.0 kept, and t
 
 That was unsafe where another steward had applied the plan, and nobody passed `--after`: one unmarked image was then enough. With several stewards it now takes most first members of one committee, so only the stated limits remain. The test is `with_several_stewards_one_members_disk_does_not_show_that_a_decree_was_dropped`. The cost is a needless freeze if most of those have lost their disks.
 
-A sole steward who signs in one home, applies in another and plans in the first must still pass `--after`. That home and the nodes then hold the same bytes as in this bug's script.
+A plan also drops a decree that a living, older roster lacks, since no era begins before the roster holds it. That needs no home's word. The test is `a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tried_it`, which fails without the rule.
+
+If the roster is lost too, a sole steward who signs in one home, applies in another and plans in the first must still pass `--after`. That home and the nodes then hold the same bytes as in this bug's script.

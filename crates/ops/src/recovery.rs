@@ -7,14 +7,12 @@ use keelway_format::recovery::Call;
 use keelway_format::wire::Reply;
 use keelway_format::{Entry, NodeInfo, Verdict, Write};
 use keelway_node::seats::Seats;
-use keelway_recover::{Network, Plan, Stopped, backup::Origin};
+use keelway_recover::{Endurance, Network, Plan, Stopped, backup::Origin};
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 
 const PAUSE: Duration = Duration::from_millis(100);
-/// A recovery waits this many time-outs for a node or a committee that it needs.
-const TIMEOUTS: u32 = 3;
 
 /// Its methods block, so call them inside [`tokio::task::block_in_place`].
 pub struct Sockets {
@@ -23,7 +21,8 @@ pub struct Sockets {
     runtime: Handle,
     /// Those that answered the last calls, by URL.
     lines: HashMap<String, Line>,
-    failing_since: Instant,
+    started: Instant,
+    endurance: Endurance,
 }
 
 impl Sockets {
@@ -34,7 +33,8 @@ impl Sockets {
             timeout,
             runtime: Handle::current(),
             lines: HashMap::new(),
-            failing_since: Instant::now(),
+            started: Instant::now(),
+            endurance: Endurance::default(),
         }
     }
 }
@@ -125,15 +125,8 @@ impl Network for Sockets {
     }
 
     fn pause(&mut self, failures: u32) -> Result<(), Stopped> {
-        if failures <= 1 {
-            self.failing_since = Instant::now();
-        }
         std::thread::sleep(PAUSE);
-        if self.failing_since.elapsed() > self.timeout.saturating_mul(TIMEOUTS) && failures > 1 {
-            Err(Stopped)
-        } else {
-            Ok(())
-        }
+        self.endurance.check(failures, self.started.elapsed(), self.timeout)
     }
 
     fn nonce(&mut self) -> u64 {

@@ -32,7 +32,7 @@ pub enum Error {
     Backup { name: String, why: Box<BackupError> },
     #[error(
         "{one} and {other} hold different histories of namespace {ns}, and neither has a later resume: \
-         find out which is right, and leave the other out"
+         find out which is right, leave the other out, and name its node with --lost"
     )]
     Conflict { ns: NsId, one: String, other: String },
     #[error("the seed: {0}")]
@@ -41,7 +41,9 @@ pub enum Error {
     OtherSeed,
     #[error("the seed cannot be written: {0}")]
     Unwritten(io::Error),
-    #[error("the earlier decrees do not fit together: {0}")]
+    #[error(
+        "the earlier decrees do not fit together, since {0}: name the nodes that hold the wrong one with --lost"
+    )]
     Decrees(#[from] ProofError),
     #[error("no node is named {0}: give its name in the roster, or its key")]
     NoSuchNode(String),
@@ -58,21 +60,30 @@ pub enum Error {
     NothingLost,
     #[error("no answer from {0}: start each, on a new disk if need be, or name it with --lost in a new plan")]
     Silent(Named),
-    #[error("no backup holds what is on {0}: run `keelway node backup` there, and add the files")]
+    #[error(
+        "no backup holds what is on {0}: run `keelway node backup` there and add the files, or name them with --lost"
+    )]
     NeedsBackups(Named),
     #[error(
         "{by} lists {nodes} as retired, and the roster's backups do not: name them with --lost, and retire them again \
          right after the recovery. If they are not retired, name {by}"
     )]
     SaidRetired { nodes: Named, by: Named },
-    #[error("no node that answers can take a seat: start one that the roster lists")]
+    #[error(
+        "no node that answers can take a seat: start one that the roster lists and that has room, or set up a new one \
+         with `keelway node init` and give its URL with --seat"
+    )]
     NoMembers,
-    #[error("the roster's committee does not answer: see `keelway status`, and repeat this once it does")]
+    #[error(
+        "the roster's committee does not answer: see `keelway status`, and repeat this once it does. If it stays \
+         stalled, plan again with --give-up and its prefix"
+    )]
     RosterSilent,
     #[error("the roster refuses the plan ({0}): plan again")]
     RosterRefuses(Refusal),
     #[error(
-        "{0} knows of a change of stewards that this copy of the roster lacks: add a later backup of the roster"
+        "{0} knows of a change of stewards that this copy of the roster lacks: add a backup of that node or a \
+         later one of the roster, or name that node with --lost"
     )]
     FormerStewards(String),
     #[error(

@@ -8,6 +8,7 @@ use keelway_format::{
     Verdict, Write,
 };
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 const CALLS_AT_ONCE: usize = 64;
 
@@ -26,6 +27,24 @@ pub trait Network {
     fn pause(&mut self, failures: u32) -> Result<(), Stopped>;
 
     fn nonce(&mut self) -> u64;
+}
+
+/// When a driver gives up on a node or a committee that it needs.
+#[derive(Default)]
+pub struct Endurance {
+    failing_since: Duration,
+}
+
+impl Endurance {
+    const TIMEOUTS: u32 = 3;
+
+    /// For the end of each [`Network::pause`]. `timeout` is the wait for one answer.
+    pub fn check(&mut self, failures: u32, now: Duration, timeout: Duration) -> Result<(), Stopped> {
+        if failures <= 1 {
+            self.failing_since = now;
+        }
+        if now - self.failing_since > timeout.saturating_mul(Self::TIMEOUTS) { Err(Stopped) } else { Ok(()) }
+    }
 }
 
 /// What to do after an answer.

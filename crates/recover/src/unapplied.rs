@@ -27,6 +27,8 @@ pub struct Unapplied {
     /// The floors that the log has agreed for retentions.
     pub(crate) floors: BTreeMap<NsId, Seq>,
     pub tickets: Vec<keelway_format::Ticket>,
+    /// See [`Note::Doubted`](crate::backup::Note::Doubted).
+    pub(crate) doubted: Vec<keelway_format::Write>,
 }
 
 impl Unapplied {
@@ -34,9 +36,15 @@ impl Unapplied {
         self.entries.entry(entries.ns).or_default().insert(entries.first, entries);
     }
 
+    /// Keeps the revocations among entries that may not be committed. They are safe to repeat under other numbers.
+    pub fn add_doubted(&mut self, entries: &Committed) {
+        self.doubted.extend(entries.run.decode().into_iter().flatten().filter(crate::plan::is_repeated));
+    }
+
     /// Adds those of the `doubted` that one of its heads proves, and returns how many entries the others have.
     pub fn add_certified(&mut self, disk: &Disk, doubted: Vec<Committed>) -> u64 {
         let mut left_out = 0;
+        doubted.iter().for_each(|entries| self.add_doubted(entries));
         for (ns, mut doubted) in Self::from_iter(doubted).entries {
             let sure = self.entries.remove(&ns).unwrap_or_default();
             let legible = doubted.clone().into_iter().filter(|(_, one)| one.run.decode().is_ok());

@@ -20,8 +20,6 @@ use std::time::Duration;
 
 const CALL_TIME_OUT: Duration = ms(1_000);
 const ROSTER_TIME_OUT: Duration = ms(5_000);
-/// The tools give up after so many unanswered tries in a row.
-const MAX_FAILURES: u32 = 12;
 /// A tool that has run for this long never ends.
 const MAX_RUN: Duration = ms(300_000);
 
@@ -41,6 +39,7 @@ pub struct PlanInputs {
     pub replace: Vec<Prefix>,
     pub earlier: Vec<Arc<DecreeProof>>,
     pub only_signed: Vec<PublicKey>,
+    pub heir: Option<usize>,
 }
 
 /// A plan that the steward has signed.
@@ -75,7 +74,11 @@ pub trait Scene {
             courier: world.new_key(),
             lost: inputs.lost.iter().map(|node| world.key_of(*node).to_string()).collect(),
             lost_silent: true,
-            urls: Vec::new(),
+            urls: Vec::from_iter(
+                inputs.heir.map(|node| (world.key_of(node).to_string(), format!("n{node}"))),
+            ),
+            heir: inputs.heir.map(|node| world.key_of(node)),
+            stewards: Vec::new(),
             silent_urls: Vec::new(),
             awaited_url: None,
             now: world.time(),
@@ -88,8 +91,11 @@ pub trait Scene {
         let mut seed = Vec::new();
         let planned = Tool::run(self, "plan", |tool| recover::plan(tool, options, files, &mut seed))?;
         let world = self.world();
+        if planned.as_ref().is_ok_and(|(plan, _)| plan.stewards().keys != [world.roster.owner.public()]) {
+            return Err(Failure::Tool("the plan lacks a change of stewards".into()));
+        }
         Ok(planned.map(|(mut plan, findings)| {
-            assert!(plan.sign(&world.roster.owner), "the founder is the only steward");
+            assert!(plan.sign(&world.roster.owner), "it is a steward");
             world.truth.decrees.push(plan.decree().clone());
             world.describe(&plan);
             SignedPlan { plan, findings, seed: seed.into() }
@@ -178,6 +184,9 @@ struct Tool<'a, S> {
     scene: &'a mut S,
     user: usize,
     ends_by: Duration,
+    endurance: recover::Endurance,
+    /// That of the last request.
+    time_out: Duration,
     failure: Option<Failure>,
 }
 
@@ -191,7 +200,14 @@ impl<'a, S: Scene> Tool<'a, S> {
         let world = scene.world();
         world.tell(&format!("`recover {name}` starts"));
         let (user, ends_by) = (world.user(&nodes, false), world.now + MAX_RUN);
-        let mut tool = Self { scene, user, ends_by, failure: None };
+        let mut tool = Self {
+            scene,
+            user,
+            ends_by,
+            endurance: Default::default(),
+            time_out: CALL_TIME_OUT,
+            failure: None,
+        };
         let result = work(&mut tool);
         let world = tool.scene.world();
         world.dismiss(user);
@@ -208,6 +224,7 @@ impl<'a, S: Scene> Tool<'a, S> {
         calls: &[(&NodeInfo, Call)],
         step: impl FnOnce(&mut S, usize) -> Result<T, Failure>,
     ) -> Result<T, Stopped> {
+        self.time_out = if calls.is_empty() { ROSTER_TIME_OUT } else { CALL_TIME_OUT };
         let goes_on = self.scene.before(calls);
         self.watch(|scene, user| goes_on?.then(|| step(scene, user)).transpose())?.ok_or(Stopped)
     }
@@ -272,7 +289,7 @@ impl<S: Scene> recover::Network for Tool<'_, S> {
 
     fn pause(&mut self, failures: u32) -> Result<(), Stopped> {
         self.watch(|scene, _| scene.world().run_for(ms(100)))?;
-        if failures < MAX_FAILURES { Ok(()) } else { Err(Stopped) }
+        self.endurance.check(failures, self.scene.world().now, self.time_out)
     }
 
     fn nonce(&mut self) -> u64 {

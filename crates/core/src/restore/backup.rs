@@ -5,12 +5,15 @@ use crate::admission::Standing;
 use crate::batch::{Batch, Op};
 use crate::committees::Committees;
 use crate::host::Host;
-use crate::record::Row;
+use crate::record::{Checkpoint, Row};
 use crate::recovery::recover;
 use crate::replica::{Replica, Saved};
 use crate::roster::Folded;
-use keelway_format::{Directory, Era, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode};
+use keelway_format::{
+    DecreeProof, Directory, Entry, Era, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode,
+};
 use keelway_marks::rule;
+use keelway_recover::backup::Note;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
@@ -30,12 +33,24 @@ pub fn begin_backup(
 ) -> Result<Backup, StoreError> {
     let mut directory = Directory::new(founding).map_err(damaged)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
+    let mut notes = Vec::new();
     keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
             Row::Handover(..) => handovers.push(decode(value)?),
             Row::Decree(_) => decrees.push(decode(value)?),
             Row::App(_) => tickets.extend(decode::<Standing>(value)?.tickets),
             Row::Floor(ns) => unapplied.raise_floor(ns, decode(value)?),
+            Row::Replica(committee) => {
+                let Checkpoint { base, ledger, .. } = decode(value)?;
+                let (generation, is_pinned) = (base.config.generation, ledger.pinned);
+                notes.extend((base.index > 0).then_some(Note::Seat { committee, generation, is_pinned }));
+            }
+            Row::Admission(_) => {
+                let entry: Entry = decode(value)?;
+                if entry.seq == 1 || DecreeProof::is_rotation(&entry.write) {
+                    notes.push(Note::Stewards(entry));
+                }
+            }
             _ => {}
         }
         Ok(())
@@ -44,7 +59,7 @@ pub fn begin_backup(
         directory.learn_decree(proof).map_err(damaged)?;
     }
     handovers.into_iter().for_each(|handover| directory.restore(handover));
-    Ok(Backup::new(Source { node, time, directory, tickets, unapplied }, Range::new(prefix, &[])))
+    Ok(Backup::new(Source { node, time, directory, tickets, notes, unapplied }, Range::new(prefix, &[])))
 }
 
 /// What a stopped node holds past its index.
@@ -143,9 +158,13 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
         Unapplied::from_iter(stopped.chain(running).filter(|entries| range.holds(entries.ns)));
     unapplied.heads = host.storage.replayed_heads().clone();
     for replica in committees.iter() {
+        let place = (replica.committee, replica.seat.era());
         for batch in replica.committed_batches() {
-            take_ops(&mut unapplied, batch, (replica.committee, replica.seat.era()), &host.directory);
+            take_ops(&mut unapplied, batch, place, &host.directory);
         }
+        let doubted =
+            replica.unsettled_batches().flat_map(|batch| entries_of(batch, place, false, &host.directory));
+        doubted.filter(|entries| range.holds(entries.ns)).for_each(|entries| unapplied.add_doubted(&entries));
     }
     unapplied
 }

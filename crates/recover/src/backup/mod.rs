@@ -1,6 +1,6 @@
 //! A backup: one node's committed entries under one prefix, with all that proves them.
 //!
-//! The file holds a [`Record::Start`], the node's decrees, handovers and tickets, its namespaces, and a
+//! The file holds a [`Record::Start`], the node's decrees, handovers, tickets and notes, its namespaces, and a
 //! [`Record::End`]. The roster is the first namespace, and the others ascend by ID. A namespace is a [`Claim`], the
 //! remains of its trimmed entries, and then the rest of them. A [`Gap`] stands for those that are damaged on the node.
 //!
@@ -16,7 +16,7 @@ mod write;
 
 pub use check::{Spread, Task, in_turn};
 pub use export::{ExportError, Exported, export};
-pub use read::{BackupError, Contents, is_backup, skim, verify};
+pub use read::{BackupError, Contents, founding_of, is_backup, skim, verify};
 pub use supersede::outlasts;
 pub use write::{Backup, Source};
 
@@ -52,6 +52,19 @@ pub(crate) enum Record {
     NamespaceWithDrops(Box<Claim>, Drops),
     /// [`Origin::ending`], in the preface.
     Stopped(Ending),
+    /// In the preface.
+    Note(Box<Note>),
+}
+
+/// What a node knows beside its namespaces, and a plan needs if that node is lost.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    /// Whether an operator had chosen the members of one of its committees, as of this generation.
+    Seat { committee: Prefix, generation: u64, is_pinned: bool },
+    /// The roster's first entry, or the next change of stewards.
+    Stewards(keelway_format::Entry),
+    /// A revocation in a batch that it does not know to be committed.
+    Doubted(keelway_format::Write),
 }
 
 impl Record {

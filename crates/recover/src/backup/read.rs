@@ -1,9 +1,9 @@
 //! Reads a backup: its preface, and then one namespace after another.
 
 use super::check::{Checker, Spread};
-use super::{BACKUP, Claim, Entries, Gap, Origin, Record, place};
+use super::{BACKUP, Claim, Entries, Gap, Note, Origin, Record, place};
 use crate::frames::{FileError, FrameReader};
-use keelway_format::{Directory, FirstPolicy, NsId, ProofError, Seq, Ticket};
+use keelway_format::{Directory, FirstPolicy, Hash, NsId, ProofError, Seq, Ticket};
 use keelway_log::audit::CopyError;
 use keelway_store::Remains;
 use std::io::{Read, Seek};
@@ -27,6 +27,11 @@ pub enum BackupError {
 /// Whether a file that starts with these bytes is meant as a backup.
 pub fn is_backup(start: &[u8]) -> bool {
     start.starts_with(&BACKUP.magic)
+}
+
+/// The network's first policy, which every backup begins with.
+pub fn founding_of(network: NsId, file: impl Read + Seek) -> Result<Arc<FirstPolicy>, BackupError> {
+    Reader::open(file, network).map(|(_, founding)| founding)
 }
 
 /// A backup's copy of one namespace.
@@ -62,6 +67,9 @@ pub(crate) struct Reader<R> {
     network: NsId,
     pub origin: Origin,
     pub tickets: Vec<Ticket>,
+    pub notes: Vec<Note>,
+    /// The names of its decrees.
+    pub decrees: Vec<Hash>,
     /// The next namespace's claim, and the offset of the frame after it.
     ahead: Option<(Box<Claim>, u64)>,
 }
@@ -74,7 +82,8 @@ impl<R: Read + Seek> Reader<R> {
         if founding.id() != network {
             return Err(BackupError::OtherNetwork(founding.id()));
         }
-        Ok((Self { frames, network, origin, tickets: Vec::new(), ahead: None }, founding))
+        let (tickets, notes, decrees) = Default::default();
+        Ok((Self { frames, network, origin, tickets, notes, decrees, ahead: None }, founding))
     }
 
     /// Opens a backup as far as its namespaces, with a directory of its own.
@@ -93,10 +102,11 @@ impl<R: Read + Seek> Reader<R> {
                     // Nodes keep rival decrees for ever. `apply` checks that a later era replaces both.
                     Err(keelway_format::ProofError::ForkedDecree { .. })
                         if keelway_marks::rule("recover.backups_may_hold_rivals") => {}
-                    learned => _ = learned?,
+                    learned => learned.map(|_| self.decrees.push(proof.name()))?,
                 },
                 Record::Handover(handover) => _ = directory.learn(&handover)?,
                 Record::Ticket(ticket) => self.tickets.push(*ticket),
+                Record::Note(note) => self.notes.push(*note),
                 Record::Stopped(ending) => self.origin.ending = Some(ending),
                 other => return Ok(self.look_ahead(other)?),
             }

@@ -2,7 +2,7 @@
 //!
 //! Damage costs only what is damaged, since this may be the last copy of all the rest.
 
-use super::{BACKUP, Claim, Drops, Entries, Gap, Origin, Record};
+use super::{BACKUP, Claim, Drops, Entries, Gap, Note, Origin, Record};
 use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
@@ -20,6 +20,7 @@ pub struct Source {
     pub time: Time,
     pub directory: Directory,
     pub tickets: Vec<Ticket>,
+    pub notes: Vec<Note>,
     pub unapplied: Unapplied,
 }
 
@@ -58,7 +59,7 @@ enum Stage {
 
 impl Backup {
     pub fn new(source: Source, range: Range) -> Self {
-        let Source { node, time, directory, tickets, unapplied } = source;
+        let Source { node, time, directory, tickets, notes, unapplied } = source;
         let (network, prefix) = (directory.network(), range.prefix);
         let start = Record::Start {
             founding: directory.founding().clone(),
@@ -69,6 +70,8 @@ impl Backup {
         preface.extend(directory.handovers().map(|handover| Record::Handover(Box::new(handover.clone()))));
         let tickets = tickets.into_iter().chain(unapplied.tickets.iter().copied());
         preface.extend(tickets.map(|ticket| Record::Ticket(Box::new(ticket))));
+        let notes = notes.into_iter().chain(unapplied.doubted.iter().cloned().map(Note::Doubted));
+        preface.extend(notes.map(|note| Record::Note(Box::new(note))));
         let has_roster = range.holds(network);
         Self {
             file: FrameWriter::new(BACKUP),

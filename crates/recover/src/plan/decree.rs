@@ -1,6 +1,7 @@
 //! Drafts the decree: its committees, their members, and the nodes that must store it.
 
 use super::inquest::Inquest;
+use crate::backup::Note;
 use crate::error::Error;
 use keelway_format::{
     Charter, Decree, Decreed, Directory, Hash, Member, NsId, Prefix, PrefixMap, PublicKey, limits,
@@ -15,19 +16,41 @@ const SPARE_LOAD: u32 = 1 << 24;
 
 pub(super) type Pins = BTreeMap<Prefix, Vec<PublicKey>>;
 
-/// The members of each harmed committee that one of them says an operator has chosen.
-pub(super) fn pins(inquest: &Inquest, directory: &Directory, harmed: &BTreeSet<Prefix>) -> Pins {
-    let seats =
-        inquest.surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(move |seat| (node, seat)));
-    let pinned = seats.filter(|(_, seat)| {
-        seat.is_pinned && harmed.contains(&seat.committee) && rule("recover.pins_are_kept")
-    });
-    let chosen = pinned.filter_map(|(node, seat)| {
-        let members =
-            Vec::from_iter(directory.latest(&seat.committee)?.members.iter().map(|member| member.node));
-        members.contains(node).then_some((seat.committee, members))
-    });
-    chosen.collect()
+/// The last members of each harmed committee, if an operator has chosen them.
+///
+/// Its members say so, or else backups of its last generation. With neither, a namespace that has moved is taken to have
+/// been sent there, so that its data goes to no further node.
+pub(super) fn pins<'a>(
+    inquest: &Inquest,
+    notes: impl Iterator<Item = &'a Note>,
+    directory: &Directory,
+    harmed: &BTreeSet<Prefix>,
+) -> Pins {
+    let (mut by_members, mut by_backups) = (BTreeMap::<_, bool>::new(), BTreeMap::<_, bool>::new());
+    for (node, survey) in &inquest.surveys {
+        for seat in survey.seats.iter().filter(|seat| seat.is_pinned || seat.last_index > 0) {
+            let sits = |latest: &&Charter| latest.members.iter().any(|member| member.node == *node);
+            let latest = directory.latest(&seat.committee).filter(sits);
+            if latest.is_some_and(|latest| seat.is_pinned || latest.generation <= seat.generation) {
+                *by_members.entry(seat.committee).or_default() |= seat.is_pinned;
+            }
+        }
+    }
+    for note in notes.filter(|_| rule("recover.backups_know_pins")) {
+        if let Note::Seat { committee, generation, is_pinned } = *note {
+            *by_backups.entry((committee, generation)).or_default() |= is_pinned;
+        }
+    }
+    let is_chosen = |latest: &&Charter| {
+        let said =
+            by_members.get(&latest.committee).or(by_backups.get(&(latest.committee, latest.generation)));
+        let has_moved = latest.committee.bit_len() == Prefix::WHOLE_ID_BITS
+            && !latest.is_first()
+            && rule("recover.moved_namespaces_stay");
+        said.copied().unwrap_or(has_moved) && rule("recover.pins_are_kept")
+    };
+    let chosen = harmed.iter().filter_map(|committee| directory.latest(committee)).filter(is_chosen);
+    chosen.map(|one| (one.committee, one.members.iter().map(|member| member.node).collect())).collect()
 }
 
 /// A new committee for each harmed one, with no members yet. It keeps each child, whether that lives or is decreed
@@ -56,22 +79,33 @@ pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>, pins:
 
 /// Seats the nodes that answer and that `roster` lets sit, by the rules that committees use for themselves. A pin is
 /// dropped if there are too few, since the committee must then grow.
+///
+/// Failing those, drained nodes sit, and then `heir`. That sits alone, since nodes that the roster lacks are no peers.
 pub(super) fn seat(
     decree: &mut Decree,
     inquest: &Inquest,
-    roster: &Roster,
+    (roster, heir): (&Roster, Option<PublicKey>),
     usual_size: usize,
     pins: &mut Pins,
 ) -> Result<(), Error> {
-    let mut candidates = Vec::new();
+    let (mut candidates, mut drained, mut unlisted) = (Vec::new(), Vec::new(), Vec::new());
     for (node, survey) in inquest.answering() {
-        let Some(listing) = roster.nodes.get(&node.key).filter(|one| one.standing.may_sit()) else {
-            continue;
-        };
+        let listing = roster.nodes.get(&node.key);
+        let (standing, node) = (listing.map(|one| one.standing), listing.map_or(node, |one| &one.info));
         let kept = survey.seats.iter().filter(|seat| !decree.replaces(&seat.committee)).count() as u32;
-        let load = kept.min(SPARE_LOAD) + if listing.standing == Standing::Spare { SPARE_LOAD } else { 0 };
-        let (node, is_outgrown) = (&listing.info, survey.is_disk_full);
-        candidates.push(Seat { node, load, reluctant: false, is_absent: false, is_outgrown });
+        let load = kept.min(SPARE_LOAD) + if standing == Some(Standing::Spare) { SPARE_LOAD } else { 0 };
+        let seat = Seat { node, load, reluctant: false, is_absent: false, is_outgrown: survey.is_disk_full };
+        match standing {
+            Some(Standing::Serving | Standing::Spare) => candidates.push(seat),
+            Some(Standing::Drained) => drained.push(seat),
+            None if heir == Some(node.key) => unlisted.push(seat),
+            None | Some(Standing::Retired) => {}
+        }
+    }
+    for reserve in [drained, unlisted] {
+        if candidates.iter().all(|one| one.is_outgrown) && rule("recover.any_node_can_be_the_heir") {
+            candidates = reserve;
+        }
     }
     for (salt, new) in (0..).zip(&mut decree.committees) {
         let pinned = pins.get(&new.committee);

@@ -7,11 +7,12 @@
 //! the trim for its floor can only add to another, as far as it has the entries that come next.
 
 use super::revocations::Revocations;
+use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
 use crate::backup::gaps::{Shortened, runs};
 use crate::backup::read::{Copy, Data, Reader};
-use crate::backup::{BackupError, Claim, Entries, Gap, Origin, Spread};
+use crate::backup::{BackupError, Claim, Entries, Gap, Note, Origin, Spread};
 use crate::error::Error;
 use crate::holdings::Holding;
 use crate::seed::Piece;
@@ -120,6 +121,14 @@ impl<R: Read + Seek> Backups<R> {
 
     pub fn origins(&self) -> Vec<Origin> {
         self.readers.iter().map(|reader| reader.origin).collect()
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = &Note> {
+        self.readers.iter().flat_map(|reader| &reader.notes)
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = Account> {
+        self.readers.iter().map(|reader| Account::of_backup(&reader.notes, &reader.decrees))
     }
 
     fn advance(&mut self, at: usize) -> Result<Option<NsId>, Error> {
@@ -275,15 +284,24 @@ impl<R: Read + Seek> Backups<R> {
         let (mut checker, mut taken) = (Checker::new(directory, spread), Taken::default());
         let mut held = BTreeMap::<(Prefix, usize), (Hash, Coverage)>::new();
         let committees = PrefixMap::from_iter(decree.committees.iter().map(|new| (new.committee, new)));
+        let mut doubted = BTreeMap::<NsId, Revocations>::new();
+        for note in self.notes().filter(|_| rule("recover.doubted_revocations_are_repeated")) {
+            if let Note::Doubted(write) = note {
+                doubted.entry(write.body.ns).or_default().add(write);
+            }
+        }
+        self.ahead.entry(self.network).or_default();
         while let Some((ns, copies)) = self.ahead.pop_first() {
             let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
             if let Some((&committee, _)) = owner {
-                let (mut seeded, mut left_out) = (Revocations::default(), Revocations::default());
-                let may_differ = copies.iter().any(|(_, copy)| {
-                    copy.is_damaged()
-                        || !copy.claim.is_usable
-                        || copy.claim.resumed != copies[0].1.claim.resumed
-                });
+                let doubted = doubted.remove(&ns).filter(|_| ns != self.network);
+                let may_differ = doubted.is_some()
+                    || copies.iter().any(|(_, copy)| {
+                        copy.is_damaged()
+                            || !copy.claim.is_usable
+                            || copy.claim.resumed != copies[0].1.claim.resumed
+                    });
+                let (mut seeded, mut left_out) = (Revocations::default(), doubted.unwrap_or_default());
                 let best = self.take_best(&copies, &mut checker, |data| {
                     if may_differ {
                         seeded.take(data);

@@ -15,6 +15,7 @@ mod succession;
 pub use file::{Plan, is_plan};
 pub(crate) use inquest::led;
 pub use merge::{PassedOver, Tail, Taken, Totals};
+pub(crate) use revocations::is_repeated;
 
 use crate::backup::{Origin, Spread};
 use crate::error::{Error, Named};
@@ -30,6 +31,7 @@ use roster::RosterCopy;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Seek};
 use std::sync::Arc;
+use succession::Account;
 
 /// A node that misses this many calls in a row is silent.
 const TRIES: u32 = 2;
@@ -54,6 +56,10 @@ pub struct Options<'a> {
     pub earlier: Vec<Arc<DecreeProof>>,
     /// The couriers of those that this steward is known to have signed, and never to have applied.
     pub only_signed: Vec<PublicKey>,
+    /// What the steward's own client has heard of changes of stewards.
+    pub stewards: Vec<keelway_format::Stewardship>,
+    /// The node that takes every seat if none that the roster lists can. It is one of `urls`.
+    pub heir: Option<PublicKey>,
     /// The steward's time, by which a retention must explain what a backup lacks.
     pub now: keelway_format::Time,
     pub spread: Spread<'a>,
@@ -115,18 +121,21 @@ pub fn plan(
 
     learn(&mut caller, &inquest, &Vec::from_iter(live.iter().chain([&saved])), &mut directory)?;
     let mut led = led(&all_surveys, &directory);
-    if live.as_ref().is_some_and(|live| live.is_of_latest_era(&directory)) {
+    let current = live.as_ref().filter(|live| live.is_of_latest_era(&directory));
+    if current.is_some() {
         let charter = directory.owner(directory.network());
         led.insert((charter.committee, charter.era()));
     }
-    let era = remember(&options, &inquest, &led, &mut directory);
+    let era = remember(&options, (&inquest, current), &led, &mut directory);
     let harmed = given_up(&inquest, &options.replace, &led, &directory)?;
-    let mut pins = decree::pins(&inquest, &directory, &harmed);
+    let mut pins = decree::pins(&inquest, backups.notes(), &directory, &harmed);
     let committees = decree::committees(&directory, &harmed, &pins);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
     let (roster, rotations) = if is_roster_lost {
-        let rotations = succession::lacking(&saved_entries, &inquest, &directory)?;
+        let own = options.stewards.into_iter().map(|told| Account { creation: None, told });
+        let accounts = Vec::from_iter(backups.accounts().chain(own));
+        let rotations = succession::lacking(&saved_entries, &accounts, &inquest, &directory);
         (RosterCopy::new(&[&saved_entries[..], &rotations].concat(), &directory), rotations)
     } else {
         (live.ok_or(Error::RosterSilent)?, Vec::new())
@@ -162,7 +171,7 @@ pub fn plan(
     decree::seat(
         &mut decree,
         &inquest,
-        &roster.fold,
+        (&roster.fold, options.heir),
         directory.genesis().settings.members.into(),
         &mut pins,
     )?;
@@ -231,10 +240,11 @@ fn learn(
 }
 
 /// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
-/// replace still has a leader, or both this steward and its members show that it was never applied.
+/// replace still has a leader, a roster that is older than the decree lacks it, or both this steward and its members
+/// show that it was never applied.
 fn remember(
     options: &Options,
-    inquest: &Inquest,
+    (inquest, roster): (&Inquest, Option<&RosterCopy>),
     led: &BTreeSet<(Prefix, Era)>,
     directory: &mut Directory,
 ) -> Era {
@@ -246,7 +256,15 @@ fn remember(
             && proof
                 .check(&options.founding)
                 .is_ok_and(|proven| inquest.would_hold(&decree, proven.stewards().keys.len()));
-        if is_dropped || led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee)) {
+        let is_unrecorded = roster.is_some_and(|roster| {
+            roster.resumed < decree.era
+                && roster.decrees().all(|recorded| recorded != decree)
+                && rule("recover.unrecorded_decrees_never_began")
+        });
+        if is_dropped
+            || is_unrecorded
+            || led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee))
+        {
             mark("recover.decree_was_abandoned");
         } else {
             _ = directory.learn_decree(proof);

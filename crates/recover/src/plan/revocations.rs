@@ -4,6 +4,11 @@ use crate::backup::read::Data;
 use keelway_format::{Change, Entry, Hash, LostRevocation, Write};
 use std::collections::BTreeMap;
 
+/// Whether the owners repeat this write if a recovery loses it.
+pub(crate) fn is_repeated(write: &Write) -> bool {
+    matches!(write.body.action.changes(), [Change::Revoke { .. }])
+}
+
 /// Those of one or more copies of a namespace. Nothing here has checked them.
 #[derive(Default)]
 pub(super) struct Revocations {
@@ -20,10 +25,13 @@ impl Revocations {
         for Entry { seq, write, .. } in entries {
             if *seq == 1 {
                 self.creation = Some(write.clone());
-            } else if let [Change::Revoke { .. }] = write.body.action.changes() {
-                self.writes.insert(write.hash(), write.clone());
             }
+            self.add(write);
         }
+    }
+
+    pub fn add(&mut self, write: &Write) {
+        self.writes.extend(is_repeated(write).then(|| (write.hash(), write.clone())));
     }
 
     pub fn lacking_from(&self, seed: &Self) -> Vec<LostRevocation> {

@@ -1,28 +1,60 @@
 //! Gives a recovered roster the changes of stewards that its backups lack.
 //!
 //! Nodes and clients take no decree from stewards whom they know to have been succeeded, and only the roster's owners
-//! can resume it. So the signed rotations that the nodes still hold become the last entries of its seed.
+//! can resume it. So the signed rotations that anybody still holds become the last entries of its seed.
 
 use super::inquest::Inquest;
 use super::roster::RosterCopy;
+use crate::backup::Note;
 use crate::error::Error;
-use keelway_format::{Directory, Entry, Frontier, NsId, Time, Write, WriteId, limits};
+use keelway_format::{
+    Directory, Entry, Frontier, Hash, NsId, Prefix, Stewardship, Time, Write, WriteId, limits,
+};
 use keelway_log::audit::{CopyAudit, Signed};
 use keelway_marks::rule;
+
+/// What a backup, or the steward's own client, remembers of the stewards.
+pub(super) struct Account {
+    /// The roster's first entry.
+    pub creation: Option<Entry>,
+    pub told: Stewardship,
+}
+
+impl Account {
+    pub fn of_backup(notes: &[Note], decrees: &[Hash]) -> Self {
+        let mut entries =
+            notes.iter().filter_map(|note| if let Note::Stewards(entry) = note { Some(entry) } else { None });
+        let creation = entries.next().cloned();
+        let rotations = entries.map(|entry| entry.write.clone()).collect();
+        Self { creation, told: Stewardship { rotations, decrees: decrees.to_vec() } }
+    }
+
+    /// A rotation that an earlier recovery of the roster has lost stays lost.
+    fn is_current(&self, directory: &Directory) -> bool {
+        let latest = directory.decree(directory.era_at(&Prefix::whole(directory.network())));
+        latest.is_none_or(|known| self.told.decrees.contains(&known.proof.name()))
+    }
+}
 
 /// The entries that must follow `saved`, the best backup of the roster, for it to have the latest stewards.
 pub(super) fn lacking(
     saved: &[Entry],
+    accounts: &[Account],
     inquest: &Inquest,
     directory: &Directory,
-) -> Result<Vec<Entry>, Error> {
+) -> Vec<Entry> {
     let held = RosterCopy::new(saved, directory).rotations;
-    let latest = known(inquest, directory).max_by_key(|(_, rotations)| rotations.len());
-    let Some((who, rotations)) = latest.filter(|(_, rotations)| rotations.len() > held.len()) else {
-        return Ok(Vec::new());
-    };
-    let later = rotations.strip_prefix(&held[..]).filter(|_| rule("recover.seeds_take_rotations"));
-    later.and_then(|later| append(saved, later, directory.network())).ok_or(Error::FormerStewards(who))
+    let accounts = accounts.iter().filter(|_| rule("recover.backups_know_the_stewards"));
+    let creation = accounts.clone().find_map(|one| one.creation.clone()).filter(|_| saved.is_empty());
+    let remembered = accounts.filter(|one| one.is_current(directory)).map(|one| &one.told.rotations[..]);
+    let all = known(inquest, directory).map(|(_, rotations)| rotations).chain(remembered);
+    let mut later = Vec::from_iter(all.filter_map(|rotations| rotations.strip_prefix(&held[..])));
+    later.retain(|later| !later.is_empty() && rule("recover.seeds_take_rotations"));
+    later.sort_by_key(|later| later.len());
+    later.dedup();
+    let base = [saved, creation.as_slice()].concat();
+    let appended = later.into_iter().rev().find_map(|later| append(&base, later, directory.network()));
+    appended.map_or(Vec::new(), |entries| creation.into_iter().chain(entries).collect())
 }
 
 /// Stops if a node or a decree knows of later stewards than `roster` does.

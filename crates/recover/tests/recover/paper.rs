@@ -154,6 +154,7 @@ impl Holder {
         let (node, time) = (node_key(0).public(), Time(5));
         Backup::new(
             Source {
+                notes: Vec::new(),
                 node,
                 time,
                 directory: directory(),
@@ -191,6 +192,8 @@ pub fn options() -> Options<'static> {
     let (lost, urls, silent_urls, replace, earlier, only_signed) = Default::default();
     let founding = directory().founding().clone();
     Options {
+        heir: None,
+        stewards: Vec::new(),
         founding,
         courier: key(77),
         lost,

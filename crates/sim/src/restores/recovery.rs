@@ -285,6 +285,7 @@ impl Run {
                 replace: replace.clone(),
                 earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
                 only_signed: self.stewards.only_signed.clone(),
+                heir: None,
             };
             tries += 1;
             wanted = match self.plan_recovery(inputs)? {

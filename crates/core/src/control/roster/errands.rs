@@ -277,10 +277,14 @@ fn end_read(host: &mut Host) {
 }
 
 /// A node that is not in the roster has no peers, and so no way to read it. But one that a peer has spoken to is in it,
-/// whatever its own copy says, as after the loss of its disk.
+/// whatever its own copy says, as after the loss of its disk. One that sits on the roster's committee needs no peer.
 fn is_behind(host: &Host) -> bool {
     let (folded, nodes, out) = (&host.control.folded, &host.nodes, &host.out);
-    let is_listed = nodes.contains_key(&out.me);
+    let holds_it = || {
+        host.directory.owner(host.directory.network()).everyone().any(|member| member.node == out.me)
+            && rule("core.unlisted_members_read_their_roster")
+    };
+    let is_listed = nodes.contains_key(&out.me) || holds_it();
     let is_told = folded.rumoured_size > folded.read_size()
         && (is_listed || rule("core.peers_show_a_node_its_listing"));
     let is_unsure = folded.history.is_doubted || folded.history.replacement.is_some();

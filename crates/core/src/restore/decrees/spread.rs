@@ -37,11 +37,14 @@ impl Host {
     }
 
     /// Stores a decree that the roster may not hold. Former stewards could still prove one from the founding policy,
-    /// so its signers must be the stewards of this node's copy of the roster, or their successors.
+    /// so its signers must be enough of the stewards of this node's copy of the roster, or their successors.
     pub(super) fn take_decree(&mut self, proven: &ProvenDecree) -> Result<(), ProofError> {
         let era = proven.decree.era;
-        let is_by_former =
-            self.control.folded.roster.admissions.stewards().is_some_and(|now| !proven.descends_from(now));
+        let is_by_former = self.control.folded.roster.admissions.stewards().is_some_and(|now| {
+            let are_in_office =
+                now.are_signers(&proven.proof.write.signers) && rule("core.present_stewards_need_no_lineage");
+            !are_in_office && !proven.descends_from(now)
+        });
         if is_by_former && self.directory.decree(era).is_none() && rule("core.former_stewards_decree_nothing")
         {
             return Err(ProofError::FormerStewards { era });

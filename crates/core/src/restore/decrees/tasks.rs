@@ -131,6 +131,7 @@ impl Archive {
             time: host.now.wall,
             directory: host.directory.clone(),
             tickets: Vec::new(),
+            notes: Vec::new(),
             unapplied: unapplied.clone(),
         };
         Self {

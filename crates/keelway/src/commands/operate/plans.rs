@@ -4,7 +4,7 @@
 
 use crate::{context::Context, exit::Exit, files, print::Out};
 use anyhow::{Context as _, Result, ensure};
-use keelway_format::{NsId, PublicKey};
+use keelway_format::{Change, NsId, PublicKey, Stewardship};
 use keelway_recover::Plan;
 use serde_json::{Value, json};
 use std::fs;
@@ -35,6 +35,16 @@ pub fn kept(context: &Context, network: NsId) -> Result<Vec<(PathBuf, Plan)>> {
         }
     }
     Ok(plans)
+}
+
+/// The changes of stewards that this home has heard of, if they name the command's key. Stewards whose last rotation was
+/// lost can still plan without it.
+pub fn rotations_to_own_key(context: &Context, network: NsId) -> Vec<Stewardship> {
+    let Ok(key) = context.signer().map(|signer| signer.key.public()) else { return Vec::new() };
+    let names_it = |change: &Change| matches!(change, Change::SetOwners(owners) | Change::Recover(owners) if owners.keys.contains(&key));
+    let mut heard = context.home.stewards(network);
+    heard.retain(|told| told.rotations.iter().flat_map(|write| write.body.action.changes()).any(names_it));
+    heard
 }
 
 /// Whether this home has sent no node the decree of the plan that it keeps at `path`.
@@ -69,8 +79,11 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
                 ))
             );
         }
-        let why =
-            format!("{} is not a steward's key in this plan's roster: pick another with --key", signer.name);
+        let why = format!(
+            "{} is not a steward's key in this plan's roster: pick another with --key. If it became one after the \
+             backups, plan again with that key, in a home that has used the network since",
+            signer.name
+        );
         ensure!(plan.sign(&signer.key), Exit::Refused.because(why));
         keep(context, &plan, false)?;
         files::replace(path, plan.encode())?;

@@ -41,6 +41,9 @@ pub struct PlanArgs {
     /// Where a node answers, if the roster lists another URL
     #[arg(long, value_name = "NODE=URL", value_parser = node_and_url)]
     at: Vec<(String, String)>,
+    /// A node that the roster lacks, to take every seat if no listed node can. It gets all the data
+    #[arg(long, value_name = "URL")]
+    seat: Option<String>,
     /// A plan that a steward has signed or applied elsewhere
     #[arg(long, value_name = "PLAN")]
     after: Vec<PathBuf>,
@@ -85,7 +88,13 @@ impl PlanArgs {
     async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (mut output, seed) =
             (Output::open(&self.out, self.replace)?, Output::open_large(&seed_of(&self.out), self.replace)?);
-        let (client, network) = (context.client()?, context.network()?);
+        let network = context.network()?;
+        if let (None, Some(path)) = (context.home.founding(network), self.backups.first()) {
+            let founding = keelway_recover::backup::founding_of(network, backup::open(path)?);
+            let founding = founding.map_err(|why| backup::blame(path.display(), &why))?;
+            context.home.keep_founding(&founding)?;
+        }
+        let client = context.client()?;
         let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
         let backups = self.backups.iter().map(|path| backup::open(path)).collect::<Result<Vec<_>>>()?;
         let kept = plans::kept(context, network)?;
@@ -100,9 +109,18 @@ impl PlanArgs {
         if client.trust().directory().is_none() {
             client.ready().await?;
         }
-        let (greeted, silent_urls) =
+        let (mut greeted, silent_urls) =
             recovery::contacts(super::known_urls(context).iter(), context.global.timeout).await;
+        let (heir, silent) = recovery::contacts(self.seat.iter(), context.global.timeout).await;
+        if let Some(url) = silent.first() {
+            return Err(
+                Exit::Unknown.because(format_args!("no node answers at {url}: start it, and plan again"))
+            );
+        }
+        greeted.extend_from_slice(&heir);
         let options = Options {
+            heir: heir.first().map(|(key, _)| key.parse()).transpose()?,
+            stewards: plans::rotations_to_own_key(context, network),
             founding: context.directory()?.founding().clone(),
             courier: keelway_client::new_key(),
             lost: self.lost,

@@ -292,3 +292,23 @@ fn a_node_that_only_others_list_is_heard() {
         expect(!plan.plan.decree().lost.contains(&stage.key_of(E)), "E is not named lost")
     });
 }
+
+#[test]
+fn a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owners_to_repeat() {
+    needs("recover.doubted_revocations_are_repeated", "the revocation", || {
+        [A, B, C].into_iter().try_for_each(|survivor| {
+            let mut stage = staged(two_committees(7), right())?;
+            let keys = vec![stage.new_key().public()];
+            stage.change(Change::Revoke { keys, grants: keelway_format::Grants::Stand })?;
+            stage.run_for(ms(2))?;
+            [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+            let bytes = crate::stored_heads::stopped_backup(&stage, survivor).into();
+            let backups = vec![Kwb { name: "stopped".into(), bytes }];
+            let of_folder = stage.plan_with(PlanInputs { backups, ..Default::default() })?;
+            stage.start(survivor);
+            stage.run_for(ms(3_000))?;
+            let counts = [of_folder, stage.recover()?].map(|plan| plan.findings.taken.revocations.len());
+            expect(counts == [1, 1], "the plan has the revocation")
+        })
+    });
+}

@@ -4,6 +4,7 @@ mod clearing;
 mod crashes;
 mod drops;
 mod freezing;
+mod heirs;
 mod histories;
 mod kept;
 mod latecomers;

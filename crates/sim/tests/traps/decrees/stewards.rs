@@ -164,3 +164,49 @@ fn a_node_that_knows_of_a_lost_change_of_stewards_says_so_and_can_rejoin_on_a_ne
     // A client that knows of the change refuses the decree too, until it is restarted.
     keelway_marks::without_rule("clients-remember-stewards", || holds(script));
 }
+
+#[test]
+fn a_node_takes_a_decree_whose_signers_a_lost_rotation_left_in_office() {
+    needs("core.present_stewards_need_no_lineage", "A stores the decree", || {
+        let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
+        let (backups, user, roster) = (stage.backups(&[B])?, stage.via(A), stage.roster.clone());
+        let both = Owners::new(1, vec![roster.owner.public(), stage.new_key().public()]);
+        stage.save(user, roster.ns, &roster.owner, Action::change(Change::SetOwners(both)))?;
+        stage.settle()?;
+        stage.lose(&[A])?;
+        stage.renew(&[B, C])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.start(A);
+        stage.run_for(ms(30_000))?;
+        let held = stage.call_node(A, Step::Decree { era: 1 }, None)?;
+        expect(matches!(held, Answer::Decree(Some(_))), "A stores the decree")?;
+        stage.move_to(root(), &[A, B, C])?;
+        stage.end_in(1, A, &["first"])
+    });
+}
+
+#[test]
+fn later_stewards_recover_with_no_backup_of_the_roster_and_no_node_that_knows_them() {
+    needs("recover.backups_know_the_stewards", "change of stewards", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.rotate_stewards()?;
+        let backups = stage.backups(&[A])?;
+        stage.renew(&[A, B, C, D, E, F, G])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.end_in(1, G, &["first"])
+    });
+}
+
+#[test]
+fn a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tried_it() {
+    needs("recover.unrecorded_decrees_never_began", "nothing is lost", || {
+        let (mut stage, dropped) = with_a_dropped_plan(two_committees(7), right())?;
+        stage.tell("the auction's committee has a majority, and waits for C after a power cut");
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        [A, B].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(3_000))?;
+        let (backups, earlier) = (stage.backups(&[A, B])?, vec![dropped.plan.proof()]);
+        let planned = stage.world.plan_recovery(PlanInputs { backups, earlier, ..Default::default() })?;
+        expect(matches!(planned, Err(Error::NothingLost)), "nothing is lost")
+    });
+}
