@@ -283,7 +283,7 @@ fn failure(error: &ReadError) -> Value {
 fn code(error: &ReadError) -> &'static str {
     match error {
         ReadError::NotFound => "no_namespace",
-        ReadError::NotReader | ReadError::TokenExpired => "not_reader",
+        ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => "not_reader",
         ReadError::Frozen { .. } => "frozen",
         ReadError::Trimmed { .. } => "trimmed",
         ReadError::Deleted { .. } => "deleted",

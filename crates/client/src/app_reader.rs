@@ -4,6 +4,7 @@
 //! its own place, and one that fails stops no other. Each entry after a place is given, or its loss is reported.
 
 mod catalog;
+mod listers;
 mod notes;
 mod part;
 mod starts;
@@ -56,6 +57,8 @@ pub struct AppReader {
     pub(crate) catalog: Catalog,
     /// How many of the catalog's namespaces it has looked at, for these shares.
     met: usize,
+    /// How many of the catalog's notes it has among the places.
+    noted: usize,
     /// Only the namespaces in these are read.
     shares: Shares,
     /// The ID under which the catalog's mark is among the places.
@@ -96,7 +99,8 @@ impl Client {
         let (mark_id, mut is_owed) = (notes::mark_id(read.ns), is_fixed);
         let mark = places.get(&mark_id).map(|mark| catalog.moved_by_hand(*mark, places.get(&read.ns)));
         let has_run = mark.is_some() || places.keys().any(|ns| catalog.lists(*ns));
-        let mut members = HashSet::new();
+        let (mut members, listers) = (HashSet::new(), catalog.listers.clone());
+        listers.recall(places.values().copied());
         for place in places.values() {
             if let Some(note) = places.get(&notes::member_id(read.ns, place.ns)).filter(|note| note.is_mark())
             {
@@ -122,7 +126,7 @@ impl Client {
             ..AppReader::new(self, read, catalog)
         };
         reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
-        reader.open_unlisted(|ns| members.contains(&ns));
+        reader.open_unlisted(|ns| members.contains(&ns) || !listers.of(ns).is_empty());
         Ok(reader)
     }
 }
@@ -137,6 +141,7 @@ impl AppReader {
             read: Read { group, wait: false, ..read },
             catalog,
             met: 0,
+            noted: 0,
             shares: Shares::NONE,
             mark_id: read.ns,
             places: HashMap::new(),
@@ -162,8 +167,13 @@ impl AppReader {
     /// The place after the last entry given, in each namespace, with the reader's notes.
     pub fn cursors(&self) -> impl ExactSizeIterator<Item = Cursor> {
         let mut all = Vec::from_iter(self.places.values().copied());
-        all.sort_by_key(|place| place.ns == self.mark_id);
+        self.sort(&mut all);
         all.into_iter()
+    }
+
+    /// A consumer that stores only the first few has no place without its notes, and no mark without its places.
+    fn sort(&self, cursors: &mut [Cursor]) {
+        cursors.sort_by_key(|cursor| (cursor.ns == self.mark_id, !cursor.is_mark()));
     }
 
     /// Goes on in these shares, from these places. A follow that is already there is kept.
@@ -212,6 +222,10 @@ impl AppReader {
 
     /// Gives each newly listed namespace a place, and only then moves the catalog's.
     fn meet_listed(&mut self) {
+        while let Some(&note) = self.catalog.notes().get(self.noted) {
+            self.noted += 1;
+            self.keep_note(note);
+        }
         while let Some(&ns) = self.catalog.listed().get(self.met) {
             self.met += 1;
             if self.shares.covers(ns) {
@@ -222,12 +236,10 @@ impl AppReader {
                         _ => Cursor::bare(ns, 0, 0),
                     })
                 });
-                let note =
-                    self.untold.as_ref().map(|_| notes::member(self.read.ns, ns, self.leeways.get(&ns)));
                 if let Some(note) =
-                    note.filter(|note| !self.places.get(&note.ns).is_some_and(Cursor::is_mark))
+                    self.leeways.get(&ns).and_then(|leeway| notes::member(self.read.ns, ns, leeway))
                 {
-                    self.set_untold(note);
+                    self.keep_note(note);
                 }
                 self.open(place);
             }
@@ -243,6 +255,12 @@ impl AppReader {
         self.catalog.next_mark_under(self.mark_id, self.places.get(&self.mark_id).copied())
     }
 
+    fn keep_note(&mut self, note: Cursor) {
+        if self.untold.is_some() && !self.places.get(&note.ns).is_some_and(Cursor::is_mark) {
+            self.set_untold(note);
+        }
+    }
+
     fn set_untold(&mut self, place: Cursor) -> Cursor {
         self.places.insert(place.ns, place);
         self.untold.iter_mut().for_each(|untold| untold.push(place.ns));
@@ -252,7 +270,9 @@ impl AppReader {
     fn open(&mut self, place: Cursor) {
         self.opened.entry(place.ns).or_insert_with(|| {
             let leeway = self.leeways.remove(&place.ns);
-            let mut part = Part::new(self.client.clone(), self.read.clone(), place, leeway, self.resumed);
+            let (client, read, listers) =
+                (self.client.clone(), self.read.clone(), self.catalog.listers.clone());
+            let mut part = Part::new(client, read, listers, place, leeway, self.resumed);
             (part.is_listed, part.revisits) = (self.catalog.lists(place.ns), self.revisits.clone());
             let (steps, handle) = stream::abortable(stream::unfold(part, Part::step));
             self.steps.push(steps.boxed());
@@ -299,8 +319,8 @@ impl AppReader {
         if (self.is_unknown && (self.tells_at_once || is_over)) || !moved.is_empty() {
             self.is_unknown = false;
             moved.extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
-            let last = moved.remove(&self.mark_id);
-            let cursors = moved.into_values().chain(last).collect();
+            let mut cursors = Vec::from_iter(moved.into_values());
+            self.sort(&mut cursors);
             Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, claim: None })))
         } else if let Some((ns, error)) = self.failure.take() {
             Poll::Ready(Some(Turn::Failed(ns, error)))

@@ -109,9 +109,13 @@ impl From<&ReadError> for Exit {
     fn from(error: &ReadError) -> Self {
         use ReadError::*;
         match error {
-            NotFound | NotReader | TokenExpired | Trimmed { .. } | Deleted { .. } | Frozen { .. } => {
-                Self::NotYet
-            }
+            NotFound
+            | NotReader
+            | Foreign
+            | TokenExpired
+            | Trimmed { .. }
+            | Deleted { .. }
+            | Frozen { .. } => Self::NotYet,
             Timeout(_) | Stopped => Self::Unknown,
             Fork(_) | BadPolicy(_) | Diverged { .. } | Behind { .. } => Self::Broken,
         }

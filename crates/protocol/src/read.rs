@@ -153,6 +153,12 @@ pub enum ReadError {
     NotFound,
     #[error("the namespace is private: read it with a key that its owner has granted")]
     NotReader,
+    /// Only a reader of an app gets this.
+    #[error(
+        "the namespace is private, and the key that listed it may not read it: if it is the app's, repeat its \
+         `ns create --app` as its owner"
+    )]
+    Foreign,
     #[error("the token has expired or lasts over an hour: get a new one")]
     TokenExpired,
     #[error("entries below {floor} were trimmed: read from {floor}, or from the earliest")]

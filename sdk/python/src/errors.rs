@@ -112,7 +112,9 @@ impl From<Raised> for PyErr {
 fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
     match error {
         ReadError::NotFound => python::NotFound::new_err(text),
-        ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
+        ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => {
+            python::NotReader::new_err(text)
+        }
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
         ReadError::Frozen { era } => python::Frozen::new_err((text, era)),

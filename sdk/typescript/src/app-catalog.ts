@@ -6,6 +6,7 @@
  * It ends in `:listed`, so a catalog which comes to list itself is still read whole.
  */
 
+import { Listers } from "./app-listers.js";
 import { listedBy } from "./app-reader.js";
 import { markAt } from "./app-starts.js";
 import type { Client, ReadOptions } from "./client.js";
@@ -25,6 +26,9 @@ export class Catalog {
   /** Each once, in the order of their first listings. */
   readonly listed: string[] = [];
   private readonly isListed = new Set<string>();
+  readonly listers: Listers;
+  /** Those of the listers that it has read itself, in order. */
+  readonly notes: [id: string, note: Place][] = [];
   /** The last entry read. */
   private seq = 0;
   /** The last entry that was trimmed before the first read. */
@@ -50,7 +54,9 @@ export class Catalog {
     private readonly client: Client,
     readonly ns: string,
     private readonly options: ReadOptions,
-  ) {}
+  ) {
+    this.listers = new Listers(ns);
+  }
 
   /** Reads up to the present head. */
   static async open(
@@ -103,9 +109,14 @@ export class Catalog {
     return ns === this.ns && !this.isListed.has(ns) && place.root === undefined;
   }
 
+  /** Whether one of a group's places is only a note. */
+  isNote(ns: string, place: Place): boolean {
+    return !!place.isMark && ns !== this.ns;
+  }
+
   /** Whether a namespace that has failed so is no longer the app's. */
   hasLeft({ code, ns }: ReadError): boolean {
-    return code === "deleted" || (code === "not_reader" && !this.lists(ns));
+    return code === "deleted" || (["not_reader", "foreign"].includes(code) && !this.lists(ns));
   }
 
   /** An error if a trim may have taken listings that a consumer never saw, which holds this place under `id`. */
@@ -146,7 +157,13 @@ export class Catalog {
   }
 
   private take(entries: Entry[]): void {
-    for (const ns of entries.map(listedBy)) if (ns !== undefined && !this.isListed.has(ns)) this.add(ns);
+    for (const entry of entries) {
+      const ns = listedBy(entry);
+      if (ns === undefined) continue;
+      const note = this.listers.add(ns, entry);
+      if (note) this.notes.push(note);
+      if (!this.isListed.has(ns)) this.add(ns);
+    }
     this.seq = entries.at(-1)!.seq;
     this.era = entries.reduce((era, entry) => Math.max(era, resumedEra(entry)), this.era);
     this.heard();

@@ -35,6 +35,7 @@ export class History {
   /** The app whose invitations count here. It is undefined until an entry says. */
   app: string | null | undefined;
   isDeleted = false;
+  private isPublic = false;
   /** Tells the last revocation that made grants fall from any other. */
   lastFall = "";
   readonly times = new Map<number, number>();
@@ -94,6 +95,21 @@ export class History {
     return this.governors.has(signer) ? 0 : undefined;
   }
 
+  /**
+   * An app's readers may give its entries if a listing speaks for it, or if a lister may read them itself.
+   * Returns whether that is for good, as an owner's listing is.
+   */
+  letsReadersIn(catalog: string, listedAt: (key: string) => number | undefined): boolean | undefined {
+    const known = [...this.governors, ...this.recorded.keys()].filter((key) => listedAt(key) !== undefined);
+    // All the listers that the policy does not name have the same say.
+    const ranks = [...known, ""].map(
+      (signer) => this.voucher(catalog, { signer, time: listedAt(signer) ?? 0 }) ?? 0,
+    );
+    const reads = (key: string) => this.rights(key).some(({ role }) => role !== "writer");
+    const counts = ranks.some((rank) => rank > 0) || this.isPublic || known.some(reads);
+    return counts ? ranks.includes(RANK.owner) : undefined;
+  }
+
   rights(key: string): Given[] {
     return this.revoked.has(key) ? [] : this.recorded.of(key).filter((given) => this.lasts(given));
   }
@@ -142,8 +158,8 @@ export class History {
         }
       }
     }
-    const { app = this.app } = settingsOf(change);
-    this.app = app;
+    const { app = this.app, public: isPublic = this.isPublic } = settingsOf(change);
+    [this.app, this.isPublic] = [app, isPublic];
     this.isDeleted ||= change.kind === "delete";
   }
 

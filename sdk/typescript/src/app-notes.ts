@@ -2,11 +2,12 @@
  * What a reader of an app keeps among its consumer's cursors, beside the places.
  *
  * Other readers' places may be kept with those, and be handed in with them. So each note has an ID of its own, which no
- * namespace has. One holds the catalog's mark, and one for each namespace says that it is this app's.
+ * namespace has. One holds the catalog's mark, and one for each lister of a namespace says that it is this app's.
+ * A group keeps those of the listers in its log.
  */
 
 import { sha256 } from "#platform";
-import { type Leeway, markAt } from "./app-starts.js";
+import { type AsOf, type Leeway, markAt } from "./app-starts.js";
 import type { Place } from "./feed.js";
 import { type Hash, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
@@ -16,9 +17,12 @@ const id = (words: string) => toHex(sha256(toBytes(words)) as Hash);
 export const markId = (catalog: string): string => id(`keelway app ${catalog}`);
 export const memberId = (catalog: string, ns: string): string => id(`keelway app ${catalog} ${ns}`);
 
-/** Its number is 0, unless the start is yet to be found. It is then twice the time, and one more for `last`. */
-export const memberNote = (leeway: Leeway | undefined): Place =>
-  markAt(leeway?.asOf ? 2 * leeway.asOf.time + Number(leeway.asOf.hasLast) : 0);
+/** The first half of a lister's ID. The note's number is the time of that key's first listing. */
+export const listerStem = (catalog: string, ns: string): string =>
+  id(`keelway lister ${catalog} ${ns}`).slice(0, 32);
+
+/** For a start that is yet to be found. Its number is twice the time, and one more for `last`. */
+export const memberNote = ({ time, hasLast }: AsOf): Place => markAt(2 * time + Number(hasLast));
 
 /** The start that an earlier read has left to be found. */
 export const leewayIn = (note: Place, place: Place): Leeway | undefined =>

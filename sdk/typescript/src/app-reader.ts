@@ -5,6 +5,7 @@
  */
 
 import type { Catalog } from "./app-catalog.js";
+import { isAdmitted } from "./app-listers.js";
 import { leewayIn, markId, memberId, memberNote } from "./app-notes.js";
 import {
   after,
@@ -30,7 +31,7 @@ const RETRY_MS = { first: 100, longest: 10_000 };
 const REPORTED_TRY = 5;
 /** A recovery can undo a deletion, so a follow asks after each namespace that has left, with a pause between any two. */
 const REVISIT_MS = { each: 5000, between: 20 };
-const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "frozen", ...NO_ANSWER];
+const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "foreign", "frozen", ...NO_ANSWER];
 
 /** Verified entries of one or more namespaces, each in its own order. A first read that has none to give begins with an empty one. */
 export interface AppBatch {
@@ -52,6 +53,8 @@ interface Part {
   hasStarted?: boolean;
   timer?: ReturnType<typeof setTimeout>;
   failures: number;
+  /** The size at which its listing was found to count. */
+  admitted: number;
   leeway: Leeway | undefined;
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
@@ -81,6 +84,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private covers: (ns: string) => boolean = () => false;
   /** How many of the catalog's namespaces it has looked at, since the last `seek`. */
   private met = 0;
+  /** How many of the catalog's notes it has among the places. */
+  private noted = 0;
   private leeways = new Map<string, Leeway>();
   private resumed: Resumed | undefined;
   /** The namespaces whose places no batch has given yet. A group learns of its starts otherwise, and has none. */
@@ -148,6 +153,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
   async begin(places: Map<string, Place>): Promise<void> {
     const { catalog, looks, plan } = this;
     this.markId = markId(catalog.ns);
+    catalog.listers.recall(places);
     const mark = places.get(this.markId);
     const hasRun = !!mark || [...places.keys()].some((ns) => catalog.lists(ns));
     const [members, leeways] = [new Set<string>(), new Map<string, Leeway>()];
@@ -168,7 +174,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     [this.untold, this.isUnknown] = [new Set(lacking), !hasRun];
     this.tellsAtOnce = starts.every(({ place, older }) => place.seq >= older);
     this.seek(() => true, places, leeways, undefined);
-    this.openUnlisted((ns) => members.has(ns));
+    this.openUnlisted((ns) => members.has(ns) || catalog.listers.has(ns));
   }
 
   /** @internal Goes on in the namespaces that it `covers`, from these places. A follow that is already there is kept. */
@@ -224,7 +230,10 @@ export class AppReader implements AsyncIterable<AppBatch> {
       if (part?.feed !== feed || !part.hasStarted) continue;
       try {
         const batch = feed.next();
-        if (batch) {
+        if (batch && !isAdmitted(part.admitted, batch.entries)) {
+          this.stop(part);
+          void this.start(ns, part);
+        } else if (batch) {
           // A feed from `earliest` may move until its first entry.
           const floor = batch.entries[0]!.seq;
           if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
@@ -232,6 +241,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
           pages.push(batch.entries);
           bytes += batch.page.bytes;
           moved.set(ns, feed.place);
+          this.places.set(ns, feed.place);
           part.leeway = undefined;
           this.rota.wake(feed);
         } else if (feed.isDone) {
@@ -248,7 +258,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
     if (moved.size === 0 && !(this.isUnknown && (this.tellsAtOnce || this.isDone)))
       return this.failure && this.take();
-    const told = [...moved.keys(), ...(this.untold ?? [])];
+    // A consumer that stores only the first few has no place without its notes, and no mark without its places.
+    const turn = (ns: string) => (ns === this.markId ? 2 : Number(!this.places.get(ns)!.isMark));
+    const told = [...moved.keys(), ...(this.untold ?? [])].sort((a, b) => turn(a) - turn(b));
     this.untold?.clear();
     this.isUnknown = false;
     return {
@@ -260,16 +272,20 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** Gives each newly listed namespace a place, and only then moves the catalog's. */
   private meetListed(): void {
     const { catalog, places, untold } = this;
+    const keep = (id: string, note: Place) => {
+      if (!untold || places.get(id)?.isMark) return;
+      places.set(id, note);
+      untold.add(id);
+    };
+    for (const [id, note] of catalog.notes.slice(this.noted)) keep(id, note);
+    this.noted = catalog.notes.length;
     for (const ns of catalog.listed.slice(this.met).filter(this.covers)) {
       if (!places.has(ns) || (ns === catalog.ns && places.get(ns)!.isMark)) {
         places.set(ns, bare(0));
         untold?.add(ns);
       }
-      const note = untold && memberId(catalog.ns, ns);
-      if (note && !places.get(note)?.isMark) {
-        places.set(note, memberNote(this.leeways.get(ns)));
-        untold.add(note);
-      }
+      const asOf = this.leeways.get(ns)?.asOf;
+      if (asOf) keep(memberId(catalog.ns, ns), memberNote(asOf));
       this.open(ns);
     }
     this.met = catalog.listed.length;
@@ -282,7 +298,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
 
   private open(ns: string): void {
     if (this.parts.has(ns)) return;
-    const part = { failures: 0, leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns) };
+    const part = {
+      failures: 0,
+      admitted: 0,
+      leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns),
+    };
     this.leeways.delete(ns);
     this.parts.set(ns, part);
     void this.start(ns, part);
@@ -292,6 +312,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [{ looks, plan }, { leeway }, place] = [this, part, this.places.get(ns)!];
     this.running.add(part);
     try {
+      if (part.admitted < Infinity) part.admitted = await this.catalog.listers.admit(looks, ns);
       let start = after(place);
       if (leeway?.asOf !== undefined)
         start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };

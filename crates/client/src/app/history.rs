@@ -1,12 +1,11 @@
 //! A namespace's policy, with the parts of its past that an app's rights depend on.
 
-use super::Listing;
 use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
 use keelway_log::Policy;
 use std::collections::{HashMap, HashSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Rank {
+pub(crate) enum Rank {
     None,
     Inviter,
     Admin,
@@ -35,7 +34,7 @@ impl From<Role> for Rank {
 
 /// A grant of one role that was no invitation. It may have fallen.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Given {
+pub(crate) struct Given {
     pub seq: Seq,
     pub role: Role,
     /// None if several owners signed together.
@@ -45,7 +44,7 @@ pub(super) struct Given {
 
 /// One revocation of a key.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Revoked {
+pub(crate) struct Revoked {
     pub seq: Seq,
     /// The key's grants at higher numbers fall.
     pub trusted: Seq,
@@ -54,7 +53,7 @@ pub(super) struct Revoked {
 }
 
 #[derive(Debug)]
-pub(super) struct History {
+pub(crate) struct History {
     pub policy: Box<Policy>,
     entries: Vec<Entry>,
     given: HashMap<PublicKey, Vec<Given>>,
@@ -168,10 +167,10 @@ impl History {
 
     /// The rank with which a listing speaks for this namespace, if at all. Any writer of a catalog can list any ID.
     /// A former owner or admin speaks with none, which still lets in a ban that the caller asks for.
-    pub fn voucher(&self, catalog: NsId, Listing { signer, time, .. }: &Listing) -> Option<Rank> {
+    pub fn voucher(&self, catalog: NsId, signer: &PublicKey, time: Time) -> Option<Rank> {
         let owned_then = || {
             let mut then = None;
-            for entry in &self.entries[..self.until(*time).len().max(1)] {
+            for entry in &self.entries[..self.until(time).len().max(1)] {
                 Policy::fold(&mut then, &entry.write, entry.seq);
             }
             then.is_some_and(|then| then.is_owner(signer))
@@ -183,5 +182,22 @@ impl History {
         } else {
             self.governors.contains(signer).then_some(Rank::None)
         }
+    }
+
+    /// An app's readers may give its entries if a listing speaks for it, or if a lister may read them itself.
+    /// Returns whether that is for good, as an owner's listing is.
+    pub fn lets_readers_in(
+        &self,
+        catalog: NsId,
+        listed_at: impl Fn(&PublicKey) -> Option<Time>,
+    ) -> Option<bool> {
+        let known =
+            self.governors.iter().chain(self.policy.keys()).filter_map(|key| Some((*key, listed_at(key)?)));
+        // All the listers that the policy does not name have the same say.
+        let listers = Vec::from_iter(known.chain([(PublicKey::default(), Time(0))]));
+        let rank = listers.iter().filter_map(|(key, time)| self.voucher(catalog, key, *time)).max();
+        let counts =
+            rank > Some(Rank::None) || listers.iter().any(|(key, _)| self.policy.may_read(Some(key)));
+        counts.then_some(rank == Some(Rank::Owner))
     }
 }

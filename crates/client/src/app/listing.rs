@@ -13,9 +13,9 @@ pub struct Listing {
     pub name: String,
     pub seq: Seq,
     #[serde(skip)]
-    pub(super) signer: PublicKey,
+    pub(crate) signer: PublicKey,
     #[serde(skip)]
-    pub(super) time: Time,
+    pub(crate) time: Time,
     /// Its namespace has left the app, and gets only bans.
     #[serde(skip)]
     pub(super) is_trimmed: bool,

@@ -13,12 +13,12 @@ mod sweep;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use history::{History, Rank};
 pub use listing::{Listed, Listing};
 pub use rights::AppChange;
 pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;
-use history::{History, Rank};
 use keelway_format::{
     Action, Body, Certified, Change, Entry, FirstPolicy, Hash, Head, Invitation, NotYet, NsId, PublicKey,
     Refusal, SecretKey, Seq, Setting, Signature, Signers, Time, Write, WriteId,

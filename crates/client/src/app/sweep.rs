@@ -293,7 +293,8 @@ impl Sweep<'_> {
         };
         let has_say = lot.governors.contains(&me) || lot.rank(&me) > Rank::None;
         let anothers = listing.filter(|listing| listing.signer != me || !has_say);
-        let voucher = anothers.map_or(Some(Rank::Owner), |listing| lot.voucher(app.catalog, listing));
+        let voucher = anothers
+            .map_or(Some(Rank::Owner), |listing| lot.voucher(app.catalog, &listing.signer, listing.time));
         if lot.policy.deleted_at().is_some() {
             return nothing(Swept::Skipped(Skip::Deleted));
         }

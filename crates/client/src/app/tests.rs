@@ -136,7 +136,8 @@ impl World {
     fn sweep(&mut self, me: u8, asked: &AppChange) -> Vec<usize> {
         let mut done = Vec::new();
         for (at, listing) in self.listings.clone() {
-            let voucher = self.history(at).voucher(self.spaces[CATALOG].log.ns(), &listing);
+            let voucher =
+                self.history(at).voucher(self.spaces[CATALOG].log.ns(), &listing.signer, listing.time);
             assert_eq!(voucher, (at != VAULT).then_some(Rank::Owner));
             if at != VAULT {
                 let is_done = self.complete(at, me, Some(asked)).is_some();

@@ -4,11 +4,13 @@
 //! namespace that was listed up to there. A group keeps it under the catalog's ID, and any other consumer as a
 //! [note](super::notes). It ends in `:listed`, so a catalog which comes to list itself is still read whole.
 
-use crate::{client::Client, reader::Reader};
+use super::listers::Listers;
+use crate::{Listing, client::Client, reader::Reader};
 use keelway_format::{Action, Entry, Era, NsId, Seq, Time};
 use keelway_log::Eras;
 use keelway_protocol::{Cursor, Read, ReadError, Start};
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 pub(crate) struct Catalog {
@@ -19,6 +21,9 @@ pub(crate) struct Catalog {
     /// Each once, in the order of their first listings.
     listed: Vec<NsId>,
     is_listed: HashSet<NsId>,
+    pub listers: Arc<Listers>,
+    /// Those of the listers that it has read itself, in order.
+    notes: Vec<Cursor>,
     /// The last entry read.
     seq: Seq,
     /// The last entry that was trimmed before the first read.
@@ -57,6 +62,8 @@ impl Catalog {
             reader: None,
             is_listed: listed.iter().copied().collect(),
             listed,
+            listers: Listers::new(ns).into(),
+            notes: Vec::new(),
             seq,
             trimmed: seq,
             trimmed_data,
@@ -97,12 +104,10 @@ impl Catalog {
     }
 
     fn take(&mut self, entries: &[Entry]) {
-        self.listed.extend(
-            entries
-                .iter()
-                .filter_map(|entry| Some(crate::Listing::of(entry)?.ns))
-                .filter(|ns| self.is_listed.insert(*ns)),
-        );
+        for listing in entries.iter().filter_map(Listing::of) {
+            self.notes.extend(self.listers.add(&listing));
+            self.listed.extend(self.is_listed.insert(listing.ns).then_some(listing.ns));
+        }
         self.seq = entries.last().map_or(self.seq, |entry| entry.seq);
     }
 
@@ -118,6 +123,15 @@ impl Catalog {
 
     pub fn listed(&self) -> &[NsId] {
         &self.listed
+    }
+
+    pub fn notes(&self) -> &[Cursor] {
+        &self.notes
+    }
+
+    /// Whether one of a group's places is only a note.
+    pub fn is_note(&self, place: &Cursor) -> bool {
+        place.is_mark() && place.ns != self.read.ns
     }
 
     pub fn lists(&self, ns: NsId) -> bool {

@@ -1,10 +1,11 @@
 //! What a reader of an app keeps among its consumer's cursors, beside the places.
 //!
 //! Other readers' places may be kept with those, and be handed in with them. So each note has an ID of its own, which no
-//! namespace has. One holds the catalog's mark, and one for each namespace says that it is this app's.
+//! namespace has. One holds the catalog's mark, and one for each lister of a namespace says that it is this app's.
+//! A group keeps those of the listers in its log.
 
 use super::starts::Leeway;
-use keelway_format::{NsId, Time};
+use keelway_format::{NsId, PublicKey, Time};
 use keelway_protocol::Cursor;
 use sha2::{Digest, Sha256};
 
@@ -20,13 +21,21 @@ pub(super) fn member_id(catalog: NsId, ns: NsId) -> NsId {
     id(format!("keelway app {catalog} {ns}"))
 }
 
-/// Its number is 0, unless the start is yet to be found. It is then twice the time, and one more for `Last`.
-pub(super) fn member(catalog: NsId, ns: NsId, leeway: Option<&Leeway>) -> Cursor {
-    let number = match leeway {
-        Some(Leeway::AsOf { time, has_last, .. }) => 2 * time.0 + u64::from(*has_last),
-        _ => 0,
-    };
-    Cursor::mark(member_id(catalog, ns), number)
+/// Its second half is that of the key. The note's number is the time of that key's first listing.
+pub(super) fn lister_id(catalog: NsId, ns: NsId, signer: &PublicKey) -> NsId {
+    let mut id = id(format!("keelway lister {catalog} {ns}"));
+    id.0[16..].copy_from_slice(&signer.0[16..]);
+    id
+}
+
+pub(super) fn names(lister_id: NsId, key: &PublicKey) -> bool {
+    lister_id.0[16..] == key.0[16..]
+}
+
+/// For a start that is yet to be found. Its number is twice the time, and one more for `Last`.
+pub(super) fn member(catalog: NsId, ns: NsId, leeway: &Leeway) -> Option<Cursor> {
+    let Leeway::AsOf { time, has_last, .. } = leeway else { return None };
+    Some(Cursor::mark(member_id(catalog, ns), 2 * time.0 + u64::from(*has_last)))
 }
 
 /// The start that an earlier read has left to be found.

@@ -1,5 +1,6 @@
 //! One namespace's read within an app's.
 
+use super::listers::{Admitted, Listers};
 use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Entry, NsId};
@@ -41,18 +42,23 @@ pub(super) type Step = Result<Piece, (NsId, ReadError)>;
 /// Whether a follow keeps trying a namespace that has failed so.
 pub(crate) fn can_pass(error: &ReadError) -> bool {
     use ReadError::*;
-    matches!(error, NotFound | NotReader | Frozen { .. } | Timeout(_))
+    matches!(error, NotFound | NotReader | Foreign | Frozen { .. } | Timeout(_))
 }
 
 /// Whether a namespace that has failed so is no longer the app's.
 pub(crate) fn has_left(error: &ReadError, is_listed: bool) -> bool {
-    matches!((error, is_listed), (ReadError::Deleted { .. }, _) | (ReadError::NotReader, false))
+    matches!(
+        (error, is_listed),
+        (ReadError::Deleted { .. }, _) | (ReadError::NotReader | ReadError::Foreign, false)
+    )
 }
 
 pub(super) struct Part {
     client: Client,
     /// Its start is the consumer's, and not this namespace's.
     read: Read,
+    listers: Arc<Listers>,
+    admitted: Admitted,
     place: Cursor,
     leeway: Leeway,
     resumed: Resumed,
@@ -67,12 +73,21 @@ pub(super) struct Part {
 }
 
 impl Part {
-    pub fn new(client: Client, read: Read, place: Cursor, leeway: Option<Leeway>, resumed: Resumed) -> Self {
+    pub fn new(
+        client: Client,
+        read: Read,
+        listers: Arc<Listers>,
+        place: Cursor,
+        leeway: Option<Leeway>,
+        resumed: Resumed,
+    ) -> Self {
         let leeway = leeway.filter(|_| place.root.is_none()).unwrap_or(Leeway::Older(0));
         let read = Read { ns: place.ns, ..read };
         Self {
             client,
             read,
+            listers,
+            admitted: Admitted::default(),
             place,
             leeway,
             resumed,
@@ -126,6 +141,7 @@ impl Part {
         let reader = match self.reader {
             Some(ref mut reader) => reader,
             None => {
+                Box::pin(self.admit()).await?;
                 let reader = self.reader.insert(Box::pin(self.open()).await?);
                 (self.failures, self.has_left) = (0, false);
                 let cursor = reader.cursor();
@@ -138,7 +154,19 @@ impl Part {
             }
         };
         let Some(batch) = reader.next_batch().await.transpose()? else { return Ok(None) };
-        Ok(Some(Piece { weight: batch.weight(), entries: batch.entries, cursor: reader.cursor() }))
+        let piece = Piece { weight: batch.weight(), entries: batch.entries, cursor: reader.cursor() };
+        if !self.admitted.covers(&piece.entries) {
+            Box::pin(self.admit()).await?;
+        }
+        // A recovery may have lost the namespace since.
+        self.admitted.covers(&piece.entries).then_some(Some(piece)).ok_or(ReadError::NotFound)
+    }
+
+    async fn admit(&mut self) -> Result<(), ReadError> {
+        if self.admitted != Admitted::FOR_GOOD {
+            self.admitted = self.listers.admit(&self.client, self.read.ns, &self.read.access).await?;
+        }
+        Ok(())
     }
 
     async fn open(&self) -> Result<Reader, ReadError> {

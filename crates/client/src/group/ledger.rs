@@ -217,7 +217,8 @@ impl Ledger {
             Some(start) => *start,
             None => Cursor::bare(copy.ns, 0, 0),
         };
-        let mut places = BTreeMap::from_iter(self.places().map(|copy| (copy.ns, start(copy))));
+        let copies = self.places().filter(|copy| !catalog.is_note(copy));
+        let mut places = BTreeMap::from_iter(copies.map(|copy| (copy.ns, start(copy))));
         for place in own {
             let place = match self.place(place.ns) {
                 Some(mark) if catalog.is_mark(&mark) => catalog.moved_by_hand(mark, Some(&place)),

@@ -95,14 +95,15 @@ impl Group {
         let log = Log::open(client, self.read(self.id(client)).follow()).await?;
         if log.ledger.place(self.source).is_none() {
             let new = catalog.listed().iter().copied().filter(|ns| log.ledger.place(*ns).is_none()).collect();
-            let unlisted =
-                Vec::from_iter(log.ledger.places().filter(|copy| self.own_places && !catalog.lists(copy.ns)));
+            let copies = || log.ledger.places().filter(|copy| !catalog.is_note(copy));
+            let unlisted = Vec::from_iter(copies().filter(|copy| self.own_places && !catalog.lists(copy.ns)));
             for forget in unlisted.chunks(ledger::PLACES_PER_RECORD) {
                 let record = Record::Begin { places: Vec::new(), sizes: [].into(), forget: forget.into() };
                 client.send(self.draft(client, &record)).await.saved()?;
             }
-            let has_run = log.ledger.places().any(|place| place.root.is_some());
-            let mut starts = client.starts(&read, new, catalog.time, has_run).await?;
+            let has_run = copies().any(|place| place.root.is_some());
+            let mut starts = Vec::from_iter(catalog.notes().iter().map(|note| (*note, Leeway::Older(0))));
+            starts.extend(client.starts(&read, new, catalog.time, has_run).await?);
             starts.extend(catalog.next_mark(None)?.map(|mark| (mark, Leeway::Older(0))));
             // The source's place says that the group has begun.
             starts.sort_by_key(|(start, _)| start.ns == self.source);

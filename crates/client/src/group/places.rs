@@ -26,10 +26,12 @@ impl Client {
     pub async fn lag(&self, group: &Group) -> Result<Lag, GroupError> {
         let Log { ledger, time, .. } = Log::open(self, group.read(group.id(self))).await?;
         let catalog = Catalog::open(self, &group.read(group.source), group.is_app).await?;
+        catalog.listers.recall(ledger.places());
         let placed = ledger.places().filter(|place| catalog.covers(place)).map(|place| place.ns);
         let all: BTreeSet<_> = placed.chain(catalog.listed().iter().copied()).collect();
         let mut lag = Lag { workers: ledger.claims_at(time), namespaces: Vec::new(), total: 0 };
-        let mut each = stream::iter(all).map(|ns| self.lag_in(group, &ledger, ns)).buffered(LOOKS_IN_FLIGHT);
+        let mut each =
+            stream::iter(all).map(|ns| self.lag_in(group, &catalog, &ledger, ns)).buffered(LOOKS_IN_FLIGHT);
         while let Some((namespace, count)) = each.next().await {
             if !matches!(&namespace, (ns, _, Err(error)) if has_left(error, catalog.lists(*ns))) {
                 lag.namespaces.push(namespace);
@@ -48,6 +50,7 @@ impl Client {
     async fn lag_in(
         &self,
         group: &Group,
+        catalog: &Catalog,
         ledger: &Ledger,
         ns: NsId,
     ) -> ((NsId, Seq, Result<Seq, ReadError>), u64) {
@@ -55,6 +58,7 @@ impl Client {
         let has_start = ledger.place(ns).or(ledger.place(group.source)).is_some();
         let older = if has_start { ledger.older().get(&ns).copied().unwrap_or(0) } else { ANY_SIZE };
         let looked = async {
+            catalog.listers.admit(self, ns, &read.access).await?;
             self.check_not_rewound(&read, place, ledger.doubted()).await?;
             self.look(&read, Start::After(place)).await
         };

@@ -64,6 +64,8 @@ pub(super) struct Seat {
     claimed_at: Seq,
     /// How many of the catalog's namespaces it knows the group to have places in.
     placed: usize,
+    /// The same for the catalog's notes.
+    noted: usize,
     renew_at: Instant,
     snapshot_at: Instant,
 }
@@ -95,6 +97,7 @@ impl Seat {
             joined: None,
             claimed_at: 0,
             placed: 0,
+            noted: 0,
             renew_at: Instant::now(),
             snapshot_at: Instant::now(),
         }
@@ -235,6 +238,7 @@ impl Seat {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             *stage = Stage::Reading;
             let ledger = &self.log.ledger;
+            self.reader.catalog.listers.recall(ledger.places());
             let places = ledger.with_own(places, &self.reader.catalog);
             let older = ledger.older().iter().filter(|_| !self.has_put_back);
             let leeways = older.map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
@@ -278,9 +282,7 @@ impl Seat {
     /// Renews the lease, with the places that have moved.
     async fn save(&mut self) -> Result<(), GroupError> {
         let Some((Claim { fence, shares }, stage)) = self.serving else { return Ok(()) };
-        if shares.covers(self.group.source) {
-            self.move_mark().await?;
-        }
+        self.store_listed(shares.covers(self.group.source)).await?;
         let as_of = if self.group.follow { 0 } else { self.claimed_at };
         let mut unsaved = std::mem::take(&mut self.unsaved).into_values();
         loop {
@@ -295,19 +297,24 @@ impl Seat {
         }
     }
 
-    /// Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide.
-    async fn move_mark(&mut self) -> Result<(), GroupError> {
+    /// Gives the group the notes of new listings. The worker that `moves_mark` also gives it a place in each of those
+    /// namespaces, which a trim of the catalog then cannot hide.
+    async fn store_listed(&mut self, moves_mark: bool) -> Result<(), GroupError> {
         let (catalog, ledger) = (&self.reader.catalog, &self.log.ledger);
         let held = self.unsaved.get(&self.group.source).copied().or(ledger.place(self.group.source));
-        let Ok(Some(mark)) = catalog.next_mark(held) else { return Ok(()) };
-        let new = catalog.listed()[self.placed..].iter().filter(|ns| ledger.place(**ns).is_none());
-        let starts = Vec::from_iter(new.map(|ns| Cursor::bare(*ns, 0, 0)));
-        self.placed = catalog.listed().len();
-        for places in starts.chunks(PLACES_PER_RECORD) {
+        let mark = catalog.next_mark(held).ok().flatten().filter(|_| moves_mark);
+        let mut new = catalog.notes()[self.noted..].to_vec();
+        self.noted = catalog.notes().len();
+        if mark.is_some() {
+            new.extend(catalog.listed()[self.placed..].iter().map(|ns| Cursor::bare(*ns, 0, 0)));
+            self.placed = catalog.listed().len();
+        }
+        new.retain(|place| ledger.place(place.ns).is_none());
+        for places in new.chunks(PLACES_PER_RECORD) {
             self.post(&Record::Begin { places: places.into(), sizes: BTreeMap::new(), forget: Vec::new() })
                 .await?;
         }
-        self.unsaved.insert(mark.ns, mark);
+        self.unsaved.extend(mark.map(|mark| (mark.ns, mark)));
         Ok(())
     }
 

@@ -79,6 +79,10 @@ export class Ledger {
     return parseCursor(this.places.get(ns) ?? "", "the group").get(ns);
   }
 
+  allPlaces(): Map<string, Place> {
+    return parseCursor([...this.places.values()].join("\n"), "the group");
+  }
+
   start(ns: string): Place | undefined {
     return parseCursor(this.starts.get(ns) ?? "", "the group").get(ns);
   }

@@ -32,11 +32,13 @@ export async function begin(
   const { places } = log.ledger;
   if (places.has(catalog.ns)) return;
   const [lacking, mark] = [catalog.listed.filter((ns) => !places.has(ns)), catalog.nextMark(undefined)];
-  const unlisted = [...places].filter(([ns]) => hasOwnPlaces && !catalog.lists(ns)).map(([, copy]) => copy);
+  const copies = [...places].filter(([ns]) => !catalog.isNote(ns, log.ledger.place(ns)!));
+  const unlisted = copies.filter(([ns]) => hasOwnPlaces && !catalog.lists(ns)).map(([, copy]) => copy);
   for (const forget of inRecords(unlisted))
     if (forget.length > 0) saved(await log.write({ op: "begin", places: [], sizes: {}, forget }));
-  const hasRun = [...places.keys()].some((ns) => log.ledger.place(ns)!.root !== undefined);
-  const starts = await looks.starts("earliest", lacking, catalog.time, hasRun);
+  const hasRun = copies.some(([ns]) => log.ledger.place(ns)!.root !== undefined);
+  const notes = catalog.notes.map(([ns, place]) => ({ ns, place, older: 0 }));
+  const starts = [...notes, ...(await looks.starts("earliest", lacking, catalog.time, hasRun))];
   if (mark) starts.push({ ns: catalog.ns, place: mark, older: 0 });
   // The source's place says that the group has begun.
   starts.sort((a, b) => Number(a.ns === catalog.ns) - Number(b.ns === catalog.ns));
@@ -53,6 +55,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
   const lag: Lag = { group: log.ns, total: 0, behind: new Map(), workers: new Map() };
   for (const [worker, { fence, shares, until }] of ledger.workers)
     if (until > log.time) lag.workers.set(worker, { fence, shares });
+  catalog.listers.recall(ledger.allPlaces());
   const placed = [...ledger.places.keys()].filter((ns) => catalog.covers(ns, ledger.place(ns)!));
   await lookAtEach(new Set([...catalog.listed, ...placed]), async (ns) => {
     const place = ledger.place(ns) ?? bare(0);
@@ -60,6 +63,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
     const older = hasStart ? (ledger.older.get(ns) ?? 0) : Infinity;
     let [seq, size] = [place.seq, 0];
     try {
+      await catalog.listers.admit(looks, ns);
       const { head } = await looks.page(ns);
       size = head.size;
       await looks.checkNotRewound(ns, place, ledger.doubted);

@@ -39,6 +39,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private claimedAt = 0;
   /** How many of the catalog's namespaces it knows the group to have places in. */
   private placed = 0;
+  /** The same for the catalog's notes. */
+  private noted = 0;
   /** By `performance.now()`. */
   private renewAt = 0;
   private snapshotAt = 0;
@@ -135,7 +137,9 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     const given = own && parseCursor([...(await own(claim))].join("\n"), "the places");
     if (this.options.isStopping) return;
     const [{ catalog }, { ledger }] = [this.reader, this.log];
-    const copies = parseCursor([...ledger.places.values()].join("\n"), "the group");
+    const copies = ledger.allPlaces();
+    catalog.listers.recall(copies);
+    for (const [ns, copy] of copies) if (catalog.isNote(ns, copy)) copies.delete(ns);
     const places = given || copies;
     for (const [ns, copy] of copies) {
       const place = places.get(ns);
@@ -172,17 +176,24 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     return this.inTurn(() => this.saveNow());
   }
 
-  /** Gives the group a place in each newly listed namespace, which a trim of the catalog then cannot hide. */
-  private async nextMark(unsaved: string[]): Promise<string[]> {
+  /**
+   * Gives the group the notes of new listings. The worker that `movesMark` also gives it a place in each of those
+   * namespaces, which a trim of the catalog then cannot hide, and gets the new mark.
+   */
+  private async storeListed(movesMark: boolean, unsaved: string[]): Promise<string[]> {
     const [{ catalog }, { ledger }] = [this.reader, this.log];
     const own = parseCursor(unsaved.find((cursor) => cursor.startsWith(catalog.ns)) ?? "", "the places");
-    const mark = catalog.nextMark(own.get(catalog.ns) ?? ledger.place(catalog.ns));
-    if (!mark) return [];
-    const lacking = catalog.listed.slice(this.placed).filter((ns) => !ledger.places.has(ns));
-    this.placed = catalog.listed.length;
-    for (const places of inRecords(lacking.map((ns) => printPlace(ns, bare(0)))))
+    const mark = movesMark && catalog.nextMark(own.get(catalog.ns) ?? ledger.place(catalog.ns));
+    const added = catalog.notes.slice(this.noted);
+    this.noted = catalog.notes.length;
+    if (mark) {
+      for (const ns of catalog.listed.slice(this.placed)) added.push([ns, bare(0)]);
+      this.placed = catalog.listed.length;
+    }
+    const lacking = added.filter(([ns]) => !ledger.places.has(ns));
+    for (const places of inRecords(lacking.map(([ns, place]) => printPlace(ns, place))))
       if (places.length > 0) await this.post({ op: "begin", places, sizes: {} });
-    return [printPlace(catalog.ns, mark)];
+    return mark ? [printPlace(catalog.ns, mark)] : [];
   }
 
   private async saveNow(): Promise<void> {
@@ -195,7 +206,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       follow ? 0 : serving.at,
     ];
     this.unsaved.clear();
-    if (shares.includes(shareOf(this.reader.catalog.ns))) cursors.push(...(await this.nextMark(cursors)));
+    cursors.push(...(await this.storeListed(shares.includes(shareOf(this.reader.catalog.ns)), cursors)));
     const lists = inRecords(cursors);
     for (const places of lists)
       await this.post({ op: "save", worker, fence, places, done: isDone && places === lists.at(-1), as_of });
