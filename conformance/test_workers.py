@@ -71,14 +71,14 @@ def test_a_worker_that_came_first_also_reads_what_a_later_one_waits_for(
     assert sorted(given) == sorted(f"{lot}:1" for lot in lots)
 
 
-def test_a_worker_with_another_key_trims_the_log_once_it_is_an_owner(
+def test_a_worker_with_another_key_trims_the_log_once_it_is_an_admin(
     network: Network, connect: Connect
 ) -> None:
     client = connect()
     house = client.create("house")
     group = client.create(f"group/app/{house}/g")
     for ns in house, group:
-        client.call("grant", ns, keys=[ALICE.public], roles=["admin"])
+        client.call("grant", ns, keys=[ALICE.public], roles=["reader", "writer"])
     junk = max(client.write(group, bytes(600_000))["seq"] for _ in range(2))
 
     def work() -> None:
@@ -87,6 +87,6 @@ def test_a_worker_with_another_key_trims_the_log_once_it_is_an_owner(
 
     work()
     assert not any(b"snapshot" in record for record in network.payloads(group))
-    network.cli("ns", "rotate", group, OWNER.public, ALICE.public, "--threshold", "1")
+    client.call("grant", group, keys=[ALICE.public], roles=["admin"])
     work()
     assert network.cli("ns", "policy", group)[0]["first_seq"] > junk

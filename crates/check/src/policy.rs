@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// How many issuers' standing grants of one role to one key are recorded.
 const ISSUERS: usize = 4;
+/// How many apps can have had overseers.
+const APPS: usize = 32;
 
 /// Why the policy does not allow a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,6 +44,7 @@ enum Rank {
     None,
     Inviter,
     Admin,
+    Overseer,
     Owner,
 }
 
@@ -61,6 +64,16 @@ struct Grant {
     issuer: Option<PublicKey>,
     by_owner: bool,
     is_invited: bool,
+    /// The number of the appointment that its issuer held.
+    by_overseer: Option<Seq>,
+}
+
+/// One app's overseers.
+#[derive(Clone, Debug)]
+struct Office {
+    appointed_at: Seq,
+    keys: Vec<PublicKey>,
+    handed_on: Vec<(PublicKey, Seq)>,
 }
 
 /// One namespace's rights after some entries. Before the first, nobody has any.
@@ -75,6 +88,9 @@ pub struct Policy {
     spares: BTreeMap<PublicKey, Vec<Grant>>,
     revocations: BTreeMap<PublicKey, Vec<(Seq, Grants)>>,
     revoking_entries: BTreeSet<Seq>,
+    appointments: BTreeMap<Seq, Grant>,
+    offices: BTreeMap<NsId, Office>,
+    is_group: bool,
     public: bool,
     open: bool,
     closed: bool,
@@ -104,6 +120,9 @@ impl Policy {
             spares: BTreeMap::new(),
             revocations: BTreeMap::new(),
             revoking_entries: BTreeSet::new(),
+            appointments: BTreeMap::new(),
+            offices: BTreeMap::new(),
+            is_group: false,
             public: false,
             open: false,
             closed: false,
@@ -160,6 +179,7 @@ impl Policy {
         match &write.body.action {
             Action::Create(first) => {
                 self.set_owners(&first.owners);
+                self.is_group = first.is_group();
                 first.changes.iter().for_each(|change| self.change(seq, issuer, true, change));
             }
             Action::Change(change) => {
@@ -167,11 +187,19 @@ impl Policy {
             }
             Action::Data { invitation: Some(invitation), .. } => {
                 let by_owner = self.rank_of_key(&invitation.issuer) == Rank::Owner;
+                let by_overseer = self.appointment(&invitation.issuer).filter(|_| !by_owner);
                 let roles = [Some(Role::Writer), invitation.may_read.then_some(Role::Reader)];
                 for (role, guest) in roles.into_iter().filter_map(|role| role.zip(issuer)) {
                     self.grant(
                         guest,
-                        Grant { role, at: seq, issuer: Some(invitation.issuer), by_owner, is_invited: true },
+                        Grant {
+                            role,
+                            at: seq,
+                            issuer: Some(invitation.issuer),
+                            by_owner,
+                            is_invited: true,
+                            by_overseer,
+                        },
                     );
                 }
             }
@@ -228,7 +256,14 @@ impl Policy {
         let fits = |change: &Change| {
             !matches!(
                 change,
-                Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete | Resume { .. }
+                Revoke { .. }
+                    | SetOwners(_)
+                    | Recover(_)
+                    | Close
+                    | Trim { .. }
+                    | Delete
+                    | Resume { .. }
+                    | SetOverseers { .. }
             )
         };
         require(first.changes.iter().all(fits), Forbidden::BadFirstChange)?;
@@ -260,6 +295,7 @@ impl Policy {
         match change {
             Grant { keys, .. }
             | GrantRoles { keys, .. }
+            | SetOverseers { keys, .. }
             | SetOwners(Owners { keys, .. })
             | Recover(Owners { keys, .. }) => {
                 self.none_revoked(keys.iter().copied())?;
@@ -289,6 +325,12 @@ impl Policy {
             Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(signers, key)),
             Recover(owners) => self.recovery == Some(owners.commitment()) && act_as(owners, signers),
             Close | CloseAt(_) | SetPlacement(_) => rank >= Rank::Admin,
+            Trim { .. } if self.is_group => rank >= Rank::Admin,
+            SetOverseers { app, .. } => match (self.offices.get(app), signers) {
+                (office, _) if rank == Rank::Owner => office.is_some() || self.offices.len() < APPS,
+                (Some(office), Signers::Key(key, _)) => self.is_in(office, key),
+                _ => false,
+            },
             SetPublic(_)
             | SetOpen(_)
             | SetRetention(_)
@@ -304,11 +346,14 @@ impl Policy {
 
     fn may_revoke(&self, signers: &Signers, key: &PublicKey) -> bool {
         let standing: Vec<&Grant> = self.standing(key).collect();
-        let below =
-            |rank| !self.ever_owners.contains(key) && standing.iter().all(|grant| rank_of(grant.role) < rank);
+        let below = |rank| {
+            !self.ever_owners.contains(key)
+                && self.appointment(key).is_none()
+                && standing.iter().all(|grant| rank_of(grant.role) < rank)
+        };
         match (self.rank(signers), signers) {
             (Rank::Owner, _) => !self.is_owner(key),
-            (Rank::Admin, _) => below(Rank::Admin),
+            (rank @ (Rank::Overseer | Rank::Admin), _) => below(rank),
             (Rank::Inviter, Signers::Key(inviter, _)) => {
                 let all_its_own =
                     !standing.is_empty() && standing.iter().all(|grant| grant.issuer == Some(*inviter));
@@ -319,14 +364,35 @@ impl Policy {
     }
 
     fn change(&mut self, at: Seq, issuer: Option<PublicKey>, by_owner: bool, change: &Change) {
+        let by_overseer = issuer.and_then(|issuer| self.appointment(&issuer)).filter(|_| !by_owner);
         match change {
+            Change::SetOverseers { app, keys } if by_owner => {
+                let role = Role::Admin;
+                self.appointments
+                    .insert(at, Grant { role, at, issuer, by_owner, is_invited: false, by_overseer });
+                self.offices
+                    .insert(*app, Office { appointed_at: at, keys: keys.clone(), handed_on: Vec::new() });
+            }
+            Change::SetOverseers { app, keys } => {
+                let office = self.offices.get_mut(app).expect("its signer is in it");
+                office.keys.clone_from(keys);
+                office.handed_on.extend(issuer.map(|issuer| (issuer, at)));
+            }
             Change::Grant { role, keys } => {
                 keys.iter().for_each(|key| {
-                    self.grant(*key, Grant { role: *role, at, issuer, by_owner, is_invited: false })
+                    self.grant(
+                        *key,
+                        Grant { role: *role, at, issuer, by_owner, is_invited: false, by_overseer },
+                    )
                 });
             }
             Change::Revoke { keys, grants } => {
                 self.revoking_entries.insert(at);
+                for office in self.offices.values_mut().filter(|_| by_owner) {
+                    if office.handed_on.iter().any(|(key, at)| keys.contains(key) && fells(*grants, *at)) {
+                        office.keys.clear();
+                    }
+                }
                 keys.iter().for_each(|key| self.revocations.entry(*key).or_default().push((at, *grants)));
             }
             Change::SetPublic(public) => self.public = *public,
@@ -401,11 +467,11 @@ impl Policy {
 
     fn stands(&self, grant: &Grant) -> bool {
         let Some(issuer) = &grant.issuer else { return true };
-        let fell = self.revocations.get(issuer).into_iter().flatten().any(|(_, grants)| match grants {
-            Grants::Stand => false,
-            Grants::Fall => true,
-            Grants::FallAfter(after) => *after < grant.at,
-        });
+        let fell =
+            self.revocations.get(issuer).into_iter().flatten().any(|(_, grants)| fells(*grants, grant.at));
+        if let Some(appointed_at) = grant.by_overseer {
+            return !fell && self.stands(&self.appointments[&appointed_at]);
+        }
         let backs = |above: &Grant| {
             above.at < grant.at && rank_of(above.role) > rank_of(grant.role) && self.stands(above)
         };
@@ -414,7 +480,17 @@ impl Policy {
 
     fn holds(&self, key: &PublicKey, wanted: impl Fn(Role) -> bool) -> bool {
         self.revoked_at(key).is_none()
-            && self.standing(key).chain(self.standing_spares(key)).any(|grant| wanted(grant.role))
+            && (self.standing(key).chain(self.standing_spares(key)).any(|grant| wanted(grant.role))
+                || (wanted(Role::Admin) && self.appointment(key).is_some()))
+    }
+
+    fn is_in(&self, office: &Office, key: &PublicKey) -> bool {
+        office.keys.contains(key) && self.stands(&self.appointments[&office.appointed_at])
+    }
+
+    /// The number of the oldest that the key holds.
+    fn appointment(&self, key: &PublicKey) -> Option<Seq> {
+        self.offices.values().filter(|office| self.is_in(office, key)).map(|office| office.appointed_at).min()
     }
 
     fn is_owner(&self, key: &PublicKey) -> bool {
@@ -446,6 +522,8 @@ impl Policy {
     fn rank_of_key(&self, key: &PublicKey) -> Rank {
         if self.is_owner(key) && self.owners.as_ref().is_some_and(|owners| owners.threshold == 1) {
             Rank::Owner
+        } else if self.revoked_at(key).is_none() && self.appointment(key).is_some() {
+            Rank::Overseer
         } else if self.has_role(key, Role::Admin) {
             Rank::Admin
         } else if self.has_role(key, Role::Inviter) {
@@ -459,6 +537,15 @@ impl Policy {
         keys.into_iter()
             .find_map(|key| self.revoked_at(&key))
             .map_or(Ok(()), |at| Err(Forbidden::Revoked { at }))
+    }
+}
+
+/// Whether a revocation undoes what its key did at this number.
+fn fells(grants: Grants, at: Seq) -> bool {
+    match grants {
+        Grants::Stand => false,
+        Grants::Fall => true,
+        Grants::FallAfter(after) => after < at,
     }
 }
 

@@ -134,6 +134,7 @@ impl Action {
                 Change::Set(_) => "set",
                 Change::GrantRoles { .. } => "grant_roles",
                 Change::AppGrant { .. } => "app_grant",
+                Change::SetOverseers { .. } => "set_overseers",
             },
         }
     }
@@ -145,7 +146,7 @@ impl Action {
             Self::Create(first) => &first.owners.keys,
             Self::Change(change) => match &**change {
                 Change::SetOwners(owners) | Change::Recover(owners) => &owners.keys,
-                Change::AppGrant { keys, .. } => keys,
+                Change::AppGrant { keys, .. } | Change::SetOverseers { keys, .. } => keys,
                 other => other.listed_keys(),
             },
         }
@@ -210,6 +211,10 @@ impl fmt::Display for Change {
             Self::AppGrant { roles, keys } => {
                 let roles = Vec::from_iter(roles.iter().map(|role| role.name()));
                 write!(f, "grant {} in the app's namespaces to ", roles.join(" and "))?;
+                Keys(keys).fmt(f)
+            }
+            Self::SetOverseers { app, keys } => {
+                write!(f, "hand the oversight for app {app} to ")?;
                 Keys(keys).fmt(f)
             }
             Self::Revoke { keys, grants } => {

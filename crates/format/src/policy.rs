@@ -35,6 +35,18 @@ impl FirstPolicy {
         }
     }
 
+    /// How the name of a group's log begins, if the group reads this app or namespace.
+    pub fn group_prefix(source: NsId, is_app: bool) -> String {
+        format!("group/{}/{source}/", if is_app { "app" } else { "ns" })
+    }
+
+    pub fn is_group(&self) -> bool {
+        let source = self.name.split('/').nth(2).and_then(|id| id.parse().ok());
+        source.is_some_and(|id| {
+            [true, false].iter().any(|is_app| self.name.starts_with(&Self::group_prefix(id, *is_app)))
+        })
+    }
+
     pub fn id(&self) -> NsId {
         NsId(Hash::of(Domain::FirstPolicy, self).0)
     }
@@ -126,6 +138,12 @@ pub enum Change {
     /// the catalog itself.
     AppGrant {
         roles: Vec<Role>,
+        keys: Vec<PublicKey>,
+    },
+    /// Replaces the keys that stand for this app: admins that outrank the others. Owners appoint them, and each of them
+    /// can hand that on.
+    SetOverseers {
+        app: NsId,
         keys: Vec<PublicKey>,
     },
 }

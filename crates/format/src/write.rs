@@ -319,7 +319,9 @@ fn change_fits(change: &Change) -> bool {
     };
     change.settings().iter().all(Setting::fits)
         && match change {
-            Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys_fit(keys),
+            Change::Grant { keys, .. } | Change::Revoke { keys, .. } | Change::SetOverseers { keys, .. } => {
+                keys_fit(keys)
+            }
             Change::GrantRoles { roles, keys } => {
                 roles.len() > 1 && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
             }

@@ -75,7 +75,9 @@ fn named_items(action: &Action) -> u64 {
         _ => 1,
     };
     let of = |change: &Change| match change {
-        Change::Grant { keys, .. } | Change::Revoke { keys, .. } => keys.len() as u64,
+        Change::Grant { keys, .. } | Change::Revoke { keys, .. } | Change::SetOverseers { keys, .. } => {
+            keys.len() as u64
+        }
         Change::GrantRoles { roles, keys } | Change::AppGrant { roles, keys } => {
             (roles.len() * keys.len()) as u64
         }
@@ -95,8 +97,8 @@ fn items(write: &Write) -> u64 {
     named_items(&write.body.action) + write.signatures().skip(1).count() as u64
 }
 
-fn is_owners_setting(change: &Change) -> bool {
-    rank_for(change) == Rank::Owner
+fn is_owners_setting(policy: &Policy, change: &Change) -> bool {
+    rank_for(policy, change) == Rank::Owner
 }
 
 /// The change, if it is a setting or a revocation.
@@ -111,6 +113,7 @@ impl Policy {
     /// Counts an entry that is about to be folded in.
     pub(crate) fn count(&mut self, write: &Write, seq: Seq) {
         let (action, payer) = (&write.body.action, self.payer(write));
+        let is_owners = guard(action).is_some_and(|change| is_owners_setting(self, change));
         let (is_essential, size) = (is_essential(self, action, seq), &mut self.size);
         size.all_items += items(write);
         let items = if is_essential { 0 } else { items(write) };
@@ -138,7 +141,7 @@ impl Policy {
                 size.run_items = [0; 2];
             }
             size.run_end = seq + 1;
-            size.run_items[usize::from(is_owners_setting(change))] += items;
+            size.run_items[usize::from(is_owners)] += items;
             if is_essential && matches!(change, Change::Trim { .. }) {
                 size.trims_left = size.trims_left.saturating_sub(1);
             }
@@ -158,7 +161,7 @@ impl Policy {
         };
         match self.rank_of(&key) {
             Rank::Owner => Payer::Owners,
-            Rank::Admin => Payer::Admin(key),
+            Rank::Overseer | Rank::Admin => Payer::Admin(key),
             Rank::Inviter | Rank::None => Payer::Other(key),
         }
     }
@@ -225,7 +228,8 @@ impl Log {
     pub fn is_free(&self, action: &Action) -> bool {
         let (Some(change), Some(policy)) = (guard(action), self.policy()) else { return false };
         let (Size { run_end, run_items, .. }, next) = (&policy.size, self.size() + 1);
-        let run_items = if *run_end == next { run_items[usize::from(is_owners_setting(change))] } else { 0 };
+        let run_items =
+            if *run_end == next { run_items[usize::from(is_owners_setting(policy, change))] } else { 0 };
         run_items + named_items(action) <= FREE_ITEMS_IN_A_ROW || is_essential(policy, action, next)
     }
 

@@ -4,6 +4,8 @@
 //! grant still stands is worked out when it is used, by following at most three links to the
 //! owners. A grant that has fallen never stands again.
 
+mod oversight;
+
 use crate::table::{Row, Table};
 use keelway_format::{Grants, PublicKey, Role, Seq};
 use smallvec::SmallVec;
@@ -18,6 +20,7 @@ pub(crate) enum Rank {
     None,
     Inviter,
     Admin,
+    Overseer,
     Owner,
 }
 
@@ -45,6 +48,8 @@ pub(crate) enum Issuer {
     Owners,
     /// One key with owner rank. Its grants outlast its ownership.
     Owner(Row),
+    /// An overseer, and which appointment it held. Its grants last as long as that, whoever holds it.
+    Overseer(Row, u32),
     /// An admin or inviter. Its grants last only as long as the right that it made them with.
     Delegate(Row),
 }
@@ -53,7 +58,7 @@ impl Issuer {
     fn row(self) -> Option<Row> {
         match self {
             Self::Owners => None,
-            Self::Owner(row) | Self::Delegate(row) => Some(row),
+            Self::Owner(row) | Self::Overseer(row, _) | Self::Delegate(row) => Some(row),
         }
     }
 }
@@ -65,6 +70,8 @@ struct Grant {
     role: Role,
     /// Whether an invitation made it.
     is_invited: bool,
+    /// Whether it is an appointment as an overseer. That takes none of the record's places.
+    oversees: bool,
 }
 
 /// All that the log says about one key.
@@ -75,7 +82,7 @@ pub(crate) struct Record {
     trusted_until: Seq,
     /// Whether it was an owner before a rotation.
     pub former_owner: bool,
-    /// Whether this is a catalog that has given it a role in its app.
+    /// Whether it has been an overseer, or this is a catalog that has given it a role in its app.
     pub has_app_role: bool,
     grants: SmallVec<[Grant; 1]>,
 }
@@ -113,6 +120,7 @@ pub(crate) struct Keys {
     /// They let the key write and read, with no guest's limits. Logs of 0.5.0 were judged without them, so they have no
     /// say in who may revoke the key, or in whether an invitation is recorded.
     spare: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
+    oversight: oversight::Oversight,
 }
 
 impl Keys {
@@ -142,8 +150,8 @@ impl Keys {
 
     /// Whether a grant by `issuer` would be kept, or is there already.
     pub fn has_room(&self, key: &PublicKey, role: Role, issuer: Option<PublicKey>) -> bool {
-        let fits = |grants| {
-            let held = || self.standing(grants).filter(|right| right.role == role);
+        let fits = |grants: &[Grant]| {
+            let held = || self.standing(grants.iter().filter(|grant| grant.role == role && !grant.oversees));
             held().count() < GRANTS_PER_ROLE || held().any(|right| right.issuer == issuer)
         };
         self.table.get(key).is_none_or(|record| fits(&record.grants))
@@ -155,8 +163,8 @@ impl Keys {
         self.standing(&record.grants)
     }
 
-    fn standing<'a>(&'a self, grants: &'a [Grant]) -> impl Iterator<Item = Right> + 'a {
-        grants.iter().filter(|grant| self.stands(grant)).map(|grant| Right {
+    fn standing<'a>(&'a self, grants: impl IntoIterator<Item = &'a Grant>) -> impl Iterator<Item = Right> {
+        grants.into_iter().filter(|grant| self.stands(grant)).map(|grant| Right {
             role: grant.role,
             issuer: grant.issuer.row().map(|row| *self.table.key(row)),
             granted_at: grant.at,
@@ -164,6 +172,9 @@ impl Keys {
     }
 
     pub fn rank(&self, record: &Record) -> Rank {
+        if self.appointment(record).is_some() {
+            return Rank::Overseer;
+        }
         let held = |role: &Role| self.holds(record, |held| held == *role);
         [Role::Admin, Role::Inviter].into_iter().find(held).map_or(Rank::None, Rank::from)
     }
@@ -172,16 +183,24 @@ impl Keys {
     fn stands(&self, grant: &Grant) -> bool {
         let Some(issuer) = grant.issuer.row().map(|row| &self.table[row]) else { return true };
         let entitled = |basis: &Grant| {
-            basis.at < grant.at && Rank::from(basis.role) > Rank::from(grant.role) && self.stands(basis)
+            !basis.oversees
+                && basis.at < grant.at
+                && Rank::from(basis.role) > Rank::from(grant.role)
+                && self.stands(basis)
         };
         grant.at <= issuer.trusted_until
-            && (matches!(grant.issuer, Issuer::Owner(_)) || issuer.grants.iter().any(entitled))
+            && match grant.issuer {
+                Issuer::Owners | Issuer::Owner(_) => true,
+                Issuer::Overseer(_, appointment) => self.stands(self.oversight.get(appointment)),
+                Issuer::Delegate(_) => issuer.grants.iter().any(entitled),
+            }
     }
 
     pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq, is_invited: bool) {
         self.has_guests |= is_invited;
         let row = self.table.row(key);
-        let (grant, held) = (Grant { at, issuer, role, is_invited }, &self.table[row].grants);
+        let (grant, held) =
+            (Grant { at, issuer, role, is_invited, oversees: false }, &self.table[row].grants);
         let is_repeat = |old: &Grant| {
             !old.is_invited && (old.role, old.issuer.row()) == (role, issuer.row()) && self.stands(old)
         };
@@ -199,7 +218,7 @@ impl Keys {
     /// The grants that stand and a new one, unless that records nothing beside them.
     fn with(&self, grants: &[Grant], new: Grant) -> Option<SmallVec<[Grant; 1]>> {
         let mut grants = SmallVec::from_iter(grants.iter().filter(|grant| self.stands(grant)).copied());
-        let held = || grants.iter().filter(|grant: &&Grant| grant.role == new.role);
+        let held = || grants.iter().filter(|grant: &&Grant| grant.role == new.role && !grant.oversees);
         if held().count() >= GRANTS_PER_ROLE || held().any(|grant| grant.issuer.row() == new.issuer.row()) {
             return None;
         }
@@ -212,10 +231,15 @@ impl Keys {
         let row = self.table.row(key);
         let record = &mut self.table[row];
         record.revoked_at = record.revoked_at.or(NonZeroU64::new(at));
-        record.trusted_until = record.trusted_until.min(match grants {
-            Grants::Stand => Seq::MAX,
-            Grants::Fall => 0,
-            Grants::FallAfter(last) => last,
-        });
+        record.trusted_until = record.trusted_until.min(trusted_until(grants));
+    }
+}
+
+/// What a revoked key did at a higher number falls.
+fn trusted_until(grants: Grants) -> Seq {
+    match grants {
+        Grants::Stand => Seq::MAX,
+        Grants::Fall => 0,
+        Grants::FallAfter(last) => last,
     }
 }

@@ -33,6 +33,8 @@ pub struct Policy {
     app: Option<Box<NsId>>,
     /// Whether it holds an app's roles.
     is_catalog: bool,
+    /// Whether its name is that of a group's log.
+    pub(crate) is_group: bool,
     deleted_at: Option<Seq>,
     floor: Seq,
     retention: Retention,
@@ -106,6 +108,16 @@ impl Policy {
     /// The catalog of the app whose invitations count here.
     pub fn app(&self) -> Option<NsId> {
         self.app.as_deref().copied().filter(|_| !self.is_catalog)
+    }
+
+    /// The keys that stand for this app, be they revoked or not.
+    pub fn overseers(&self, app: NsId) -> impl Iterator<Item = &PublicKey> {
+        self.keys.overseers(app)
+    }
+
+    /// Whether the key stands for some app, be it revoked or not. It then holds the role `Admin` too.
+    pub fn is_overseer(&self, key: &PublicKey) -> bool {
+        self.keys.table.get(key).is_some_and(|record| self.keys.appointment(record).is_some())
     }
 
     /// Takes in the time of the last data entry among the first `size`, once all their policy entries are folded.
@@ -314,6 +326,7 @@ impl Policy {
             writer_rules: None,
             app: None,
             is_catalog: false,
+            is_group: first.is_group(),
             deleted_at: None,
             floor: 1,
             retention: Retention::default(),
@@ -338,16 +351,19 @@ impl Policy {
                 }
             }
             Change::Grant { keys, .. } | Change::GrantRoles { keys, .. } => {
-                let mut signers = write.signatures();
-                let issuer = match (signers.next(), signers.next()) {
-                    (Some((key, _)), None) => self.issuer(&key),
-                    _ => Issuer::Owners,
-                };
+                let issuer = self.issuer_of(write);
                 for role in change.roles() {
                     keys.iter().for_each(|key| self.keys.grant(key, *role, issuer, seq, false));
                 }
             }
+            Change::SetOverseers { app, keys } => match self.issuer_of(write) {
+                Issuer::Overseer(row, _) => self.keys.hand_on(*app, keys, *self.keys.table.key(row), seq),
+                owners => self.keys.appoint(*app, keys, owners, seq),
+            },
             Change::Revoke { keys, grants } => {
+                if self.owners.are_signers(&write.signers) {
+                    self.keys.undo_handing_on(keys, *grants);
+                }
                 keys.iter().for_each(|key| self.keys.revoke(key, *grants, seq))
             }
             Change::SetOwners(owners) => self.rotate(owners, seq),
@@ -398,7 +414,19 @@ impl Policy {
 
     fn issuer(&mut self, key: &PublicKey) -> Issuer {
         let row = self.keys.table.row(key);
-        if self.rank_of(key) == Rank::Owner { Issuer::Owner(row) } else { Issuer::Delegate(row) }
+        match self.keys.appointment(&self.keys.table[row]) {
+            _ if self.rank_of(key) == Rank::Owner => Issuer::Owner(row),
+            Some(appointment) => Issuer::Overseer(row, appointment),
+            None => Issuer::Delegate(row),
+        }
+    }
+
+    fn issuer_of(&mut self, write: &Write) -> Issuer {
+        let mut signers = write.signatures();
+        match (signers.next(), signers.next()) {
+            (Some((key, _)), None) => self.issuer(&key),
+            _ => Issuer::Owners,
+        }
     }
 
     fn rotate(&mut self, owners: &Owners, seq: Seq) {

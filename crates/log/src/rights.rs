@@ -30,15 +30,22 @@ pub(crate) fn create(network: NsId, first: &FirstPolicy, write: &Write) -> Rulin
 }
 
 fn fits_first_policy(change: &Change) -> bool {
-    use Change::{Close, Delete, Recover, Resume, Revoke, SetOwners, Trim};
+    use Change::{Close, Delete, Recover, Resume, Revoke, SetOverseers, SetOwners, Trim};
     !matches!(
         change,
-        Revoke { .. } | SetOwners(_) | Recover(_) | Close | Trim { .. } | Delete | Resume { .. }
+        Revoke { .. }
+            | SetOwners(_)
+            | Recover(_)
+            | Close
+            | Trim { .. }
+            | Delete
+            | Resume { .. }
+            | SetOverseers { .. }
     )
 }
 
 /// The lowest rank that may make this change, unless the keys that it revokes or the owners that it names say more.
-pub(crate) fn rank_for(change: &Change) -> Rank {
+pub(crate) fn rank_for(policy: &Policy, change: &Change) -> Rank {
     let of_setting = |setting: &Setting| match setting {
         Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
             Rank::Admin
@@ -51,6 +58,9 @@ pub(crate) fn rank_for(change: &Change) -> Rank {
     match change {
         Change::Grant { .. } | Change::GrantRoles { .. } | Change::Revoke { .. } => Rank::Inviter,
         Change::Close => Rank::Admin,
+        // Its admins are workers, which can move every place anyway.
+        Change::Trim { .. } if policy.is_group => Rank::Admin,
+        Change::SetOverseers { .. } => Rank::Overseer,
         _ => change.settings().iter().map(of_setting).max().unwrap_or(Rank::Owner),
     }
 }
@@ -123,6 +133,7 @@ impl Policy {
         match change {
             Change::Grant { keys, .. }
             | Change::GrantRoles { keys, .. }
+            | Change::SetOverseers { keys, .. }
             | Change::SetOwners(Owners { keys, .. })
             | Change::Recover(Owners { keys, .. }) => {
                 if let Some(at) = keys.iter().find_map(|key| self.revoked_at(key)) {
@@ -146,7 +157,9 @@ impl Policy {
                 self.recovery() == Some(owners.commitment()) && owners.are_signers(signers)
             }
             Change::Resume { era, .. } => rank == Rank::Owner && *era >= self.era(),
-            _ => rank >= rank_for(change),
+            Change::SetOverseers { app, .. } if rank == Rank::Owner => self.keys.has_room_for_overseers(*app),
+            Change::SetOverseers { app, .. } => signer.is_some_and(|key| self.keys.oversees(&key, *app)),
+            _ => rank >= rank_for(self, change),
         }))
     }
 
@@ -161,7 +174,7 @@ impl Policy {
         !self.is_owner(target)
             && match rank {
                 Rank::Owner => true,
-                Rank::Admin => record.is_none_or(outranks),
+                Rank::Overseer | Rank::Admin => record.is_none_or(outranks),
                 Rank::Inviter => {
                     !self.is_open() && record.is_some_and(|record| outranks(record) && is_own_guest(record))
                 }

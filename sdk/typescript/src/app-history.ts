@@ -2,9 +2,9 @@
 
 import type { Entry } from "./format/page.js";
 import { settingsOf } from "./format/settings.js";
-import type { Change, Role, Write } from "./format/types.js";
+import { type Change, LIMITS, type Role, type Write } from "./format/types.js";
 
-export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
+export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, overseer: 3, owner: 4 };
 const GRANTS_PER_ROLE = 4;
 
 /** Who made an entry, and with which rank. There is no issuer if several owners signed together. */
@@ -12,10 +12,19 @@ interface Act {
   seq: number;
   issuer: string | undefined;
   rank: number;
+  /** That which the issuer held, if it was an overseer. */
+  appointment?: Given | undefined;
 }
 export type Given = Act & { role: Role };
 /** The key's grants at numbers above `trusted` fall. */
 export type Revoked = Act & { trusted: number };
+
+/** One app's last appointment of overseers, who holds it, and when each key last handed it on. */
+interface Office {
+  appointment: Given;
+  keys: Set<string>;
+  handedOn: Map<string, number>;
+}
 
 class Lists<T> extends Map<string, T[]> {
   of(key: string | undefined): T[] {
@@ -43,6 +52,9 @@ export class History {
   readonly revoked = new Lists<Revoked>();
   /** Every key that has ever been an owner or an admin. */
   readonly governors = new Set<string>();
+  /** Those of them that have been owners. */
+  readonly everOwners = new Set<string>();
+  readonly offices = new Map<string, Office>();
   /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
   private readonly granted = new Lists<Given>();
   private readonly recorded = new Lists<Given>();
@@ -58,7 +70,39 @@ export class History {
   /** That of a key which signs alone. */
   rank(key: string): number {
     if (this.owners.threshold === 1 && this.isOwner(key)) return RANK.owner;
+    if (this.appointment(key) && !this.revoked.has(key)) return RANK.overseer;
     return Math.max(0, ...this.rights(key).map(({ role }) => RANK[role]));
+  }
+
+  /** The keys that stand for this app, be they revoked or not. */
+  overseers(app: string): string[] {
+    const office = this.offices.get(app);
+    return office && this.lasts(office.appointment) ? [...office.keys].sort() : [];
+  }
+
+  /** The oldest that this key holds and that stands, be the key revoked or not. */
+  appointment(key: string | undefined): Given | undefined {
+    const held = [...this.offices.values()]
+      .filter(({ keys }) => keys.has(key!))
+      .map((office) => office.appointment);
+    return held.filter((one) => this.lasts(one)).sort((a, b) => a.seq - b.seq)[0];
+  }
+
+  /**
+   * If this is a catalog with these owners, the keys that carry its bans into other keys' namespaces. Owners who must
+   * sign together do that through their admins.
+   */
+  overseersUnder({ threshold, keys } = this.owners): string[] {
+    const isAdmin = (key: string) => this.rights(key).some(({ role }) => role === "admin");
+    return (threshold === 1 ? [...keys] : [...this.governors].filter(isAdmin)).sort();
+  }
+
+  /** The change that makes these the app's overseers, unless they are, or they own the namespace and it has none. */
+  lacksOverseers(app: string, due: string[]): Change[] {
+    const keys = due.filter((key) => !this.revoked.has(key)).slice(0, LIMITS.keysPerChange);
+    const held = this.overseers(app);
+    const isNeedless = keys.length === 0 || (held.length === 0 && keys.every((key) => this.isOwner(key)));
+    return isNeedless || String(keys) === String(held) ? [] : [{ kind: "set_overseers", app, keys }];
   }
 
   given(key: string, role: Role): Given[] {
@@ -90,7 +134,8 @@ export class History {
   voucher(catalog: string, { signer, time }: Pick<Entry, "signer" | "time">): number | undefined {
     const then = () => new History(this.entries.filter((entry) => entry.seq === 1 || entry.time <= time));
     if (this.isOwner(signer) || (this.governors.has(signer) && then().isOwner(signer))) return RANK.owner;
-    if (this.rank(signer) === RANK.admin || (this.app === catalog && this.appGiven.size === 0))
+    if (this.overseers(catalog).some((key) => !this.revoked.has(key))) return RANK.overseer;
+    if (this.rank(signer) >= RANK.admin || (this.app === catalog && this.appGiven.size === 0))
       return RANK.admin;
     return this.governors.has(signer) ? 0 : undefined;
   }
@@ -111,14 +156,19 @@ export class History {
   }
 
   rights(key: string): Given[] {
-    return this.revoked.has(key) ? [] : this.recorded.of(key).filter((given) => this.lasts(given));
+    if (this.revoked.has(key)) return [];
+    return this.recorded
+      .of(key)
+      .filter((given) => this.lasts(given))
+      .concat(this.appointment(key) ?? []);
   }
 
-  private lasts({ seq, issuer, rank, role }: Given): boolean {
+  private lasts({ seq, issuer, rank, role, appointment }: Given): boolean {
     const entitles = (basis: Given) => basis.seq < seq && RANK[basis.role] > RANK[role] && this.lasts(basis);
     return (
       seq <= least(this.revoked.of(issuer)) &&
-      (rank === RANK.owner || this.recorded.of(issuer).some(entitles))
+      (rank === RANK.owner ||
+        (appointment ? this.lasts(appointment) : this.recorded.of(issuer).some(entitles)))
     );
   }
 
@@ -126,7 +176,8 @@ export class History {
     this.times.set(seq, time);
     const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);
     const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;
-    const act = { seq, issuer: keys.length === 1 ? keys[0] : undefined, rank };
+    const issuer = keys.length === 1 ? keys[0] : undefined;
+    const act = { seq, issuer, rank, appointment: this.appointment(issuer) };
     if (action.kind === "create") {
       this.rotate(action.policy.owners);
       for (const change of action.policy.changes) this.change(change, act);
@@ -137,7 +188,14 @@ export class History {
     } else if (action.invitation) {
       const { issuer, mayRead } = action.invitation;
       const roles: Role[] = mayRead ? ["writer", "reader"] : ["writer"];
-      for (const role of roles) this.record(keys[0]!, { seq, issuer, rank: this.rank(issuer), role });
+      for (const role of roles)
+        this.record(keys[0]!, {
+          seq,
+          issuer,
+          rank: this.rank(issuer),
+          role,
+          appointment: this.appointment(issuer),
+        });
     }
   }
 
@@ -147,6 +205,15 @@ export class History {
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
       for (const key of change.keys) this.revoked.add(key, { ...act, trusted });
+      // The owners' revocation of an overseer must not be outrun by handing on.
+      for (const { keys, handedOn } of act.rank === RANK.owner ? this.offices.values() : [])
+        if (change.keys.some((key) => (handedOn.get(key) ?? 0) > trusted)) keys.clear();
+    } else if (change.kind === "set_overseers") {
+      const { appointment = { ...act, role: "admin" as const }, handedOn = new Map<string, number>() } =
+        act.rank === RANK.owner ? {} : this.offices.get(change.app)!;
+      if (act.rank < RANK.owner) handedOn.set(act.issuer!, act.seq);
+      this.offices.set(change.app, { appointment, handedOn, keys: new Set(change.keys) });
+      for (const key of change.keys) this.governors.add(key);
     } else if ("keys" in change) {
       for (const role of "role" in change ? [change.role] : change.roles) {
         const given = { ...act, role };
@@ -165,7 +232,7 @@ export class History {
 
   private rotate(owners: History["owners"]): void {
     this.owners = owners;
-    for (const key of owners.keys) this.governors.add(key);
+    for (const key of owners.keys) for (const all of [this.governors, this.everOwners]) all.add(key);
   }
 
   private record(key: string, given: Given): void {

@@ -14,6 +14,8 @@ export interface Asked {
   grantsFall?: boolean;
   /** Whether the caller's own copies may have landed after a ban that makes them fall. */
   hasRaced?: boolean;
+  /** Whether the caller puts the namespace into the app. */
+  joins?: boolean;
 }
 
 /** How long a copy can be on its way, with the difference of two committees' clocks. */
@@ -40,6 +42,10 @@ function revocations(lot: History, bans: Ban[]): Change[] {
     .flatMap((loses) => [...lists(loses)].sort(([a], [b]) => a - b || 0))
     .map(([trusted, keys]) => ({ kind: "revoke", keys, grants: grantsOf(trusted) }));
 }
+
+/** Whether a change makes grants fall, or replaces overseers. */
+export const shiftsRanks = (change: Change): boolean =>
+  change.kind === "revoke" ? change.grants.kind !== "stand" : change.kind === "set_overseers";
 
 const tighten = (bans: Map<string, number>, [key, trusted]: Ban) =>
   bans.set(key, Math.min(trusted, bans.get(key) ?? Infinity));
@@ -71,7 +77,7 @@ export class Rights {
   /** Whether later bans could reach a namespace that `me` lists. */
   oversees(me: string): boolean {
     const hasAdmin = () => [...this.catalog.appGiven.keys()].some((key) => this.isAdmin(key));
-    return this.catalog.isOwner(me) || this.overseers().length > 0 || hasAdmin();
+    return this.catalog.isOwner(me) || this.catalog.overseersUnder().length > 0 || hasAdmin();
   }
 
   /** Whether a namespace has itself given this key a seller's roles. What the app lets it do, it may do in every lot. */
@@ -89,30 +95,31 @@ export class Rights {
     return isOwn("inviter") || (mayList && (isOwn("writer") || isOwn("reader")));
   }
 
-  /** What a namespace lacks that `me` has just listed. The overseers become admins, so that bans reach it. */
+  /** What a namespace lacks that `me` has just listed. */
   missingToJoin(lot: History, me: string, hasRaced = false): Change[] {
-    const others = this.overseers().filter((key) => lot.rank(me) === RANK.owner && !lot.isOwner(key));
-    return this.missing(lot, me, { keys: new Set(others), roles: ["admin"], hasRaced });
+    return this.missing(lot, me, { keys: new Set(), hasRaced, joins: true });
   }
 
   /**
-   * The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
-   * that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
+   * The changes that a namespace lacks, in the order in which they must land: the bans, the overseers, the roles,
+   * and the setting that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
    *
-   * `me` acts with no higher rank than the listing's `voucher`. After a revocation that makes grants fall, more may
-   * be missing.
+   * `me` acts with no higher rank than the listing's `voucher`. After a change that `shiftsRanks`, other things
+   * may be missing.
    */
   missing(lot: History, me: string, asked: Asked, voucher = RANK.owner): Change[] {
     const [{ catalog }, rank] = [this, Math.min(lot.rank(me), voucher)];
     const mayBan = ([key]: Ban) =>
-      rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
+      (rank === RANK.owner && !lot.isOwner(key)) ||
+      (rank === RANK.overseer && !lot.everOwners.has(key) && !lot.appointment(key)) ||
+      (rank === RANK.admin && !lot.governors.has(key));
     const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
     for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
       if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
-    const copies = rank === RANK.owner || (rank === RANK.admin && catalog.isOwner(me));
+    const copies = rank === RANK.owner || (rank >= RANK.admin && catalog.isOwner(me));
     const roles = new Map<string, Role[]>();
     const give = (key: string, role: Role) => {
       const lasts = ({ issuer }: Given) => issuer === undefined || issuer === me || lot.isOwner(issuer);
@@ -129,10 +136,16 @@ export class Rights {
 
     const invites = () => [...catalog.appGiven.values()].flat().some(({ role }) => RANK[role] > 0);
     const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
-    const setting: Change = { kind: "set", settings: [{ kind: "app", value: catalog.entries[0]!.ns }] };
+    const app = catalog.entries[0]!.ns;
+    const appoints =
+      rank === RANK.owner
+        ? !!asked.joins || lot.offices.has(app)
+        : rank === RANK.overseer && lot.overseers(app).includes(me);
+    const setting: Change = { kind: "set", settings: [{ kind: "app", value: app }] };
     const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
     return [
       ...revocations(lot, [...allowed]),
+      ...(appoints ? lot.lacksOverseers(app, catalog.overseersUnder()) : []),
       ...[...grants].map(([names, keys]) => grantOf(names.split(",") as Role[], keys)),
       ...(takesGuests ? [setting] : []),
       ...revocations(
@@ -140,12 +153,6 @@ export class Rights {
         [...bans].filter((ban) => !mayBan(ban)),
       ),
     ];
-  }
-
-  /** The keys that carry bans into other keys' namespaces. Owners who must sign together do that through their admins. */
-  private overseers(): string[] {
-    const rank = this.catalog.owners.threshold === 1 ? RANK.owner : RANK.admin;
-    return [...this.catalog.governors].filter((key) => this.catalog.rank(key) === rank);
   }
 
   private isAdmin(key: string): boolean {

@@ -8,7 +8,8 @@
 import pLimit from "p-limit";
 import { History, RANK } from "./app-history.js";
 import { listedBy } from "./app-reader.js";
-import { type Asked, Rights } from "./app-rights.js";
+import { type Asked, Rights, shiftsRanks } from "./app-rights.js";
+import { isError } from "./app-starts.js";
 import type { Client } from "./client.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
@@ -57,15 +58,13 @@ export class App {
       if (!isTaken && saved(written) > trimmed) break;
       id = `catalog/${ns}/after-${isTaken ? written.at : saved(written)}`;
     }
-    // A ban that makes a role fall may look at the namespace before its copy has landed.
-    for (
-      let rights = await this.rights(), lastFall;
-      lastFall !== rights.catalog.lastFall;
-      rights = await this.rights()
-    ) {
-      const hasRaced = lastFall !== undefined;
-      ({ lastFall } = rights.catalog);
+    // A rotation, or a ban that makes a role fall, may look at the namespace before its copy has landed.
+    for (let rights = await this.rights(), hasRaced = false, isDone = false; !isDone;) {
       await this.complete(ns, rights, (lot) => rights.missingToJoin(lot, as.key.public, hasRaced));
+      const [then, now] = [rights.catalog, (rights = await this.rights()).catalog];
+      hasRaced ||= then.lastFall !== now.lastFall;
+      isDone =
+        then.lastFall === now.lastFall && String(then.overseersUnder()) === String(now.overseersUnder());
     }
     return ns;
   }
@@ -91,6 +90,33 @@ export class App {
     const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
     if (recorded) saved(recorded);
     if (trimmed > 0) throw new ReadError("trimmed", this.catalog, { floor: trimmed + 1 });
+  }
+
+  /**
+   * Hands the catalog to other owners, and with it the oversight of other keys' namespaces.
+   * It can be repeated while the key may read the catalog.
+   */
+  async rotate(keys: string | string[], { threshold = 1 }: { threshold?: number } = {}): Promise<void> {
+    const [owners, me] = [{ threshold, keys: [...keysOf(keys)].sort() }, this.as.key.public];
+    const [catalog, lots, inTurn] = [
+      await this.history(this.catalog),
+      new Set<string | undefined>(),
+      pLimit(IN_FLIGHT),
+    ];
+    for await (const entry of await this.kept(this.catalog)) lots.add(listedBy(entry));
+    if (threshold !== catalog.owners.threshold || String(owners.keys) !== String(catalog.owners.keys))
+      saved(await this.client.change(this.catalog, { kind: "set_owners", owners }, this.as));
+    const overseers = catalog.overseersUnder(owners);
+    const handOn = async (ns: string) => {
+      const lot = await this.history(ns);
+      const oversees = lot.overseers(this.catalog).some((key) => key === me || lot.isOwner(me));
+      if (!oversees || lot.isDeleted || lot.rank(me) < RANK.overseer) return;
+      for (const change of lot.lacksOverseers(this.catalog, overseers))
+        saved(await this.client.change(ns, change, this.as));
+    };
+    for (const result of await Promise.allSettled([...lots].flatMap((ns) => (ns ? inTurn(handOn, ns) : []))))
+      if (result.status === "rejected" && !isError(result.reason, "no_namespace", "not_reader", "deleted"))
+        throw result.reason;
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
@@ -180,9 +206,8 @@ export class App {
     if (ns === this.catalog) return;
     const lot = await this.history(ns);
     const changes = lot.isDeleted ? [] : missing(lot);
-    // What else is missing depends on which grants fall.
-    const felling = changes.findIndex((change) => change.kind === "revoke" && change.grants.kind !== "stand");
-    if (felling >= 0) changes.length = felling + 1;
+    const shift = changes.findIndex(shiftsRanks);
+    if (shift >= 0) changes.length = shift + 1;
     const setting = changes.findIndex(({ kind }) => kind === "set");
     // That setting takes a read of the whole namespace, for which no ban waits.
     const isPart = setting >= 0 && changes[0]!.kind === "revoke";
@@ -193,7 +218,7 @@ export class App {
     if (!written || refusal === "deleted") return;
     // A key has been revoked meanwhile, and the next round leaves it out.
     if (refusal !== "names_revoked_key") saved(written);
-    if (refusal || isPart || felling >= 0) return this.complete(ns, rights, missing);
+    if (refusal || isPart || shift >= 0) return this.complete(ns, rights, missing);
   }
 
   /** Whether the signer of a listing of `ns` has created that. */

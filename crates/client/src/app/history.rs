@@ -1,14 +1,17 @@
 //! A namespace's policy, with the parts of its past that an app's rights depend on.
 
-use keelway_format::{Change, Entry, Grants, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
+use keelway_format::{
+    Change, Entry, Grants, NsId, Owners, PublicKey, Role, Seq, Setting, Signers, Time, limits,
+};
 use keelway_log::Policy;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
     None,
     Inviter,
     Admin,
+    Overseer,
     Owner,
 }
 
@@ -17,6 +20,8 @@ impl Rank {
     fn of(policy: &Policy, key: &PublicKey) -> Self {
         if policy.owners().threshold == 1 && policy.is_owner(key) {
             return Self::Owner;
+        } else if policy.is_overseer(key) && policy.revoked_at(key).is_none() {
+            return Self::Overseer;
         }
         policy.rights(key).map(|right| right.role.into()).max().unwrap_or(Self::None)
     }
@@ -61,6 +66,10 @@ pub(crate) struct History {
     pub revoked: HashMap<PublicKey, Vec<Revoked>>,
     /// Every key that has ever been an owner or an admin.
     pub governors: HashSet<PublicKey>,
+    /// Those of them that have been owners.
+    pub ever_owners: HashSet<PublicKey>,
+    /// Every app that has had overseers here.
+    pub overseen_by: HashSet<NsId>,
     /// Whether an entry has said which app's invitations count here, if any.
     pub names_app: bool,
     /// When a revocation last made grants fall.
@@ -73,6 +82,7 @@ impl History {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let (mut policy, mut names_app, mut last_fall) = (None::<Box<Policy>>, false, None);
+        let (mut ever_owners, mut overseen_by) = (HashSet::new(), HashSet::new());
         for &Entry { seq, time, ref write } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -93,6 +103,10 @@ impl History {
             for change in write.body.action.changes() {
                 match change {
                     Change::AppGrant { roles, keys } => note(&mut app_given, keys, roles),
+                    Change::SetOverseers { app, keys } => {
+                        overseen_by.insert(*app);
+                        governors.extend(keys);
+                    }
                     Change::Revoke { keys, grants } => {
                         let trusted = match *grants {
                             Grants::Stand => Seq::MAX,
@@ -112,9 +126,21 @@ impl History {
                 names_app |= change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
             }
             Policy::fold(&mut policy, write, seq);
-            governors.extend(&policy.as_ref()?.owners().keys);
+            ever_owners.extend(&policy.as_ref()?.owners().keys);
         }
-        Some(Self { policy: policy?, entries, given, app_given, revoked, governors, names_app, last_fall })
+        governors.extend(&ever_owners);
+        Some(Self {
+            policy: policy?,
+            entries,
+            given,
+            app_given,
+            revoked,
+            governors,
+            ever_owners,
+            overseen_by,
+            names_app,
+            last_fall,
+        })
     }
 
     pub fn ns(&self) -> NsId {
@@ -123,6 +149,27 @@ impl History {
 
     pub fn rank(&self, key: &PublicKey) -> Rank {
         Rank::of(&self.policy, key)
+    }
+
+    /// If this is a catalog with these owners, the keys that carry its bans into other keys' namespaces. Owners who must
+    /// sign together do that through their admins.
+    pub fn overseers_under(&self, owners: &Owners) -> BTreeSet<PublicKey> {
+        match owners.threshold {
+            1 => owners.keys.iter().copied().collect(),
+            _ => {
+                self.governors.iter().copied().filter(|key| self.policy.has_role(key, Role::Admin)).collect()
+            }
+        }
+    }
+
+    /// The change that makes these the app's overseers, unless they are, or they own the namespace and it has none.
+    pub fn lacks_overseers(&self, app: NsId, due: &BTreeSet<PublicKey>) -> Option<Change> {
+        let due = due.iter().filter(|key| !self.revoked.contains_key(key)).take(limits::KEYS_PER_CHANGE);
+        let (due, held) = (BTreeSet::from_iter(due), BTreeSet::from_iter(self.policy.overseers(app)));
+        let is_needless =
+            due.is_empty() || (held.is_empty() && due.iter().all(|key| self.policy.is_owner(key)));
+        (due != held && !is_needless)
+            .then(|| Change::SetOverseers { app, keys: due.into_iter().copied().collect() })
     }
 
     /// The last policy entry up to this number.
@@ -177,6 +224,8 @@ impl History {
         };
         if self.policy.is_owner(signer) || (self.governors.contains(signer) && owned_then()) {
             Some(Rank::Owner)
+        } else if self.policy.overseers(catalog).any(|key| self.rank(key) >= Rank::Overseer) {
+            Some(Rank::Overseer)
         } else if self.policy.has_role(signer, Role::Admin) || self.policy.app() == Some(catalog) {
             Some(Rank::Admin)
         } else {

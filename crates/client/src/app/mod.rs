@@ -9,6 +9,7 @@
 mod history;
 mod listing;
 mod rights;
+mod succession;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ mod tests;
 pub(crate) use history::{History, Rank};
 pub use listing::{Listed, Listing};
 pub use rights::AppChange;
+pub use succession::Succession;
 pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;
@@ -177,7 +179,7 @@ impl App {
     }
 
     /// Gives the app's bans and roles to a namespace that this key has listed, and makes those who govern the
-    /// catalog its admins. If it is new, `next` is its next number, and the one after these entries is returned.
+    /// catalog its overseers. If it is new, `next` is its next number, and the one after these entries is returned.
     pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
         let (mut rights, me) = (self.rights().await?, self.key.public());
         let changes = rights.missing_to_join(&self.new_history(), &me, false);
@@ -196,7 +198,7 @@ impl App {
             next = saved(ns, written)? + 1;
         }
         let mut asked = AppChange::default();
-        // A ban that makes a role fall may have looked at the namespace before its copy landed.
+        // A rotation, or a ban that makes a role fall, may have looked at the namespace before its copy landed.
         loop {
             if !is_whole {
                 let sweep = Sweep { app: self, asked: &asked, rights: rights.clone() };
@@ -205,10 +207,11 @@ impl App {
                 }
             }
             let now = self.rights().await?;
-            if now.catalog.last_fall == rights.catalog.last_fall {
+            let has_fallen = now.catalog.last_fall != rights.catalog.last_fall;
+            if !has_fallen && now.overseers() == rights.overseers() {
                 return Ok(next);
             }
-            (rights, is_whole, asked.has_raced) = (now, false, true);
+            (rights, is_whole, asked.has_raced) = (now, false, asked.has_raced || has_fallen);
         }
     }
 

@@ -19,6 +19,8 @@ pub struct AppChange {
     pub(super) grants_fall: bool,
     /// Whether the caller's own copies may have landed after a ban that makes them fall.
     pub(super) has_raced: bool,
+    /// Whether the caller puts the namespace into the app.
+    pub(super) joins: bool,
 }
 
 impl AppChange {
@@ -28,7 +30,7 @@ impl AppChange {
 
     /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
     pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall, has_raced: false }
+        Self { keys: keys.iter().copied().collect(), grants_fall, ..Self::default() }
     }
 
     pub fn is_revocation(&self) -> bool {
@@ -161,16 +163,14 @@ impl Rights {
         given.map(|given| given.seq).max()
     }
 
-    /// The keys that carry bans into other keys' namespaces. Owners who must sign together do that through their admins.
-    fn overseers(&self) -> impl Iterator<Item = &PublicKey> {
-        let rank = if self.catalog.policy.owners().threshold == 1 { Rank::Owner } else { Rank::Admin };
-        self.catalog.governors.iter().filter(move |key| self.catalog.rank(key) == rank)
+    pub fn overseers(&self) -> BTreeSet<PublicKey> {
+        self.catalog.overseers_under(self.catalog.policy.owners())
     }
 
     /// Whether later bans could reach a namespace that `me` lists.
     pub fn oversees(&self, me: &PublicKey) -> bool {
         self.catalog.policy.is_owner(me)
-            || self.overseers().next().is_some()
+            || !self.overseers().is_empty()
             || self.catalog.app_given.keys().any(|key| self.is_admin(key))
     }
 
@@ -191,27 +191,31 @@ impl Rights {
             || (both.iter().all(|role| first(*role).is_some()) && both.into_iter().any(is_own))
     }
 
-    /// What a namespace of `me` needs so that later bans reach it.
-    fn oversight(&self, lot: &History, me: &PublicKey) -> AppChange {
-        let is_due = lot.rank(me) == Rank::Owner;
-        let others = self.overseers().filter(|key| is_due && !lot.policy.is_owner(key));
-        AppChange::grant(&Vec::from_iter(others.copied()), &[Role::Admin])
+    /// What a namespace needs so that later bans reach it, if `me` can give that.
+    fn oversight(&self, lot: &History, me: &PublicKey, asked: &AppChange, rank: Rank) -> Option<Change> {
+        let app = self.catalog.ns();
+        let may = match rank {
+            Rank::Owner => asked.joins || lot.overseen_by.contains(&app),
+            _ => rank == Rank::Overseer && lot.policy.overseers(app).any(|key| key == me),
+        };
+        may.then(|| lot.lacks_overseers(app, &self.overseers()))?
     }
 
     /// What a namespace lacks that `me` has just listed.
     pub fn missing_to_join(&self, lot: &History, me: &PublicKey, has_raced: bool) -> Vec<Change> {
-        self.missing(lot, me, &AppChange { has_raced, ..self.oversight(lot, me) }, Rank::Owner)
+        self.missing(lot, me, &AppChange { has_raced, joins: true, ..AppChange::default() }, Rank::Owner)
     }
 
-    /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, and the setting
-    /// that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
+    /// The changes that a namespace lacks, in the order in which they must land: the bans, the overseers, the roles,
+    /// and the setting that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
     ///
-    /// `me` acts with no higher rank than the listing's `voucher`. After a revocation that makes grants fall, more may
-    /// be missing.
+    /// `me` acts with no higher rank than the listing's `voucher`. After a change that [`shifts_ranks`], other things
+    /// may be missing.
     pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange, voucher: Rank) -> Vec<Change> {
         let rank = lot.rank(me).min(voucher);
         let may_ban = |key: &PublicKey| match rank {
             Rank::Owner => !lot.policy.is_owner(key),
+            Rank::Overseer => !lot.ever_owners.contains(key) && !lot.policy.is_overseer(key),
             _ => rank == Rank::Admin && !lot.governors.contains(key),
         };
         let is_asked = |key: &PublicKey| asked.is_revocation() && asked.keys.contains(key);
@@ -228,7 +232,7 @@ impl Rights {
         let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));
 
-        let copies = rank == Rank::Owner || (rank == Rank::Admin && self.catalog.policy.is_owner(me));
+        let copies = rank == Rank::Owner || (rank >= Rank::Admin && self.catalog.policy.is_owner(me));
         let mut roles = BTreeMap::<PublicKey, BTreeSet<Role>>::new();
         let keys = self.catalog.app_given.keys().filter(|_| copies);
         let is_doubted =
@@ -255,6 +259,7 @@ impl Rights {
         let invites = || self.catalog.app_given.values().flatten().any(|given| given.role >= Role::Inviter);
         let takes_guests = copies && !lot.names_app && lot.app_given.is_empty() && invites();
         let mut changes = revocations(lot, allowed.into_iter());
+        changes.extend(self.oversight(lot, me, asked, rank));
         changes.extend(in_lists(roles.into_iter()).map(|(roles, keys)| Change::grant(roles, keys)));
         changes.extend(takes_guests.then(|| Change::set([Setting::App(Some(self.catalog.ns()))])));
         changes.extend(revocations(lot, beyond.into_iter()));
@@ -349,6 +354,14 @@ impl Rights {
         lot.given(key, role).any(|given| {
             (given.rank == Rank::Owner || given.issuer == Some(*me)) && given.issuer.is_none_or(is_trusted)
         })
+    }
+}
+
+/// Whether a change makes grants fall, or replaces overseers.
+pub(super) fn shifts_ranks(change: &Change) -> bool {
+    match change {
+        Change::Revoke { grants, .. } => *grants != Grants::Stand,
+        other => matches!(other, Change::SetOverseers { .. }),
     }
 }
 

@@ -1,12 +1,10 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
 use super::history::{History, Rank};
-use super::rights::{AppChange, Rights};
+use super::rights::{AppChange, Rights, shifts_ranks};
 use super::{App, AppError, Listed, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
-use keelway_format::{
-    Action, Change, Entry, Grants, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId,
-};
+use keelway_format::{Action, Change, Entry, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId};
 use keelway_log::Eras;
 use keelway_protocol::{Outcome, ReadError, Written};
 use std::collections::BTreeMap;
@@ -247,11 +245,8 @@ impl Sweep<'_> {
                 }
                 (plan, _) => plan?,
             };
-            let fells =
-                |one: &Change| matches!(one, Change::Revoke { grants, .. } if *grants != Grants::Stand);
             let (mut changes, mut looks_again) = (plan.changes, plan.is_part);
-            // What else is missing depends on which grants fall.
-            if let Some(at) = changes.iter().position(fells) {
+            if let Some(at) = changes.iter().position(shifts_ranks) {
                 changes.truncate(at + 1);
                 looks_again = true;
             }

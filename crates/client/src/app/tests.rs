@@ -118,7 +118,7 @@ impl World {
         self.note(at, me, asked, &changes);
         for change in changes {
             self.change(at, me, change.clone())?;
-            if matches!(change, Change::Revoke { grants, .. } if grants != Grants::Stand) {
+            if super::rights::shifts_ranks(&change) {
                 return self.complete(at, me, asked);
             }
         }
@@ -142,7 +142,8 @@ impl World {
             if at != VAULT {
                 let is_done = self.complete(at, me, Some(asked)).is_some();
                 let names_owner = asked.keys.contains(&key(self.spaces[at].owner));
-                assert!(is_done || self.writes_left == 0 || self.spaces[at].owner != me || names_owner);
+                let has_say = self.history(at).rank(&key(me)) >= Rank::Overseer;
+                assert!(is_done || self.writes_left == 0 || !has_say || names_owner);
                 done.extend(is_done.then_some(at));
             }
         }
@@ -219,6 +220,11 @@ impl World {
                 for at in (0..self.spaces.len()).filter(|at| *at != VAULT) {
                     if self.change(at, OWNERS[0], Change::SetOwners(Owners::one(key(OWNERS[1])))).is_some() {
                         self.spaces[at].owner = OWNERS[1];
+                    } else if let Some(change) = self
+                        .history(at)
+                        .lacks_overseers(self.spaces[CATALOG].log.ns(), &self.rights().overseers())
+                    {
+                        self.change(at, OWNERS[0], change);
                     }
                 }
             }

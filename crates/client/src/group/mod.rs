@@ -17,7 +17,7 @@ pub use tries::Tries;
 
 use crate::app_reader::{AppReader, Catalog, Leeway, Turn};
 use crate::client::Client;
-use keelway_format::{Action, NotYet, NsId, SecretKey};
+use keelway_format::{Action, FirstPolicy, NotYet, NsId, SecretKey};
 use keelway_protocol::{Access, Cursor, Doubt, Draft, Outcome, Read, ReadError, Start};
 use log::Log;
 use record::Record;
@@ -75,7 +75,7 @@ impl Group {
     }
 
     fn prefix(&self) -> String {
-        format!("group/{}/{}/", if self.is_app { "app" } else { "ns" }, self.source)
+        FirstPolicy::group_prefix(self.source, self.is_app)
     }
 
     fn read(&self, ns: NsId) -> Read {

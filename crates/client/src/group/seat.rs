@@ -5,6 +5,7 @@
 
 use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record};
+use crate::app::{History, Rank};
 use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
 use crate::client::Client;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
@@ -334,11 +335,9 @@ impl Seat {
         tokio::spawn(async move {
             let _gives = gives;
             let policy = client.policy(ns, group.read(ns).access).await?;
-            let mut actions = policy.entries.iter().map(|entry| &entry.write.body.action);
-            let owners = actions.rfind(|action| matches!(action.kind(), "create" | "set_owners" | "recover"));
-            if !owners.is_some_and(|owners| owners.keys().contains(&group.key.public())) {
+            if History::new(policy.entries).is_none_or(|log| log.rank(&group.key.public()) < Rank::Admin) {
                 (group.on_trouble)(&GroupError::Usage(
-                    "the group's log is long, and only a worker whose key owns the group can trim it",
+                    "the group's log is long, and only a worker whose key is its owner or admin can trim it",
                 ));
                 return Ok(());
             }

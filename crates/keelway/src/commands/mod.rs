@@ -23,6 +23,7 @@ mod repeats;
 mod resume;
 mod revocable;
 mod rights;
+mod rotate;
 mod steps;
 mod sweep;
 pub mod ticket;

@@ -248,6 +248,10 @@ impl Command {
             Self::Close(target) => (target, Change::Close),
             Self::Trim { target, below } => (target, Change::Trim { floor: below }),
             Self::Delete(target) => (target, Change::Delete),
+            Self::Rotate(to) if !to.target.delivery.is_proposal() => {
+                let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);
+                return super::rotate::run(context, out, ns, owners, to.target.delivery).await;
+            }
             Self::Rotate(to) => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
             Self::Recover(to) => (to.target, Change::Recover(new_owners(&to.owners, to.threshold)?)),
         };

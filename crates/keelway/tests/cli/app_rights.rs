@@ -310,14 +310,43 @@ fn a_sellers_repeat_passes_its_lot_from_the_catalogs_former_owner_to_the_new_one
     let shell = house("seller new cheat");
     let create = "keelway ns create vase --app house --key seller";
     shell.ok(&format!("keelway grant house seller --role writer,reader; {create}"));
-    shell.ok("keelway ns rotate house new; keelway ns rotate lot new; keelway grant lot dev --role admin --key new");
+    // A proposal changes only the catalog.
+    shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
+    shell.ok("keelway ns rotate lot new; keelway grant lot dev --role admin --key new");
     let ban = "keelway app revoke house cheat --ungranted --key new";
     shell.exits(5, ban);
     shell.ok(&format!("{create}; {ban}; keelway app grant house dev --role reader --key new"));
-    assert!(writes(&shell, "vase", "dev"), "nobody has asked to revoke it");
-    shell.exits(5, "keelway app revoke house dev --key new");
-    shell.ok(create);
-    assert!(!writes(&shell, "vase", "dev"));
+    shell.ok("keelway read vase");
+    assert_eq!(["lot", "vase"].map(|ns| writes(&shell, ns, "dev")), [true, false]);
+    shell.ok("keelway app revoke house dev --key new");
+    shell.exits(5, "keelway read vase");
+}
+
+#[test]
+fn the_catalogs_present_owner_outranks_the_apps_admins_in_a_sellers_lot() {
+    let shell = house("seller new early late shill");
+    shell.ok("keelway grant house seller --role writer,reader; keelway app grant house early --role admin");
+    shell.ok("keelway ns create vase --app house --key seller; keelway app grant house late --role admin");
+    shell.ok("keelway grant vase shill --key early; keelway app revoke house early --grants fall");
+    assert_eq!(["early", "shill", "late"].map(|key| writes(&shell, "vase", key)), [false, false, true]);
+    shell.exits(5, "keelway revoke vase dev --key late");
+    shell.exits(5, "keelway ns trim vase --below 3");
+
+    shell.ok("keelway ns rotate house new");
+    assert_eq!(["dev", "new", "late"].map(|key| writes(&shell, "vase", key)), [false, true, true]);
+    shell.ok("keelway ns rotate house dev --key new; keelway app revoke house new late --grants fall");
+    assert_eq!(["dev", "new", "late"].map(|key| writes(&shell, "vase", key)), [true, false, false]);
+}
+
+#[test]
+fn a_former_owner_that_may_read_the_catalog_can_finish_its_rotation() {
+    let shell = house("seller new");
+    shell.ok("keelway grant house seller dev --role writer,reader; keelway ns create vase --app house --key seller");
+    shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
+    shell.ok("keelway ns rotate house new");
+    assert_eq!(["dev", "new"].map(|key| writes(&shell, "vase", key)), [false, true]);
+    shell.ok("keelway revoke vase dev --grants fall --key seller");
+    assert!(!writes(&shell, "vase", "new"), "handing on does not outrun the seller");
 }
 
 #[test]

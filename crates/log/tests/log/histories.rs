@@ -239,6 +239,22 @@ impl Story {
 
     fn step(&mut self) {
         let write = self.write();
+        self.offer(write);
+    }
+
+    /// Appoints overseers or hands that on, for one of two apps.
+    fn oversee(&mut self) {
+        let app = *[APP, NsId::default()].choose(&mut self.rng).unwrap();
+        let change = Action::change(Change::SetOverseers { app, keys: some_keys(&mut self.rng, 2) });
+        let signers = match self.room.log.policy().map(|policy| policy.owners().clone()) {
+            Some(owners) if self.rng.random_bool(0.2) => self.among(&owners),
+            _ => vec![self.delegate()],
+        };
+        let write = self.room.write(&signers, change);
+        self.offer(write);
+    }
+
+    fn offer(&mut self, write: Write) {
         let pause = if self.rng.random_bool(0.01) { 70_000 } else { 400 };
         self.room.time = self.room.time.plus_ms(self.rng.random_range(0..pause));
         let hashed = Hashed::new(write.clone());
@@ -360,4 +376,13 @@ fn the_histories_reach_every_outcome_that_a_sound_namespace_can_give() {
     let all = "Accept Closed Conflict DeadlineTooFar Deleted Expired InvitationExpired IssuerRevoked NamesRevokedKey \
                NoNamespace NotEntitled NotWriter PredecessorLost PredecessorMissing Revoked Saved SeqAhead SeqPassed";
     assert_eq!(reached, all.split(' ').map(String::from).collect());
+}
+
+#[test]
+fn both_policies_agree_on_overseers() {
+    for seed in 0..100 {
+        let mut story = Story::new(seed);
+        (1..STEPS).for_each(|step| if step % 4 == 0 { story.oversee() } else { story.step() });
+        story.assert_replays_agree();
+    }
 }

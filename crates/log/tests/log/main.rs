@@ -4,6 +4,7 @@ mod eras;
 mod forks;
 mod histories;
 mod outcomes;
+mod overseers;
 mod redemptions;
 mod rights;
 mod room;

@@ -65,9 +65,13 @@ impl Room {
     }
 
     pub fn unborn(owners: Owners, changes: Vec<Change>) -> Self {
+        Self::named("auction", owners, changes)
+    }
+
+    pub fn named(name: &str, owners: Owners, changes: Vec<Change>) -> Self {
         let directory = directory();
         let network = directory.network();
-        let first = FirstPolicy { network: Network::Id(network), name: "auction".into(), owners, changes };
+        let first = FirstPolicy { network: Network::Id(network), name: name.into(), owners, changes };
         let (log, quorum) = (Log::new(network, first.id()), Quorum::new(network, 0, &[0, 2]));
         Self {
             directory,

@@ -108,6 +108,7 @@ export const Change = variants({
   set: { settings: list(Setting) },
   grant_roles: { roles: list(Role), keys: list(PublicKey) },
   app_grant: { roles: list(Role), keys: list(PublicKey) },
+  set_overseers: { app: NsId, keys: list(PublicKey) },
 });
 export type Change = Value<typeof Change>;
 

@@ -1,6 +1,7 @@
 /** A group's namespace: reading it into a ledger, writing records, and keeping it short. */
 
 import type { Source } from "../app-catalog.js";
+import { History, RANK } from "../app-history.js";
 import type { Client } from "../client.js";
 import { toBytes } from "../format/codec.js";
 import type { Entry } from "../format/page.js";
@@ -114,12 +115,11 @@ export class GroupLog {
   }
 
   async shorten(): Promise<void> {
-    const owners = (await this.client.policy(this.ns, { key: this.key })).flatMap(({ write: { action } }) => {
-      const named = action.kind === "create" ? action.policy : action.kind === "change" && action.change;
-      return named && "owners" in named ? [named.owners] : [];
-    });
-    if (!owners.at(-1)?.keys.includes(this.key.public))
-      return console.warn("the group's log is long, and only a worker whose key owns the group can trim it");
+    const policy = new History(await this.client.policy(this.ns, { key: this.key }));
+    if (policy.rank(this.key.public) < RANK.admin)
+      return console.warn(
+        "the group's log is long, and only a worker whose key is its owner or admin can trim it",
+      );
     const [floor, era] = [this.ledger.seq + 1, this.ledger.era];
     for (const part of this.ledger.snapshot()) saved(await this.write(part));
     saved(await this.client.change(this.ns, { kind: "trim", floor }, { key: this.key, era }));

@@ -52,6 +52,7 @@ fn change(change: &Change) -> Value {
             let roles = Vec::from_iter(roles.iter().map(|role| format!("{role:?}")));
             json!({"kind": crate::room::variant(change), "roles": roles, "keys": keys})
         }
+        Change::SetOverseers { app, keys } => json!({"kind": "SetOverseers", "app": app, "keys": keys}),
         Change::Close => json!({"kind": "Close"}),
         Change::CloseAt(time) => json!({"kind": "CloseAt", "time": time.map(|time| time.0)}),
         Change::Trim { floor } => json!({"kind": "Trim", "floor": floor}),

@@ -1,0 +1,115 @@
+//! The keys that stand for an app in a namespace of somebody else's.
+//!
+//! The owners' appointment is one grant of `Admin`, which moves from key to key as its holders hand it on. So no chain
+//! grows, and it falls with its issuer wherever it has come to.
+
+use super::{Grant, Issuer, Keys, Record, trusted_until};
+use crate::table::Row;
+use keelway_format::{Grants, NsId, PublicKey, Role, Seq};
+use std::collections::BTreeMap;
+
+/// How many apps can have overseers in one namespace. It bounds the work of a check.
+const APPS: usize = 32;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Oversight {
+    /// All that were ever made, in order.
+    appointments: Vec<Grant>,
+    apps: BTreeMap<NsId, Office>,
+}
+
+/// One app's last appointment.
+#[derive(Clone, Debug, Default)]
+struct Office {
+    appointment: u32,
+    holders: Vec<Row>,
+    /// When each key last handed it on.
+    handed_on: BTreeMap<PublicKey, Seq>,
+}
+
+impl Oversight {
+    pub fn get(&self, appointment: u32) -> &Grant {
+        &self.appointments[appointment as usize]
+    }
+}
+
+impl Keys {
+    /// The oldest that this key holds and that stands, be the key revoked or not.
+    pub fn appointment(&self, record: &Record) -> Option<u32> {
+        let held = record.grants.iter().find(|grant| grant.oversees && self.stands(grant))?;
+        Some(self.oversight.appointments.partition_point(|one| one.at < held.at) as u32)
+    }
+
+    fn office(&self, app: NsId) -> Option<&Office> {
+        self.oversight.apps.get(&app).filter(|office| self.stands(self.oversight.get(office.appointment)))
+    }
+
+    /// Be they revoked or not.
+    pub fn overseers(&self, app: NsId) -> impl Iterator<Item = &PublicKey> {
+        self.office(app).into_iter().flat_map(|office| &office.holders).map(|row| self.table.key(*row))
+    }
+
+    pub fn oversees(&self, key: &PublicKey, app: NsId) -> bool {
+        self.office(app).zip(self.table.get(key)).is_some_and(|(office, record)| {
+            record.grants.iter().any(|grant| grant.at == self.oversight.get(office.appointment).at)
+        })
+    }
+
+    pub fn has_room_for_overseers(&self, app: NsId) -> bool {
+        self.oversight.apps.len() < APPS || self.oversight.apps.contains_key(&app)
+    }
+
+    pub fn appoint(&mut self, app: NsId, keys: &[PublicKey], issuer: Issuer, at: Seq) {
+        self.vacate(app);
+        let appointment = self.oversight.appointments.len() as u32;
+        self.oversight.appointments.push(Grant {
+            at,
+            issuer,
+            role: Role::Admin,
+            is_invited: false,
+            oversees: true,
+        });
+        self.fill(app, Office { appointment, ..Office::default() }, keys);
+    }
+
+    pub fn hand_on(&mut self, app: NsId, keys: &[PublicKey], signer: PublicKey, at: Seq) {
+        if let Some(mut office) = self.vacate(app) {
+            office.handed_on.insert(signer, at);
+            self.fill(app, office, keys);
+        }
+    }
+
+    /// The owners' revocation of an overseer must not be outrun by handing on.
+    pub fn undo_handing_on(&mut self, keys: &[PublicKey], grants: Grants) {
+        let is_undone = |office: &Office| {
+            keys.iter().filter_map(|key| office.handed_on.get(key)).any(|at| *at > trusted_until(grants))
+        };
+        let undone = self.oversight.apps.iter().filter(|(_, office)| is_undone(office));
+        for app in Vec::from_iter(undone.map(|(app, _)| *app)) {
+            if let Some(office) = self.vacate(app) {
+                self.fill(app, office, &[]);
+            }
+        }
+    }
+
+    fn vacate(&mut self, app: NsId) -> Option<Office> {
+        let mut office = self.oversight.apps.remove(&app)?;
+        let at = self.oversight.get(office.appointment).at;
+        office.holders.drain(..).for_each(|row| self.table[row].grants.retain(|grant| grant.at != at));
+        Some(office)
+    }
+
+    fn fill(&mut self, app: NsId, mut office: Office, keys: &[PublicKey]) {
+        let appointment = *self.oversight.get(office.appointment);
+        for key in keys {
+            let row = self.table.row(key);
+            let record = &mut self.table[row];
+            if let Err(place) = record.grants.binary_search_by_key(&appointment.at, |grant| grant.at) {
+                record.grants.insert(place, appointment);
+                record.has_app_role = true;
+                office.holders.push(row);
+            }
+        }
+        self.oversight.apps.insert(app, office);
+    }
+}
