@@ -50,9 +50,8 @@ def test_what_a_restore_undoes_is_booked_again(kind: str) -> None:
             restore(house, kind)
             bids += house.bid([busy])
             await_books(house, kind, bids, workers=1)
-        if kind == "pipe":
-            restore(house, kind)
-            await_books(house, kind, bids, workers=1)
+        restore(house, kind)
+        await_books(house, kind, bids, workers=1)
 
 
 def start_hasty_pipe(house: House, url: str = "") -> None:
@@ -79,19 +78,34 @@ def test_pipe_outlasts_a_session_that_ends_or_goes_silent() -> None:
                 os.kill(session, signal.SIGCONT)
 
 
+def slow_down(house: House, tracks: str, seconds: int) -> None:
+    house.cli(*PIPE, house.database)
+    house.db.execute(f"alter database postgres set track_activities = {tracks}".encode())
+    house.db.execute(
+        f"""
+        create function work() returns trigger language plpgsql
+            as 'begin perform pg_sleep({seconds}); return new; end';
+        create trigger work before insert on keelway_entries for each row execute function work()""".encode()
+    )
+
+
 @pytest.mark.parametrize("tracks", ["on", "off"])
 def test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout(tracks: str) -> None:
     with open_house() as house:
         lots = house.create(range(1))
-        house.cli(*PIPE, house.database)
-        house.db.execute(f"alter database postgres set track_activities = {tracks}".encode())
-        house.db.execute("""
-            create function work() returns trigger language plpgsql
-                as 'begin perform pg_sleep(7); return new; end';
-            create trigger work before insert on keelway_entries for each row execute function work()""")
+        slow_down(house, tracks, seconds=7)
         bids = house.bid(lots)
         start_hasty_pipe(house)
         await_books(house, "pipe", bids, workers=1)
+
+
+def test_a_pipe_that_does_not_follow_outlasts_a_slow_table_too() -> None:
+    with open_house() as house:
+        lots = house.create(range(1))
+        slow_down(house, "off", seconds=21)
+        bids = house.bid(lots)
+        subprocess.run([*house.command(*PIPE, house.database)[:-1], "5s"], check=True)
+        assert list(house.db.execute(BOOKED["pipe"].encode())) == bids
 
 
 def test_pipe_gives_up_a_statement_of_which_the_server_has_only_a_part() -> None:

@@ -73,7 +73,7 @@ test("a seller's lot follows the catalog's owners, and joint owners need an admi
   const lot = await app.create("vase");
   saved(await bus.change(app.catalog, handTo(ann!.public)));
   await app.create("vase");
-  saved(await bus.write(lot, "bid"));
+  assert.equal((await bus.write(lot, "bid")).outcome, "not_yet");
   saved(
     await bus.revoke(app.catalog, (await bus.policy(app.catalog, { key: ann }))[0]!.signer, { key: ann }),
   );
@@ -81,6 +81,21 @@ test("a seller's lot follows the catalog's owners, and joint owners need an admi
   assert.equal((await bus.write(lot, "bid")).outcome, "refused");
   saved(await bus.change(app.catalog, handTo(ann!.public, ben!.public), { key: ann }));
   await assert.rejects(app.create("urn"), { name: "WriteError" });
+});
+
+test("a rotation hands on a seller's lot, where the new owner bans the old one and its admin", async (t) => {
+  const [seller, heir, desk] = await keys(3);
+  const bus = await client(t, ticketFor(seller!));
+  const app = bus.app(await bus.create(t.name));
+  const house = (await bus.policy(app.catalog))[0]!.signer;
+  saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
+  const lot = await bus.app(app.catalog, { key: seller }).create("vase");
+  await app.grant(desk!.public, { role: "admin" });
+  await app.rotate(heir!.public);
+  const bids = () => Promise.all([{}, { key: desk }, { key: heir }].map(async (as) => (await bus.write(lot, "bid", as)).outcome));
+  assert.deepEqual(await bids(), ["not_yet", "saved", "saved"]);
+  await bus.app(app.catalog, { key: heir }).revoke([house, desk!.public], { grants: "fall" });
+  assert.deepEqual(await bids(), ["refused", "refused", "saved"]);
 });
 
 test("a grant skips a stranger's namespace, and a ban fails there", async (t) => {

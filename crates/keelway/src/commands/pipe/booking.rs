@@ -21,8 +21,11 @@ pub async fn run(client: &Client, group: Group, database: Database) -> Result<Ex
     let mut booking =
         Booking { group: Group { own_places: true, ..group }, stop: signals::defer()?, tries: None };
     loop {
-        match booking.work(client, &database).await {
+        let (ended, may_be_slow) = (booking.work(client, &database).await, database.may_be_slow.take());
+        match ended {
             Err(trouble) if trouble.is::<Passing>() => {
+                // Only the next try, with more patience, can show whether that was an outage.
+                booking.tries.take_if(|_| may_be_slow);
                 let tries =
                     booking.tries.get_or_insert_with(|| Tries::new(booking.group.follow, database.timeout));
                 super::pause(tries, trouble, Duration::ZERO, &booking.stop).await?;

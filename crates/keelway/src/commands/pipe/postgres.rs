@@ -65,10 +65,12 @@ const MOVE: &str = "
         on conflict (grp, ns) do update set cursor = excluded.cursor
     )";
 
+/// It is null if the server does not track its statements.
 const AT_WORK: &str = "
-    select exists (
+    select case when current_setting('track_activities')::boolean then exists (
         select from pg_stat_activity
-        where starts_with(query, $1) and state = 'active' and coalesce(wait_event_type, '') not in ('Lock', 'Client'))";
+        where starts_with(query, $1) and state = 'active' and coalesce(wait_event_type, '') not in ('Lock', 'Client')
+    ) end";
 
 const SILENT: &str = "no answer came within --timeout";
 const POOLERS_PASSING: [&str; 6] = [
@@ -97,6 +99,8 @@ pub struct Database {
     pub timeout: Duration,
     /// How long a batch may show no sign of life. It grows when one is given up, since it may only have been slow.
     patience: Cell<Duration>,
+    /// Whether a batch has been given up though the server could not say that it had stalled.
+    pub may_be_slow: Cell<bool>,
 }
 
 impl Database {
@@ -115,6 +119,7 @@ impl Database {
             group: group.to_string(),
             timeout,
             patience: timeout.into(),
+            may_be_slow: false.into(),
         })
     }
 
@@ -145,7 +150,8 @@ impl Database {
         loop {
             tokio::time::sleep(self.patience.get()).await;
             let is_at_work = async { self.log_in().await?.is(AT_WORK, &[(&label, Type::TEXT)]).await };
-            if !is_at_work.await.unwrap_or(false) {
+            if let answer @ (Ok(false) | Err(_)) = is_at_work.await {
+                self.may_be_slow.set(answer.is_err());
                 self.patience.update(|patience| patience.saturating_mul(4));
                 return Passing(SILENT.into()).into();
             }
