@@ -51,6 +51,7 @@ def watch(watched: keelway.Batches) -> None:
 
 with keelway.connect(urls, network, key=keelway.Key.load(key)) as client:
     while True:
+        last.clear()
         with client.join("settle", app="house", follow=True, lease=3, places=places) as worker:
             threading.Thread(target=watch, args=[worker], daemon=True).start()
             for batch in worker:

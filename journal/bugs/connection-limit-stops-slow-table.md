@@ -11,4 +11,4 @@ The pipe's role has `connection limit 1`. A trigger takes 4 ms a row, and 5,000 
 
 From reading, the same holds for a server at `max_connections`, and for a pooler in session mode whose connections are all taken.
 
-Where the server cannot say that it is at work, a following worker now quadruples its patience with each try that it gives up. After an answer its patience is twice what that took, and at least `--timeout`. That costs the work of the tries that were cancelled. A pipe that does not follow fails there, and names `--timeout`. The test is `test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout[off]`.
+Where the server cannot say that it is at work, a worker now quadruples its patience with each try that it gives up. After an answer its patience is twice what that took, and at least `--timeout`. That costs the work of the tries that were cancelled. Such a try does not count as an outage, so there even a pipe that does not follow waits out a lock, as 0.5.0 did. The tests are `test_pipe_waits_for_a_batch_that_takes_longer_than_its_timeout[off]` and `test_a_pipe_that_does_not_follow_outlasts_a_slow_table_too`.

@@ -175,7 +175,11 @@ impl Turns {
     }
 
     fn resume(&self, places: Vec<String>) -> PyResult<()> {
-        let Origin::Group(worker) = &mut *self.idle()? else { return Err(closed()) };
+        let origin = self.idle();
+        if self.closing.is_cancelled() {
+            return Ok(());
+        }
+        let Origin::Group(worker) = &mut *origin? else { return Err(closed()) };
         worker.resume(places.iter().map(|text| parse(text)).collect::<PyResult<Vec<Cursor>>>()?);
         Ok(())
     }

@@ -124,3 +124,12 @@ def test_the_empty_file_of_a_first_save_that_was_killed_is_no_cursor(client: Cli
 def test_an_app_that_is_read_from_last_begins_with_its_entries(client: Client) -> None:
     client.write(client.create("house"), f'{{"ns": "{client.create("room")}"}}')
     assert [len(batch.entries) for batch in client.read_app("house", start="last")] == [1]
+
+
+def test_a_worker_that_is_closed_while_it_loads_its_places_just_ends(client: keelway.Client) -> None:
+    def places(_: keelway.Claim) -> list[str]:
+        worker.close()
+        return []
+
+    worker = client.join("g", app=client.create("closed house"), follow=True, places=places)
+    assert list(worker) == []

@@ -92,7 +92,10 @@ test("a rotation hands on a seller's lot, where the new owner bans the old one a
   const lot = await bus.app(app.catalog, { key: seller }).create("vase");
   await app.grant(desk!.public, { role: "admin" });
   await app.rotate(heir!.public);
-  const bids = () => Promise.all([{}, { key: desk }, { key: heir }].map(async (as) => (await bus.write(lot, "bid", as)).outcome));
+  const bids = () =>
+    Promise.all(
+      [{}, { key: desk }, { key: heir }].map(async (as) => (await bus.write(lot, "bid", as)).outcome),
+    );
   assert.deepEqual(await bids(), ["not_yet", "saved", "saved"]);
   await bus.app(app.catalog, { key: heir }).revoke([house, desk!.public], { grants: "fall" });
   assert.deepEqual(await bids(), ["refused", "refused", "saved"]);

@@ -350,6 +350,28 @@ fn a_former_owner_that_may_read_the_catalog_can_finish_its_rotation() {
 }
 
 #[test]
+#[ignore = "open: takeover-leaves-overseers"]
+fn a_takeover_of_a_catalog_reaches_its_sellers_lots() {
+    let shell = house("seller spare");
+    shell.ok(
+        "keelway grant house seller --role writer,reader; keelway ns create vase --app house --key seller",
+    );
+    shell.ok("keelway ns set house --recovery spare; keelway ns recover house spare --key spare");
+    shell.run("keelway app revoke house dev --key spare");
+    assert!(!writes(&shell, "vase", "dev"));
+}
+
+#[test]
+#[ignore = "open: ban-fails-after-relisting"]
+fn a_ban_succeeds_once_each_trimmed_listing_is_made_again() {
+    let shell = house("cheat");
+    let vase = shell.ok("keelway ns create vase --open");
+    shell.ok(&format!(r#"keelway write house '{{"ns":"{vase}"}}'; keelway ns trim house --below 1000"#));
+    shell.ok("keelway ns create vase --app house");
+    shell.ok("keelway app revoke house cheat");
+}
+
+#[test]
 fn a_grant_skips_a_strangers_namespace_and_a_ban_fails_there() {
     let shell = house("partner bob");
     for made in ["feed --public", "diary"] {

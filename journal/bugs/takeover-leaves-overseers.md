@@ -1,0 +1,10 @@
+# A catalog's former owner oversees sellers' lots unless it hands them on
+
+Scripts: none
+State: open
+
+This is what [overseers](former-house-key-keeps-sellers-lots.md) leave. After `ns recover`, a proposal, Python's `rotate` or a bare `SetOwners`, the former key still oversees each seller's lot. So does a thief who has handed a lot on to itself. The new owner's bans exit 5 there, until the seller repeats its creation or the former key runs `ns rotate`.
+
+No node reads a catalog, so a lot learns of new owners only from a key that it trusts. Letting the new owner show the lot the signed rotation was weighed. A lot cannot tell that rotation from one that was later undone, so any former owner could take it back.
+
+The ignored test is `a_takeover_of_a_catalog_reaches_its_sellers_lots`.
