@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from threading import Timer
 
-from rig import ALICE, OWNER, Connect, Network
+from rig import ALICE, Connect, Network
 from test_apps import LONG_LEASE_MS, batches, command, create_lots
 
 TIMEOUT_MS = 2000
