@@ -10,7 +10,7 @@ use keelway_format::{Change, Role, Token};
 use keelway_protocol::{Access, Command, Read, ReadError, Start};
 use keelway_sim::{Failure, Plan, ms, us};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 fn public() -> Result<Stage, Failure> {
     let mut stage = Stage::new()?;
@@ -20,15 +20,16 @@ fn public() -> Result<Stage, Failure> {
 
 #[test]
 fn a_page_keeps_nothing_alive_but_its_own_entries() {
-    for is_live in [true, false] {
+    /// By then the gateway has let go of its recent pages, which it shares with readers meanwhile.
+    const LET_GO: Duration = Duration::from_secs(21);
+    for (is_live, is_recent) in [(true, true), (false, true), (false, false)] {
         needs("feed.pages_own_their_bytes", "the page owns its bytes", || {
             let mut stage = public()?;
             let (ns, user) = (stage.app.ns, stage.via(A));
             stage.request(A, Request::Query { tag: 1, ns, token: None, query: Query::Follow });
             let before = stage.bid(A, "a price")?;
             (0..20).for_each(|_| _ = send_bid(&mut stage, user, "one of many in a batch"));
-            stage.tell("the gateway lets go of its recent pages");
-            stage.run_for(ms(21_000))?;
+            stage.run_for(if is_recent { ms(100) } else { LET_GO })?;
             for from in before + 1..before + if is_live { 2 } else { 20 } {
                 if !is_live {
                     stage.request(
@@ -36,6 +37,9 @@ fn a_page_keeps_nothing_alive_but_its_own_entries() {
                         Request::Query { tag: from, ns, token: None, query: Query::Read { from, limit: 1 } },
                     );
                     stage.run_for(ms(100))?;
+                }
+                if is_recent {
+                    stage.run_for(LET_GO)?;
                 }
                 let page =
                     stage.take_page_from_bare_connection().and_then(Arc::into_inner).expect("it has come");

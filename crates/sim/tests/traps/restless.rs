@@ -304,8 +304,7 @@ fn leaders_that_one_needed_member_rejects_in_turn_hold_few_elections() {
         stage.end()
     };
     holds(script);
-    // The churn depends on the run's draws, of which erasing the disputed batch would take some.
-    without_rule("core.strays_are_erased", || without_rule(REJECTED, || needs(SHARED, CHURN, script)));
+    without_rule(REJECTED, || needs(SHARED, CHURN, script));
 }
 
 #[test]

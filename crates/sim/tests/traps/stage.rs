@@ -50,8 +50,8 @@ pub fn holds(script: impl Fn() -> Verdict) {
 
 /// The script passes, and without `rule` it fails with `broken` in its message.
 ///
-/// Whether a race falls so that the rule matters depends on the seed. So later seeds are tried until one shows it, and
-/// with the rule the script must pass on each of them.
+/// Whether a race falls so that the rule matters depends on the seed. If the first does not show it, one of the next
+/// seven must, and with the rule the script must pass on all eight.
 ///
 /// A gateway that leaves a member which gives it nothing makes up for many rules after a second or two. Where it does,
 /// the script must pass without that remedy, and fail once `rule` goes too.
@@ -74,6 +74,9 @@ pub fn needs(rule: &'static str, broken: &str, script: impl Fn() -> Verdict) {
             verdict = without_rule(rule, unaided);
         }
         if breaks(&verdict) {
+            if seed > start {
+                (seed + 1..start + SEEDS_TRIED).for_each(|later| with_seed(later, || holds(&script)));
+            }
             return SEED.set(start);
         }
         verdicts.push(verdict.map_err(|why| why.to_string()));
