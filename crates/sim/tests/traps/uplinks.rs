@@ -119,8 +119,6 @@ fn distance_alone_holds_no_reader_back() {
             stage.slow_down(to, from, ms(40));
         }
         bids_are_prompt(&mut stage, LARGE)?;
-        // Jitter alone could bring the last bid to a follower 20 ms after the leader's answer.
-        stage.remove_jitter();
         let last = stage.bid(A, "the last")?;
         stage.run_for(ms(20))?;
         expect(readers.iter().all(|reader| stage.reading(*reader).at == last), "every reader is live")?;
