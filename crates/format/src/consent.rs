@@ -18,11 +18,11 @@ pub struct Move {
     pub nodes: Vec<PublicKey>,
 }
 
-/// One key's signature on a [`Move`]. As text it is 192 hexadecimal digits.
+/// One key's signature on a [`Move`] or a [`crate::StopNotice`]. As text it is 192 hexadecimal digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Consent {
     pub key: PublicKey,
-    signature: Signature,
+    pub(crate) signature: Signature,
 }
 
 impl Move {

@@ -139,6 +139,7 @@ pub(crate) enum Domain {
     Call = 24,
     Answer = 25,
     AppInvitation = 26,
+    Stop = 41,
     Seal = 54,
     LostLabel = 60,
     LostCheck = 61,

@@ -24,6 +24,7 @@ pub enum Purpose {
     Ticket,
     Recovery,
     Move,
+    Stop,
 }
 
 impl Purpose {
@@ -35,6 +36,7 @@ impl Purpose {
             Self::Token => b"keelway1 token",
             Self::Batch => b"keelway1 batch",
             Self::Move => b"keelway1 seats",
+            Self::Stop => b"keelway1 stops",
             Self::Ticket => b"keelway1 tickt",
             Self::Recovery => b"keelway1 recov",
         }

@@ -88,8 +88,8 @@ impl Http {
         self.call(node, path, None, None).await
     }
 
-    pub async fn post(&self, node: &str, path: &str) -> Result<()> {
-        self.call::<Value>(node, path, None, Some(Value::Null)).await.map(drop)
+    pub async fn post(&self, node: &str, path: &str, token: &str) -> Result<()> {
+        self.call::<Value>(node, path, Some(token), Some(Value::Null)).await.map(drop)
     }
 
     async fn call<T: DeserializeOwned>(

@@ -6,16 +6,18 @@
 
 use crate::Http;
 use crate::survey::{self, CALLS_AT_ONCE, Node, Stall, Survey};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use keelway_format::PublicKey;
-use keelway_node::seats::Seats;
+use keelway_format::{NsId, PublicKey, SecretKey, Time};
+use keelway_node::{seats::Seats, stopping::Notice};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Two askers that see each other both step back, and try again after a random pause.
 const TRIES: usize = 5;
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+const NO_KEY: &str = "every committee would keep its quorum, but a yes keeps others from stopping their nodes, so it needs \
+                      a key: ask where an operator's key is, or name a node's settings with --config";
 
 #[derive(Default)]
 pub struct Verdict {
@@ -26,15 +28,28 @@ pub struct Verdict {
 }
 
 /// The committees of `nodes` must have been put to trial. A yes holds for a minute, or until they restart.
-pub async fn ask(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Result<Verdict> {
+/// It needs an operator's or a node's key among `keys`.
+pub async fn ask(
+    http: &Http,
+    survey: &Survey,
+    nodes: &[PublicKey],
+    network: NsId,
+    mut keys: impl Iterator<Item = SecretKey>,
+) -> Result<Verdict> {
     let mut verdict = judge(http, survey, nodes, Vec::new()).await;
     if !verdict.stalls.is_empty() {
         return Ok(verdict);
     }
+    let Some(key) = keys.find(|key| may_sign(survey, key.public())) else {
+        let verdict = judge(http, survey, nodes, stopping_fellows(http, survey, nodes).await).await;
+        ensure!(!verdict.stalls.is_empty(), NO_KEY);
+        return Ok(verdict);
+    };
+    let give_notice = |id, stopping| give_notice(http, survey, nodes, (network, &key), id, stopping);
     for _ in 0..TRIES {
         let id = rand::random();
-        if let Err(error) = give_notice(http, survey, nodes, id, true).await {
-            _ = give_notice(http, survey, nodes, id, false).await;
+        if let Err(error) = give_notice(id, true).await {
+            _ = give_notice(id, false).await;
             return Err(error);
         }
         let stopping = stopping_fellows(http, survey, nodes).await;
@@ -44,10 +59,16 @@ pub async fn ask(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Result<Ve
             break;
         }
         // A notice that stays lapses by itself.
-        _ = give_notice(http, survey, nodes, id, false).await;
+        _ = give_notice(id, false).await;
         tokio::time::sleep(LONGEST_PAUSE.mul_f64(rand::random())).await;
     }
     Ok(verdict)
+}
+
+/// The roster cannot be read while its committee is down, so the nodes' listings count too.
+fn may_sign(survey: &Survey, key: PublicKey) -> bool {
+    survey.roster.as_ref().is_some_and(|roster| roster.operators.contains_key(&key))
+        || survey.nodes.values().any(|node| !node.retired && [node.key, node.operator].contains(&key))
 }
 
 /// The other nodes that sit with `nodes`, or are about to.
@@ -72,23 +93,28 @@ async fn give_notice(
     http: &Http,
     survey: &Survey,
     nodes: &[PublicKey],
+    (network, key): (NsId, &SecretKey),
     id: u64,
     stopping: bool,
 ) -> Result<()> {
     let mut calls = Vec::new();
     for node in nodes.iter().filter_map(|node| survey.nodes.get(node)) {
         match node.seats {
-            Some(_) => calls.push((node, String::new())),
+            Some(_) => calls.push((node, None)),
             None => {
                 let fellows = fellows(survey, &[node.key]).into_iter();
-                calls.extend(fellows.map(|fellow| (fellow, format!("&node={}", node.key))));
+                calls.extend(fellows.map(|fellow| (fellow, Some(node.key))));
             }
         }
     }
     calls.retain(|(node, _)| node.seats.as_ref().is_some_and(|seats| seats.process != 0));
-    let tell = async |(node, whom): (&Node, String)| {
-        let told = http.post(&node.url, &format!("/v1/stopping?id={id}&stopping={stopping}{whom}")).await;
-        told.with_context(|| format!("{} has stopped answering: ask again", node.name))
+    let tell = async |(node, whom): (&Node, Option<PublicKey>)| {
+        let time = Time(node.seats.as_ref().map_or(0, |seats| seats.time));
+        let token = Notice { id, stopping, node: whom }.token(network, node.key, time, key);
+        let whom = whom.map(|key| format!("&node={key}")).unwrap_or_default();
+        let told =
+            http.post(&node.url, &format!("/v1/stopping?id={id}&stopping={stopping}{whom}"), &token).await;
+        told.with_context(|| format!("{} did not take the notice: ask again", node.name))
     };
     let told: Vec<_> = futures::stream::iter(calls).map(tell).buffered(CALLS_AT_ONCE).collect().await;
     told.into_iter().try_for_each(|told| told.map(drop))

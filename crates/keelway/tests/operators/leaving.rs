@@ -174,6 +174,16 @@ fn two_operators_who_ask_at_once_are_not_both_told_yes() {
 }
 
 #[test]
+fn a_stranger_keeps_nobody_from_stopping() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create room; mkdir strangers; tar -cC home --exclude ./dev . | tar -xC strangers");
+    let asked = "keelway node ok-to-stop node2 --home strangers 2>&1";
+    eventually(&shell, &format!("({asked} || true) | grep 'needs a key'"));
+    shell.ok("keelway node ok-to-stop node1 --home strangers --config home/dev/node1/node.toml");
+    shell.exits(5, asked);
+}
+
+#[test]
 fn a_yes_holds_until_that_node_has_restarted() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create room");

@@ -1,13 +1,13 @@
 //! The calls that ask one question.
 
-use super::extract::{Namespace, Params, Span, access};
+use super::extract::{Namespace, Params, Span, access, bearer};
 use super::local::Local;
 use super::{Api, Problem};
 use crate::budget::Account;
 use crate::seats::Seats;
 use crate::stopping::Notice;
 use axum::Extension;
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{Json, extract::State, http::HeaderMap, http::StatusCode};
 use keelway_core::Children;
 use keelway_format::{Head, NodeInfo, Prefix, wire};
 use keelway_protocol::{Access, Answer, Question, ReadError};
@@ -95,12 +95,30 @@ pub async fn children(
     Json(api.driver.children_elsewhere(of, from))
 }
 
-pub async fn stopping(State(api): State<Arc<Api>>, Params(notice): Params<Notice>) -> Json<Notice> {
+pub async fn stopping(
+    State(api): State<Arc<Api>>,
+    Params(notice): Params<Notice>,
+    headers: HeaderMap,
+) -> Result<Json<Notice>, Problem> {
+    let (network, now, glance) = (api.trust.network(), api.driver.clock.now().wall, api.glance());
+    let is_node = |key| key == api.node || api.driver.peers.nodes().iter().any(|known| known.key == key);
+    let may_sign =
+        |key| glance.operators.contains_key(&key) || (is_node(key) && !glance.retired.contains(&key));
+    if !bearer(&headers).and_then(|token| notice.signer(network, api.node, token, now)).is_some_and(may_sign)
+    {
+        let why = "the notice has no recent signature of an operator or a node in this node's roster";
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "not_entitled",
+            why,
+            "use `keelway node ok-to-stop`",
+        ));
+    }
     let node = notice.node.unwrap_or(api.node);
-    if node == api.node || api.driver.peers.nodes().iter().any(|known| known.key == node) {
+    if is_node(node) {
         api.stopping.hear(node, notice, Instant::now());
     }
-    Json(notice)
+    Ok(Json(notice))
 }
 
 pub async fn namespace(

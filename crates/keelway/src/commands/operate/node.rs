@@ -4,8 +4,8 @@ use super::{http, status};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Context as _, Result, ensure};
 use bytesize::ByteSize;
-use keelway_format::Operator;
-use keelway_node::{AppStatus, Flags};
+use keelway_format::{Operator, SecretKey};
+use keelway_node::{AppStatus, Config, Flags, keyfile};
 use keelway_ops::{AdminPort, Card, doctor, roster};
 use keelway_ops::{stop, survey};
 use keelway_roster::Standing;
@@ -39,6 +39,9 @@ pub enum Command {
     OkToStop {
         #[arg(value_name = "NODE", required = true)]
         nodes: Vec<String>,
+        /// The settings of a node whose key signs, if no local key is an operator's [default: node.toml]
+        #[arg(long, value_name = "FILE", env = "KEELWAY_NODE_CONFIG")]
+        config: Option<PathBuf>,
     },
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
@@ -91,6 +94,20 @@ pub struct Target {
     wait: bool,
 }
 
+/// The chosen key, the other local keys, and then the keys of this machine's nodes, as far as they can be read.
+fn keys_at_hand(context: &Context, config: Option<PathBuf>) -> Result<impl Iterator<Item = SecretKey>> {
+    let names = context.key_name().cloned().into_iter().chain(context.home.keys()?);
+    let configs = match config {
+        Some(file) => vec![Config::read(&file)?],
+        None => {
+            super::relocate::default_configs(context)?.iter().flat_map(|file| Config::read(file)).collect()
+        }
+    };
+    let files =
+        names.map(|name| context.home.key_path(&name)).chain(configs.into_iter().map(|one| one.key_file));
+    Ok(files.flat_map(|file| keyfile::read(&file)))
+}
+
 impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
@@ -108,7 +125,7 @@ impl Command {
             Self::Drain { target, undo: false } => target.set(Standing::Drained, context, out).await,
             Self::Drain { target, undo: true } => target.set(Standing::Serving, context, out).await,
             Self::Retire(target) => target.set(Standing::Retired, context, out).await,
-            Self::OkToStop { nodes } => {
+            Self::OkToStop { nodes, config } => {
                 let (client, http) = (context.client()?, http(context));
                 let survey = survey::take(client, &http, &super::known_urls(context)).await?;
                 let mut keys = Vec::new();
@@ -117,7 +134,9 @@ impl Command {
                 }
                 let is_theirs = |one: &survey::Committee| one.concerns(&keys);
                 let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
-                let stop::Verdict { stalls, stopping } = stop::ask(&http, &survey, &keys).await?;
+                let (network, signers) = (context.network()?, keys_at_hand(context, config)?);
+                let stop::Verdict { stalls, stopping } =
+                    stop::ask(&http, &survey, &keys, network, signers).await?;
                 let stopping = Vec::from_iter(stopping.iter().map(|node| survey.name(node)));
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
                 out.result(

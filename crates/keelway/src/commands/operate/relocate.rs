@@ -82,7 +82,7 @@ impl Args {
     }
 }
 
-fn default_configs(context: &Context) -> Result<Vec<PathBuf>> {
+pub(super) fn default_configs(context: &Context) -> Result<Vec<PathBuf>> {
     let (dev, network) =
         (Devnet::attach(&context.home.folder("dev")?, &std::env::current_exe()?), context.network()?);
     Ok(match dev.ok().filter(|dev| dev.network() == network) {
