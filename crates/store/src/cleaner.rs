@@ -18,7 +18,7 @@ use crate::rows::{self, Budget, Key, Step, go_on_if};
 use crate::unlisted::Unlisted;
 use crate::walk::{self, OtherRows};
 use crate::{Disk, Pos, Result, Segment, StoreError, View, removal};
-use keelway_format::decode;
+use keelway_format::{NsId, Seq, decode};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,6 +105,8 @@ pub struct Cleaner {
     pub wanted_bytes: u64,
     /// Whether trims leave [`crate::refunds`].
     pub notes_refunds: bool,
+    /// These namespaces are trimmed no further than these floors for now.
+    pub held_at: BTreeMap<NsId, Seq>,
     /// Set it to have all that has been dropped so far overwritten, by the steps that follow.
     pub wants_erasure: bool,
     /// What waited to be overwritten after the last step.
@@ -181,7 +183,7 @@ impl Cleaner {
         let (mut step, mut budget) = (Step::next(disk)?, Budget::new(disk));
         let is_sweep_left_out = self.sweeps >= SWEEPS_IN_A_ROW && rule("store.sweeps_take_turns");
         if !is_sweep_left_out {
-            removal::sweep(&mut step, &mut budget, self.notes_refunds)?;
+            removal::sweep(&mut step, &mut budget, self)?;
         }
         if !step.changes.is_empty() {
             self.sweeps += 1;

@@ -8,7 +8,7 @@ use crate::page::Reader;
 use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::walk::Listed;
-use crate::{Disk, Extent, Refund, Result, StoreError, View, extent};
+use crate::{Cleaner, Disk, Extent, Refund, Result, StoreError, View, extent};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Action, NsId, Prefix, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
@@ -193,7 +193,7 @@ fn less(bytes: u64, part: u64) -> Result<u64> {
 }
 
 /// Carries out recorded removals, as far as the budget goes.
-pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, refunds: bool) -> Result<()> {
+pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> Result<()> {
     let view = step.view.clone();
     rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, _| {
         empty_shelf(step, Shelf(Key::number_in(key)?), budget)?;
@@ -202,7 +202,17 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, refunds: bool) -> Resu
     if budget.is_left() {
         let ids = Prefix::default().ids();
         rows::scan(&*view, Key::trim(*ids.start()), Key::trim(*ids.end()), |key, floor| {
-            trim(step, Key::ns_in(key)?, decode(floor)?, budget, refunds)?;
+            let (ns, floor): (NsId, Seq) = (Key::ns_in(key)?, decode(floor)?);
+            match cleaner.held_at.get(&ns).filter(|held| **held < floor) {
+                None => trim(step, ns, floor, budget, cleaner.notes_refunds)?,
+                Some(&held) => {
+                    let summary: Summary = rows::get(&*view, Key::summary(ns))?.unwrap_or_default();
+                    if summary.trimmed.size() < held.saturating_sub(1).min(summary.tree.size()) {
+                        trim(step, ns, held, budget, cleaner.notes_refunds)?;
+                        step.put(Key::trim(ns), &floor);
+                    }
+                }
+            }
             Ok(budget.spend(0))
         })?;
     }

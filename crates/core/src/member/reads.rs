@@ -423,7 +423,11 @@ fn entries(disk: &Disk, spans: Vec<Span>, mut max_bytes: usize) -> Result<Got, S
                 let (part, is_first) =
                     (parts.read(disk, ns, from)?, gaps.is_empty() && header.sections.is_empty());
                 let is_whole = part.next.is_none() && rule("core.gaps_are_copied_together");
-                let end = store::end_at(disk, ns, part.tree.size())?;
+                let end = match store::end_at(disk, ns, part.tree.size()) {
+                    // It will be the first of the next step, and its trims then wait.
+                    Err(StoreError::Trimmed { .. }) if !is_first => break,
+                    end => end?,
+                };
                 match (is_whole, is_first) {
                     (true, _) => max_bytes = max_bytes.saturating_sub(part.encoded_len() + length(&end)),
                     (false, true) => return Ok(Got::Remains(Box::new(part), Some(Box::new(end)))),

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_core::Command;
-use keelway_format::Action;
+use keelway_format::{Action, Change};
 use keelway_protocol::Read;
 use keelway_sim::ms;
 
@@ -50,6 +50,30 @@ fn a_members_own_readers_do_not_keep_it_catching_up() {
         let level = applied(&stage, B);
         stage.run_for(ms(2_000))?;
         expect(applied(&stage, A) == level, RESTS)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_distant_member_catches_up_with_a_namespace_that_is_trimmed_steadily() {
+    needs("core.trims_wait_for_copies", "C catches up", || {
+        let mut plan = keelway_sim::Plan { segment_bytes: 2 << 10, ..plan() };
+        plan.tuning.log_window_bytes = 100_000;
+        let mut stage = Stage::with(plan)?;
+        stage.kill(C);
+        let last = (0..3_000).try_fold(0, |_, _| stage.bid(A, "a bid"))?;
+        stage.change(Change::Trim { floor: last - 1_000 })?;
+        stage.run_for(ms(6_000))?;
+        [(A, C), (C, A), (B, C), (C, B)].into_iter().for_each(|(from, to)| stage.slow_down(from, to, ms(75)));
+        let applied = |stage: &Stage, node| stage.replica(node, root()).map(|replica| replica.applied);
+        let missed = applied(&stage, A);
+        stage.start(C);
+        for floor in last - 1_000..=last - 850 {
+            stage.change(Change::Trim { floor })?;
+            stage.run_for(ms(200))?;
+        }
+        expect(missed <= applied(&stage, C), "C catches up")?;
+        expect(crate::catching_up::floor(&stage, A) == last - 850, "A has carried out every trim")?;
         stage.end()
     });
 }

@@ -172,9 +172,13 @@ impl Replica {
                 Reading::List { fetch, ids, changed_since, limit }
             }
             Want::Entries(spans) if spans.iter().all(|span| may_copy(span.ns)) => {
+                if let Some(first) = spans.first() {
+                    host.upkeep.copied.note_fetch(first.ns, host.now.elapsed, &host.tuning);
+                }
                 Reading::Entries { fetch, spans, max_bytes: host.tuning.catch_up_bytes }
             }
             Want::Remains(span, cursor, mut further) if may_copy(span.ns) => {
+                host.upkeep.copied.note_fetch(span.ns, host.now.elapsed, &host.tuning);
                 further.truncate(host.tuning.catch_up_steps_ahead);
                 Reading::Remains { fetch, span, cursor, further }
             }

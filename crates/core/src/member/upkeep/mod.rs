@@ -5,6 +5,7 @@
 //! None is due on an idle node but
 //! retention, where a namespace has asked for it, and a daily scrub.
 
+mod copied;
 mod erasure;
 mod floors;
 pub(crate) mod grounds;
@@ -138,6 +139,7 @@ pub(crate) struct Upkeep {
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
     cleaner: Cleaner,
+    pub copied: copied::Copied,
     erasure: erasure::Erasure,
     /// The epochs that give the cleaner something to do.
     clean_after: BTreeSet<u64>,
@@ -268,6 +270,7 @@ impl Upkeep {
     /// Drops the entries below `floor` from this disk.
     pub fn trim(&mut self, ns: NsId, floor: Seq, storage: &mut Storage) {
         mark("core.trimmed");
+        self.copied.note_trim(ns, floor);
         if !rule("core.trims_put_off_no_cleaning") {
             self.clean_after.clear();
         }
@@ -310,6 +313,7 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
     let Host { upkeep, storage, tuning, .. } = host;
     upkeep.resume_at = None;
     upkeep.clean_after.extend(storage.has_strays_at.take());
+    upkeep.clean_after.extend(upkeep.copied.release(now).then_some(0));
     if upkeep.erasure.advance(now, tuning, storage) {
         upkeep.cleaner.wants_erasure = true;
         upkeep.clean_after.insert(0);
@@ -335,10 +339,16 @@ pub(crate) fn dispatch(committees: &mut Committees, host: &mut Host) {
 pub(crate) fn deadline(host: &Host) -> Option<Duration> {
     let upkeep = &host.upkeep;
     let measure_at = awaits_room(host).then_some(upkeep.measured.1 + host.tuning.retain_every);
-    let due = [measure_at, upkeep.erasure.deadline(), upkeep.seek_at, Some(upkeep.scrub_at)]
-        .into_iter()
-        .flatten()
-        .min();
+    let due = [
+        measure_at,
+        upkeep.erasure.deadline(),
+        upkeep.copied.deadline(),
+        upkeep.seek_at,
+        Some(upkeep.scrub_at),
+    ]
+    .into_iter()
+    .flatten()
+    .min();
     upkeep.resume_at.or(due).filter(|_| !upkeep.busy).into_iter().chain(upkeep.retention.deadline()).min()
 }
 
@@ -408,12 +418,14 @@ fn clean(host: &mut Host) -> Option<Chore> {
     // Reads go on when data is turned away, and their batches must not use up the reserve.
     let every_bytes =
         if host.is_nearly_full() { host.tuning.reserve_bytes.div_ceil(8) } else { CLEAN_EVERY_BYTES };
+    let may_hold = !host.is_nearly_full() && rule("core.trims_wait_for_copies");
     let (upkeep, storage) = (&mut host.upkeep, &host.storage);
     let due = upkeep.clean_after.first().is_some_and(|epoch| *epoch <= storage.indexed)
         || storage.pinned.0 >= upkeep.cleaned_at.0 + every_bytes;
     let mut cleaner = (due && storage.is_index_free()).then(|| upkeep.cleaner.clone())?;
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
     cleaner.notes_refunds = host.apps.has_tickets() && rule("core.trims_are_refunded");
+    cleaner.held_at = if may_hold { upkeep.copied.floors() } else { BTreeMap::new() };
     let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
     Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some() && rule("core.cleaning_is_checkpointed")))
 }
