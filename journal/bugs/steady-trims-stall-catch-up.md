@@ -1,7 +1,7 @@
 # A distant member does not catch up while a namespace that has been busy is trimmed steadily
 
 Scripts: `steady-trims-stall-catch-up`
-State: open
+State: fixed
 
 A model that tested the core found it. It breaks the promise that a member which is far behind catches up, and so counts toward a majority again.
 
@@ -16,6 +16,12 @@ This comes from reading. The IDs of trimmed entries and the entries after them c
 The new gap holds only a few entries. But to find their IDs the source reads all the named IDs that the namespace has ever had, and the automatic ones of at least five minutes (`read_part` in crates/store/src/remains.rs). A part ends after about 590,000 that are passed over, so that gap takes several parts and round trips too, and the floor moves again.
 A trim between the reading of a part and of its end also withdraws the offer, and the copy begins anew. Short of luck, the chase ends only when the floor passes the listed size.
 
-## Where else to look
+## Fix
 
-Moves and repairs copy in the same way. A retention raises its floor every 5 s, and sooner for readers from `earliest`, so it should do this once a round takes that long. That was not tried.
+A quicker search for the IDs would not have been enough. Passing any gap takes several round trips, and a floor that moves by more than one step in that time always wins.
+So the source now holds its cleaner back (`core/src/member/upkeep/copied.rs`). Once a member has fetched from a namespace, the cleaner carries out one more trim of it, and the later ones wait.
+The hold ends after 20 s, or after 5 s with no fetch, and a disk that is nearly full holds nothing. The trims are still recorded at once, so readers and restarts see no difference. Moves, repairs and retentions take the same path.
+
+The script's member now catches up in 5 s. `a_distant_member_catches_up_with_a_namespace_that_is_trimmed_steadily` fails without the hold.
+
+The cost is that the source frees and erases those entries up to 20 s later. A gap that takes over 20 s to pass even when it is small would still be chased.
