@@ -132,8 +132,8 @@ class Judge:
         return era, is_open, min(self.moment(e.time) for e in before if e.write.action.args[0] == era)
 
     def is_kept(self, ack: Call) -> bool:
-        if entry := self.final.get(ack.seq):
-            return entry.write.id.tail == name_of(ack.name)
+        if (entry := self.final.get(ack.seq)) and entry.write.id.tail != name_of(ack.name):
+            return False
         era, _, since = self.resumed(ack.seq)
         return ack.seq <= self.size and since < ack.ended + 0.01 and (ack.era is None or era <= ack.era)
 
@@ -333,7 +333,7 @@ def plants(judge: Judge) -> dict[str, Callable[[App, Log, Weather], object]]:
         "closing": lambda a, log, w: log.probes.append(Probe("closed", -99, -99, True)),
         "trim-of-another-era": lambda a, log, w: log.calls.extend([c._replace(learned=-99) for c in judge.trim_calls]),
         "trimmed": lambda a, log, w: (
-            log.calls.append(trim_call._replace(seq=trim.seq)),
+            log.calls.append(trim_call._replace(seq=trim.seq, era=None, ended=late - 1)),
             log.probes.append(Probe("floor", late, late, 1)),
         ),
         "floor": lambda a, log, w: log.probes.append(Probe("floor", late, late, 10**9)),
