@@ -165,7 +165,7 @@ class Auction:
             )
 
     async def read(
-        self, via: str, key, start: object, to: int | None = None, resume: str | None = None, most: int = 0
+        self, via: str, key: keelway.Key, start: object, to: int | None = None, resume: str | None = None, most: int = 0
     ) -> str | None:
         self.room.got.append(got := Got(via, key.public, start, monotonic()))
         try:

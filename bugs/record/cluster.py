@@ -216,7 +216,7 @@ class Cluster:
             try:
                 socket.create_server(("127.0.0.1", wanted)).close()
             except OSError:
-                raise SystemExit(f"port {wanted} is taken: choose another --port") from None
+                raise SystemExit(f"port {wanted} is taken") from None
         self.nodes = [Node(self, index, port + 3 * index, binary) for index in range(count)]
         self.run(binary, "key", "new", "steward")
         cards = [node.folder / "card.toml" for node in self.nodes]

@@ -48,8 +48,8 @@ class Nemesis:
         self.moving, self.done, self.lock = threading.Event(), threading.Event(), threading.Lock()
         self.taken: set[Node] = set()
         self.rules: dict[int, list[str]] = {}
-        self.restored: Node | None = None
-        self.wiped, self.calm_share = False, 0.0
+        self.drained: list[str] = []  # The command that undoes the last drain.
+        self.wiped, self.squeezed, self.calm_share = False, False, 0.0
 
     def note(self, what: str) -> None:
         with (self.cluster.folder / "faults").open("a") as file:
@@ -151,7 +151,6 @@ class Nemesis:
             sleep(3)
         node.stop()
         node.copy("copy", "disk/data")
-        self.restored = node
         if self.rng.random() < 0.5:
             node.lose_notes()
         if self.rng.random() < 0.3:
@@ -427,7 +426,8 @@ class Nemesis:
             self.cluster.keep_statuses()
         self.note(f"whole after {monotonic() - began:.1f} s" if not why else "NOT WHOLE")
         self.wiped = False
-        if (command := self.__dict__.pop("drained", None)) and not why:
+        command, self.drained = self.drained, []
+        if command and not why:
             subprocess.run(command, env=self.cluster.env, capture_output=True, check=False)
         return not why
 
@@ -462,7 +462,8 @@ class Nemesis:
                 [thread.start() for thread in threads], [thread.join() for thread in threads]
                 self.moving.clear()
                 self.count_relayed()
-                if self.__dict__.pop("squeezed", False):
+                if self.squeezed:
+                    self.squeezed = False
                     self.probe(" + ".join(hand))
                 if not self.heal(" + ".join(hand)):
                     return
