@@ -51,7 +51,8 @@ class World:
         )
         urls = urls_of(access)
         self.pythons = [Python(access, urls[at:] + urls[:at]) for at in range(len(urls))]
-        self.others: list[Door] = [Proxy(access, PROXY_PORT)]
+        self.proxy = Proxy(access, PROXY_PORT)
+        self.others: list[Door] = [self.proxy]
 
     def door(self) -> Door:
         return self.rng.choice([self.rng.choice(self.pythons), *self.others])
@@ -263,7 +264,8 @@ class Lot:
         estate.spawn([self.write(), self.write(), self.change(), self.probe()], follows)
 
     async def send(self, request: Request, by: Signer, first_sent: float, learned: float = 0) -> None:
-        door, began = self.world.door(), monotonic()
+        is_proxys_number = request.kind == "trim" and request.era is None  # Only the proxy knows its era.
+        door, began = self.world.proxy if is_proxys_number else self.world.door(), monotonic()
         said = await door.send(request, by)
         answer = said.get("seq"), said.get("era"), said.get("reason"), said.get("message")
         self.log.calls.append(
@@ -285,7 +287,7 @@ class Lot:
         while self.world.on:
             await self.world.nap(4)
             name, luck, learned = f"c{next(self.serials)}", self.rng.random(), 0.0
-            acks = [call for call in self.log.calls[-400:] if call.seq and call.era is not None]
+            acks = [call for call in self.log.calls[-400:] if call.seq]
             if self.trims and acks and luck < 0.4:
                 ack = self.rng.choice((acks[-1], self.rng.choice(acks)))
                 request, learned = Request(self.ns, "trim", ack.seq, name, ack.era), ack.ended

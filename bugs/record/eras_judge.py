@@ -210,8 +210,10 @@ class Judge:
                 grounds = {"revoked": self.revoked.get(call.signer), "closed": self.closes[0]}
                 if call.reason in grounds and is_true(grounds[call.reason], call.ended):
                     continue
+                # The proxy takes the first era in which it saw a number.
+                learned = 0 if call.door == "proxy" else call.learned
                 if call.reason == "other_era" and any(
-                    call.learned < r.applied and r.struck < call.ended for r in self.struck
+                    learned < r.applied and r.struck < call.ended for r in self.struck
                 ):
                     continue
                 if call.reason not in HARMLESS:
