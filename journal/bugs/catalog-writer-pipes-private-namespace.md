@@ -11,6 +11,6 @@ Readers, groups and the lag now read the namespace's policy before its entries. 
 
 Giving a namespace no place until it is judged was weighed, and dropped. A lot that is not yet created or readable cannot be judged, and without a place a trim of the catalog would hide it. A stored verdict fails likewise. So a consumer stores a note of each lister and time, before the place, and judges from those whenever it can.
 
-It costs a read of the policy of each namespace that the reader's own key has not listed, at each start. A group's log holds one more line for each namespace. A place that was stored before this, and whose listing is already trimmed, has no note and is still read.
+It costs a read of the policy of each namespace that the reader's own key has not listed, at each start. On a loaded host, such a read of 20,000 lots took 10.7 and 11.3 s, against 8.2 and 8.9 s. A group's log holds one more line for each namespace. A place that was stored before this, and whose listing is already trimmed, has no note and is still read.
 
 The tests are in `conformance/test_listers.py`, for all three clients.
