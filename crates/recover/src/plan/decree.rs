@@ -18,7 +18,7 @@ pub(super) type Pins = BTreeMap<Prefix, Vec<PublicKey>>;
 
 /// The last members of each harmed committee, if an operator has chosen them.
 ///
-/// Its members say so, or else backups of its last generation. With neither, a namespace that has moved is taken to have
+/// Its members say so, or else the latest backup since its last move. With neither, a namespace that has moved is taken to have
 /// been sent there, so that its data goes to no further node.
 pub(super) fn pins<'a>(
     inquest: &Inquest,
@@ -26,7 +26,7 @@ pub(super) fn pins<'a>(
     directory: &Directory,
     harmed: &BTreeSet<Prefix>,
 ) -> Pins {
-    let (mut by_members, mut by_backups) = (BTreeMap::<_, bool>::new(), BTreeMap::<_, bool>::new());
+    let (mut by_members, mut by_backups) = (BTreeMap::<_, bool>::new(), BTreeMap::<_, (u64, bool)>::new());
     for (node, survey) in &inquest.surveys {
         for seat in survey.seats.iter().filter(|seat| seat.is_pinned || seat.last_index > 0) {
             let sits = |latest: &&Charter| latest.members.iter().any(|member| member.node == *node);
@@ -36,16 +36,21 @@ pub(super) fn pins<'a>(
             }
         }
     }
+    let moves = directory.handovers().map(|handover| &handover.item).filter(|charter| !charter.is_first());
+    let moves = BTreeSet::from_iter(moves.map(|charter| (charter.committee, charter.generation)));
+    let last_moves = BTreeMap::from_iter(moves);
     for note in notes.filter(|_| rule("recover.backups_know_pins")) {
-        if let Note::Seat { committee, generation, is_pinned } = *note {
-            *by_backups.entry((committee, generation)).or_default() |= is_pinned;
+        if let Note::Seat { committee, generation, is_pinned } = *note
+            && last_moves.get(&committee) <= Some(&generation)
+        {
+            let latest = by_backups.entry(committee).or_default();
+            *latest = (generation, is_pinned).max(*latest);
         }
     }
-    let is_chosen = |latest: &&Charter| {
-        let said =
-            by_members.get(&latest.committee).or(by_backups.get(&(latest.committee, latest.generation)));
-        let has_moved = latest.committee.bit_len() == Prefix::WHOLE_ID_BITS
-            && !latest.is_first()
+    let is_chosen = |Charter { committee, .. }: &&Charter| {
+        let said = by_members.get(committee).or(by_backups.get(committee).map(|(_, is_pinned)| is_pinned));
+        let has_moved = committee.bit_len() == Prefix::WHOLE_ID_BITS
+            && last_moves.contains_key(committee)
             && rule("recover.moved_namespaces_stay");
         said.copied().unwrap_or(has_moved) && rule("recover.pins_are_kept")
     };

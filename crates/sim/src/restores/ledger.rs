@@ -29,8 +29,9 @@ pub struct Ledger {
     undone: BTreeSet<(NsId, Era, Seq, Hash)>,
     /// The highest floor among the copies that some recovery had to keep. Its trim may be lost.
     pub floors: BTreeMap<NsId, Seq>,
-    /// The highest floor that each owner has signed.
+    /// The highest floor that each owner has signed, or that a disk has had in an era with the owner's retention.
     trims: BTreeMap<NsId, Seq>,
+    retentions: BTreeSet<(NsId, Era)>,
     /// The highest era that the stewards have signed for.
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
@@ -70,6 +71,9 @@ impl Ledger {
             let signed = self.trims.entry(draft.ns).or_default();
             *signed = *floor.max(signed);
         }
+        if let [Change::SetRetention(_)] = draft.action.changes() {
+            self.retentions.insert((draft.ns, self.era(draft.ns)));
+        }
         let (begun_era, revoked_in) = (self.era(draft.ns), self.revoked.get(&draft.key.public()).copied());
         let id = world.send(user, draft, ms(8_000));
         self.open.entry(user).or_default().push(Sent {
@@ -88,6 +92,13 @@ impl Ledger {
 
     /// Enters the receipts that have come.
     pub fn collect(&mut self, world: &mut World, seats: &Seats) -> Verdict {
+        for &(ns, _) in
+            self.retentions.iter().filter(|(ns, era)| era_at(&self.begun, &Prefix::whole(*ns)) == *era)
+        {
+            let floors = world.hosts.iter().flat_map(|host| keelway_store::trim_floor(&host.disk, ns));
+            let signed = self.trims.entry(ns).or_default();
+            *signed = floors.fold(*signed, Seq::max);
+        }
         for (user, mut open) in std::mem::take(&mut self.open) {
             let is_bound = open.iter().all(|sent| sent.via.is_some());
             for sent in open.extract_if(.., |sent| world.written(sent.id).is_some()) {

@@ -66,3 +66,21 @@ fn a_backup_knows_that_the_members_were_chosen() {
 fn a_namespace_that_moved_after_its_backups_stays_where_it_went() {
     needs("recover.moved_namespaces_stay", "chosen nodes", || with_no_chosen_disk_left([G, H, I], true));
 }
+
+#[test]
+fn a_second_plan_keeps_the_members_though_the_first_has_stopped_them() {
+    needs_beside("recover.moved_namespaces_stay", "recover.backups_know_pins", "chosen nodes", || {
+        let (mut stage, chosen) = (staged(two_committees(12), right())?, [G, H, I]);
+        stage.carve_auction()?;
+        stage.move_auction(&chosen)?;
+        stage.settle()?;
+        stage.lose(&[H, I])?;
+        stage.renew(&[H, I])?;
+        let (backups, first) = (stage.backups(&[G])?, stage.plan_with(PlanInputs::default())?);
+        stage.apply_until(&first, is_clear)?;
+        stage.renew(&[H, I])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        let is_pinned = |node: &usize| stage.replica(*node, stage.child()).is_some_and(|seat| seat.pinned);
+        expect(chosen.iter().all(is_pinned), "the chosen nodes keep their seats")
+    });
+}

@@ -312,3 +312,34 @@ fn a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owne
         })
     });
 }
+
+#[test]
+#[ignore = "open: recovery-omits-last-half-second"]
+fn a_recovery_keeps_a_write_that_was_saved_as_the_power_failed() {
+    holds(|| recovered_after_a_power_cut(B, ms(2))?.end_in(1, G, &["first", "second", "third", "last"]));
+}
+
+#[test]
+fn a_reader_is_told_to_undo_a_saved_write_whose_number_a_deposed_survivor_gave_to_another() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (user, unsaved) = (stage.via(A), stage.signed_bid("unsaved", 250_000));
+        stage.isolate(&[A]);
+        stage.submit(user, &unsaved, ms(500));
+        stage.run_for(ms(3_000))?;
+        let lost = stage.bid(B, "saved")?;
+        stage.bid(B, "saved too")?;
+        let (reader, read) = (stage.via(G), Read::new(stage.app.ns).key(&stage.app.owner).follow());
+        let id = stage.call(reader, Command::Read(read));
+        stage.demand("the reader has both", |world| world.reading(id).entries.len() as u64 > lost)?;
+        stage.renew(&[B, C])?;
+        stage.mend();
+        expect(stage.replica(A, left()).is_some_and(|a| a.unsettled_entries == 1), "A has a tail")?;
+        stage.recover()?;
+        stage.demand("the reader is stopped", |world| world.reading(id).end.is_some())?;
+        let Some(Err(ReadError::Diverged { recovery: Some(recovery), .. })) = &stage.reading(id).end else {
+            return expect(false, "it has diverged");
+        };
+        expect(recovery.cursor.seq == lost - 1, "it undoes both")
+    });
+}
