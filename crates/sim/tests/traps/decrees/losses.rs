@@ -333,7 +333,10 @@ fn a_reader_is_told_to_undo_a_saved_write_whose_number_a_deposed_survivor_gave_t
         let id = stage.call(reader, Command::Read(read));
         stage.demand("the reader has both", |world| world.reading(id).entries.len() as u64 > lost)?;
         stage.renew(&[B, C])?;
+        stage.cut_power(A);
         stage.mend();
+        stage.start(A);
+        stage.settle()?;
         expect(stage.replica(A, left()).is_some_and(|a| a.unsettled_entries == 1), "A has a tail")?;
         stage.recover()?;
         stage.demand("the reader is stopped", |world| world.reading(id).end.is_some())?;
