@@ -14,5 +14,3 @@ Now, if the catalog has an earlier fall that spared the role, a lot's fall marks
 The tests are `a_wider_fall_ends_the_copies_that_the_first_spared_and_no_new_grant` and TypeScript's "a wider fall ends the copies that the first spared". Both fail without the fix.
 
 The cost is that a widened fall compares two committees' clocks. If a lot's clock is ahead by more than the time from its copy of the first fall to the wider ban, the copied role stays. If it is behind, a new grant of the same role to the same key, within ten minutes of the ban, can be taken for a copy and revoked.
-
-One lead is untried: a creation that is killed after it raced a ban, since `has_raced` is only in its memory.

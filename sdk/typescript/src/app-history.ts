@@ -6,6 +6,8 @@ import { type Change, LIMITS, type Role, type Write } from "./format/types.js";
 
 export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, overseer: 3, owner: 4 };
 const GRANTS_PER_ROLE = 4;
+/** Marks the ID of a copied grant, which may land after a ban that makes its original fall. */
+export const COPY = "636f7079";
 
 /** Who made an entry, and with which rank. There is no issuer if several owners signed together. */
 interface Act {
@@ -48,6 +50,8 @@ export class History {
   /** Tells the last revocation that made grants fall from any other. */
   lastFall = "";
   readonly times = new Map<number, number>();
+  /** The entries whose IDs start with `COPY`. */
+  readonly copies = new Set<number>();
   readonly appGiven = new Lists<Given>();
   readonly revoked = new Lists<Revoked>();
   /** Every key that has ever been an owner or an admin. */
@@ -172,7 +176,8 @@ export class History {
     );
   }
 
-  private fold(seq: number, time: number, { action, signers }: Write): void {
+  private fold(seq: number, time: number, { id, action, signers }: Write): void {
+    if (id.kind === "named" && id.name.startsWith(COPY)) this.copies.add(seq);
     this.times.set(seq, time);
     const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);
     const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;

@@ -12,8 +12,6 @@ export interface Asked {
   keys: Set<string>;
   roles?: Role[];
   grantsFall?: boolean;
-  /** Whether the caller's own copies may have landed after a ban that makes them fall. */
-  hasRaced?: boolean;
   /** Whether the caller puts the namespace into the app. */
   joins?: boolean;
 }
@@ -96,8 +94,8 @@ export class Rights {
   }
 
   /** What a namespace lacks that `me` has just listed. */
-  missingToJoin(lot: History, me: string, hasRaced = false): Change[] {
-    return this.missing(lot, me, { keys: new Set(), hasRaced, joins: true });
+  missingToJoin(lot: History, me: string): Change[] {
+    return this.missing(lot, me, { keys: new Set(), joins: true });
   }
 
   /**
@@ -115,7 +113,7 @@ export class Rights {
       (rank === RANK.admin && !lot.governors.has(key));
     const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
     const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
-    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan)), asked))
+    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan))))
       if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
     const allowed = new Map([...bans].filter(mayBan));
 
@@ -221,7 +219,7 @@ export class Rights {
    * The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
    * the original. Only a revocation of its holder ends it, unless that copier's own grants are `falling`.
    */
-  private *fallenCopies(lot: History, falling: Map<string, number>, asked: Asked): Generator<Ban> {
+  private *fallenCopies(lot: History, falling: Map<string, number>): Generator<Ban> {
     for (const [key, all] of this.catalog.appGiven) {
       if (lot.isOwner(key) || this.catalog.isOwner(key)) continue;
       const isCovered = (fallen: Role) =>
@@ -238,9 +236,7 @@ export class Rights {
         (given) =>
           this.hasFallen(given) &&
           !isCovered(given.role) &&
-          lot
-            .given(key, given.role)
-            .some((copy) => isLastingCopy(copy) && this.isInTime(lot, given, copy, asked)),
+          lot.given(key, given.role).some((copy) => isLastingCopy(copy) && this.isInTime(lot, given, copy)),
       );
       const trusted = held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity;
       if (held.length > 0 && lot.revoked.of(key).every((soFar) => trusted < soFar.trusted))
@@ -250,17 +246,20 @@ export class Rights {
 
   /**
    * Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-   * namespace's own ban of the issuer is a new grant. But the copy of an earlier fall, which spared `original`,
+   * namespace's own ban of the issuer is a new grant, unless its ID says otherwise.
+   * But the copy of an earlier fall, which spared `original`,
    * shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
    */
-  private isInTime(lot: History, original: Given, given: Given, { hasRaced }: Asked): boolean {
+  private isInTime(lot: History, original: Given, given: Given): boolean {
     const fellAt = this.bans(original.issuer).find(({ trusted }) => trusted < original.seq)!.seq;
     const [time, { times }] = [lot.times.get(given.seq)!, this.catalog];
     const isFirst = this.catalog.felledAt(original.issuer) === fellAt;
     const falls = lot.revoked
       .of(original.issuer)
       .filter((ban) => ban.trusted < Infinity && ban.seq < given.seq);
-    const isNew = !hasRaced && falls.some(({ seq }) => isFirst || times.get(fellAt)! < lot.times.get(seq)!);
+    const isNew =
+      !lot.copies.has(given.seq) &&
+      falls.some(({ seq }) => isFirst || times.get(fellAt)! < lot.times.get(seq)!);
     return !isNew && times.get(original.seq)! <= time + SLACK_MS && time <= times.get(fellAt)! + SLACK_MS;
   }
 

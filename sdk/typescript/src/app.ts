@@ -5,8 +5,9 @@
  * reads the list. The catalog orders the two, so whichever comes second sees the other.
  */
 
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import pLimit from "p-limit";
-import { History, RANK } from "./app-history.js";
+import { COPY, History, RANK } from "./app-history.js";
 import { listedBy } from "./app-reader.js";
 import { type Asked, Rights, shiftsRanks } from "./app-rights.js";
 import { isError } from "./app-starts.js";
@@ -59,10 +60,9 @@ export class App {
       id = `catalog/${ns}/after-${isTaken ? written.at : saved(written)}`;
     }
     // A rotation, or a ban that makes a role fall, may look at the namespace before its copy has landed.
-    for (let rights = await this.rights(), hasRaced = false, isDone = false; !isDone;) {
-      await this.complete(ns, rights, (lot) => rights.missingToJoin(lot, as.key.public, hasRaced));
+    for (let rights = await this.rights(), isDone = false; !isDone;) {
+      await this.complete(ns, rights, (lot) => rights.missingToJoin(lot, as.key.public), true);
       const [then, now] = [rights.catalog, (rights = await this.rights()).catalog];
-      hasRaced ||= then.lastFall !== now.lastFall;
       isDone =
         then.lastFall === now.lastFall && String(then.overseersUnder()) === String(now.overseersUnder());
     }
@@ -155,10 +155,12 @@ export class App {
   }
 
   /** The first that is not saved, or else the last. */
-  private async sendAll(ns: string, changes: Change[]): Promise<Written | undefined> {
+  private async sendAll(ns: string, changes: Change[], areCopies = false): Promise<Written | undefined> {
     let last;
     for (const change of changes) {
-      last = await this.client.change(ns, change, this.as);
+      const id = `named-${COPY}${bytesToHex(randomBytes(12))}`;
+      const isMarked = areCopies && change.kind.startsWith("grant");
+      last = await this.client.change(ns, change, isMarked ? { ...this.as, id } : this.as);
       if (last.outcome !== "saved") break;
     }
     return last;
@@ -202,7 +204,12 @@ export class App {
     return trimmed;
   }
 
-  private async complete(ns: string, rights: Rights, missing: (lot: History) => Change[]): Promise<void> {
+  private async complete(
+    ns: string,
+    rights: Rights,
+    missing: (lot: History) => Change[],
+    areCopies = false,
+  ): Promise<void> {
     if (ns === this.catalog) return;
     const lot = await this.history(ns);
     const changes = lot.isDeleted ? [] : missing(lot);
@@ -213,12 +220,12 @@ export class App {
     const isPart = setting >= 0 && changes[0]!.kind === "revoke";
     if (isPart) changes.length = changes.findIndex(({ kind }) => kind !== "revoke");
     else if (setting >= 0 && (await this.isCatalog(ns, rights, lot))) changes[setting] = NO_GUESTS;
-    const written = await this.sendAll(ns, changes);
+    const written = await this.sendAll(ns, changes, areCopies);
     const refusal = written?.outcome === "refused" && written.reason;
     if (!written || refusal === "deleted") return;
     // A key has been revoked meanwhile, and the next round leaves it out.
     if (refusal !== "names_revoked_key") saved(written);
-    if (refusal || isPart || shift >= 0) return this.complete(ns, rights, missing);
+    if (refusal || isPart || shift >= 0) return this.complete(ns, rights, missing, areCopies);
   }
 
   /** Whether the signer of a listing of `ns` has created that. */

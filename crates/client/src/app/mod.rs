@@ -181,7 +181,7 @@ impl App {
     /// catalog its overseers. If it is new, `next` is its next number, and the one after these entries is returned.
     pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
         let (mut rights, me) = (self.rights().await?, self.key.public());
-        let changes = rights.missing_to_join(&self.new_history(), &me, false);
+        let changes = rights.missing_to_join(&self.new_history(), &me);
         if changes.is_empty() || ns == self.catalog {
             return Ok(next);
         }
@@ -196,7 +196,7 @@ impl App {
             }
             next = saved(ns, written)? + 1;
         }
-        let mut asked = AppChange::default();
+        let asked = AppChange::default();
         // A rotation, or a ban that makes a role fall, may have looked at the namespace before its copy landed.
         loop {
             if !is_whole {
@@ -210,14 +210,14 @@ impl App {
             if !has_fallen && now.overseers() == rights.overseers() {
                 return Ok(next);
             }
-            (rights, is_whole, asked.has_raced) = (now, false, asked.has_raced || has_fallen);
+            (rights, is_whole) = (now, false);
         }
     }
 
     /// Whether [`App::copy_rights`] has nothing left to do.
     pub async fn has_rights(&self, ns: NsId) -> Result<bool, AppError> {
         let (rights, (lot, _), me) = (self.rights().await?, self.history(ns).await?, self.key.public());
-        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me, false).is_empty())
+        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me).is_empty())
     }
 
     /// As of now, or later.

@@ -2,7 +2,7 @@
 //! `vectors/apps.json` holds the TypeScript client to the same answers.
 
 use super::history::{Given, History, Rank, Revoked};
-use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, limits};
+use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, WriteId, limits};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The grants of a key that is trusted until this time all stand.
@@ -17,8 +17,6 @@ pub struct AppChange {
     /// None for a ban.
     pub(super) roles: Option<BTreeSet<Role>>,
     pub(super) grants_fall: bool,
-    /// Whether the caller's own copies may have landed after a ban that makes them fall.
-    pub(super) has_raced: bool,
     /// Whether the caller puts the namespace into the app.
     pub(super) joins: bool,
 }
@@ -202,8 +200,8 @@ impl Rights {
     }
 
     /// What a namespace lacks that `me` has just listed.
-    pub fn missing_to_join(&self, lot: &History, me: &PublicKey, has_raced: bool) -> Vec<Change> {
-        self.missing(lot, me, &AppChange { has_raced, joins: true, ..AppChange::default() }, Rank::Owner)
+    pub fn missing_to_join(&self, lot: &History, me: &PublicKey) -> Vec<Change> {
+        self.missing(lot, me, &AppChange { joins: true, ..AppChange::default() }, Rank::Owner)
     }
 
     /// The changes that a namespace lacks, in the order in which they must land: the bans, the overseers, the roles,
@@ -224,7 +222,7 @@ impl Rights {
         // The copies that those keys made will fall with them.
         let falling = BTreeMap::from_iter(bans.clone().into_iter().filter(|(key, _)| may_ban(key)));
         for (key, trusted) in self
-            .fallen_copies(lot, &falling, asked.has_raced)
+            .fallen_copies(lot, &falling)
             .filter(|(key, _)| may_ban(key) || (asked.grants_fall && voucher == Rank::Owner))
         {
             bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
@@ -298,7 +296,6 @@ impl Rights {
         &self,
         lot: &History,
         falling: &BTreeMap<PublicKey, Seq>,
-        has_raced: bool,
     ) -> impl Iterator<Item = (PublicKey, Seq)> {
         let keys = self.catalog.app_given.keys();
         keys.filter(|key| !lot.policy.is_owner(key) && !self.catalog.policy.is_owner(key)).filter_map(
@@ -315,9 +312,7 @@ impl Rights {
                 };
                 let has_copy = |original: &&Given| {
                     let mut grants = lot.given(key, original.role);
-                    grants.any(|given| {
-                        is_lasting_copy(given) && self.is_in_time(lot, original, given, has_raced)
-                    })
+                    grants.any(|given| is_lasting_copy(given) && self.is_in_time(lot, original, given))
                 };
                 let fallen =
                     self.all_given(key).filter(|given| self.has_fallen(given) && !is_covered(given.role));
@@ -329,9 +324,10 @@ impl Rights {
     }
 
     /// Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-    /// namespace's own ban of the issuer is a new grant. But the copy of an earlier fall, which spared `original`,
+    /// namespace's own ban of the issuer is a new grant, unless it has a [`copy_id`].
+    /// But the copy of an earlier fall, which spared `original`,
     /// shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
-    fn is_in_time(&self, lot: &History, original: &Given, given: &Given, has_raced: bool) -> bool {
+    fn is_in_time(&self, lot: &History, original: &Given, given: &Given) -> bool {
         let is_in_time = || {
             let issuer = original.issuer?;
             let fell_at = self.bans(&issuer, Rank::None).find(|ban| ban.trusted < original.seq)?.seq;
@@ -341,7 +337,9 @@ impl Rights {
             let follows = |ban: &Revoked| is_first || lot.entry(ban.seq).is_some_and(|entry| to < entry.time);
             let mut falls =
                 lot.revocations(&issuer).filter(|ban| ban.trusted < Seq::MAX && ban.seq < given.seq);
-            let is_new = !has_raced && falls.any(follows);
+            let id = lot.entry(given.seq)?.write.body.id;
+            let is_copy = matches!(id, WriteId::Named { name, .. } if name.starts_with(&COPY));
+            let is_new = !is_copy && falls.any(follows);
             Some(!is_new && from <= time.plus_ms(SLACK_MS) && time <= to.plus_ms(SLACK_MS))
         };
         is_in_time() == Some(true)
@@ -355,6 +353,13 @@ impl Rights {
             (given.rank == Rank::Owner || given.issuer == Some(*me)) && given.issuer.is_none_or(is_trusted)
         })
     }
+}
+
+const COPY: [u8; 4] = *b"copy";
+
+/// A fresh ID that marks a creation's change as a copy, since it may land after a ban that makes its original fall.
+pub(super) fn copy_id(random: u128) -> String {
+    format!("named-{:08x}{:024x}", u32::from_be_bytes(COPY), random >> 32)
 }
 
 /// Whether a change makes grants fall, or replaces overseers.

@@ -1,12 +1,12 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
 use super::history::{History, Rank};
-use super::rights::{AppChange, Rights, shifts_ranks};
+use super::rights::{AppChange, Rights, copy_id, shifts_ranks};
 use super::{App, AppError, Listed, Listing, saved};
 use futures::{StreamExt, TryStreamExt, future};
 use keelway_format::{Action, Change, Entry, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId};
 use keelway_log::Eras;
-use keelway_protocol::{Outcome, ReadError, Written};
+use keelway_protocol::{Draft, Outcome, ReadError, Written};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -143,7 +143,7 @@ impl App {
         if !changes.is_empty() && rights.is_beyond(&me, change) {
             return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
         }
-        let written = self.send_all(self.catalog, changes).await;
+        let written = self.send_all(self.catalog, changes, false).await;
         let written = written.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
         Ok(written.unwrap_or_else(|| Written::bare(Outcome::Refused(Refusal::Malformed))))
     }
@@ -154,10 +154,11 @@ impl App {
     }
 
     /// The first that is not saved, or else the last.
-    async fn send_all(&self, ns: NsId, changes: Vec<Change>) -> Option<Written> {
+    async fn send_all(&self, ns: NsId, changes: Vec<Change>, are_copies: bool) -> Option<Written> {
         let mut last = None;
         for change in changes {
-            if last.insert(self.client.send(self.draft(ns, change)).await).saved().is_err() {
+            let id = (are_copies && !change.roles().is_empty()).then(|| copy_id(rand::random()));
+            if last.insert(self.client.send(Draft { id, ..self.draft(ns, change) }).await).saved().is_err() {
                 break;
             }
         }
@@ -250,7 +251,7 @@ impl Sweep<'_> {
                 changes.truncate(at + 1);
                 looks_again = true;
             }
-            let Some(written) = self.app.send_all(ns, changes).await else {
+            let Some(written) = self.app.send_all(ns, changes, self.asked.keys.is_empty()).await else {
                 return Ok(match plan.otherwise {
                     Swept::Settled => last.map_or(Swept::Settled, Swept::from),
                     other => other,
@@ -301,7 +302,7 @@ impl Sweep<'_> {
             });
         };
         let mut changes = if asked.keys.is_empty() && voucher == Rank::Owner {
-            rights.missing_to_join(&lot, &me, asked.has_raced)
+            rights.missing_to_join(&lot, &me)
         } else {
             rights.missing(&lot, &me, asked, voucher)
         };

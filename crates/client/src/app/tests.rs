@@ -48,10 +48,14 @@ struct World {
 
 impl World {
     fn send(&mut self, at: usize, signer: u8, action: Action) -> Option<()> {
+        self.send_as(WriteId::Auto { deadline: Time(self.time + 1), nonce: 0 }, at, signer, action)
+    }
+
+    fn send_as(&mut self, id: WriteId, at: usize, signer: u8, action: Action) -> Option<()> {
         self.writes_left = self.writes_left.checked_sub(1)?;
         self.time += 1;
         let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
-        let body = Body::new(log.ns(), WriteId::Auto { deadline: time, nonce: 0 }, action);
+        let body = Body::new(log.ns(), id, action);
         let write = Hashed::new(Write { body, signers: Signers::Key(key(signer), Signature([0; 64])) });
         (log.judge(&write, time, Known::NEW) == Decision::Accept).then(|| {
             entries.push(Entry { seq: log.append(&write, time, |_, _| {}), time, write: write.write })
@@ -112,7 +116,7 @@ impl World {
     fn complete(&mut self, at: usize, me: u8, asked: Option<&AppChange>) -> Option<()> {
         let missing = |world: &Self| match asked {
             Some(asked) => world.rights().missing(&world.history(at), &key(me), asked, Rank::Owner),
-            None => world.rights().missing_to_join(&world.history(at), &key(me), false),
+            None => world.rights().missing_to_join(&world.history(at), &key(me)),
         };
         let changes = missing(self);
         self.note(at, me, asked, &changes);
@@ -353,15 +357,36 @@ fn a_wider_fall_ends_the_copies_that_the_first_spared_and_no_new_grant() {
     }
 }
 
+/// A creation's copy lands after the lot's own ban of the role's issuer. Its process dies, and another repeats it.
+fn after_a_raced_creation() -> World {
+    let (mut world, [old, new], thief) = (World::new(0), OWNERS, key(200));
+    world.record(old, &AppChange::grant(&[thief], &[Role::Writer])).unwrap();
+    world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
+    let lot = world.create(new);
+    for at in [CATALOG, lot] {
+        world.change(at, new, Change::Revoke { keys: vec![key(old)], grants: Grants::Fall }).unwrap();
+    }
+    let id = WriteId::from_text(&super::rights::copy_id(0), Time(world.time + 1));
+    world.send_as(id, lot, new, Action::change(Change::grant([Role::Writer], vec![thief]))).unwrap();
+    world.join(lot).unwrap();
+    world
+}
+
+#[test]
+fn a_repeated_creation_ends_a_copy_that_raced_its_ban() {
+    let world = after_a_raced_creation();
+    assert!(!world.policy(world.spaces.len() - 1).may_write(&key(200), Time(0)));
+}
+
 #[test]
 fn vectors() {
-    let life = |seed| {
-        let World { spaces, cases, .. } = World::live(seed);
+    let life = |World { spaces, cases, .. }| {
         let entry = |one: &Entry| json!({"time": one.time.0, "bytes": hex::encode(encode(&one.write))});
         let logs = Vec::from_iter(spaces.iter().map(|space| Vec::from_iter(space.entries.iter().map(entry))));
         json!({"logs": logs, "cases": cases})
     };
-    let mut lives = serde_json::Value::from_iter((7..12).map(life));
+    let mut lives =
+        serde_json::Value::from_iter((7..12).map(World::live).chain([after_a_raced_creation()]).map(life));
     // The order of keys otherwise depends on which crates are built beside this one.
     lives.sort_all_objects();
     let text = serde_json::to_string_pretty(&lives).unwrap();
