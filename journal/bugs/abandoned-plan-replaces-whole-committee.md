@@ -21,3 +21,4 @@ That was unsafe where another steward had applied the plan, and nobody passed `-
 A plan also drops a decree that a living, older roster lacks, since no era begins before the roster holds it. That needs no home's word. The test is `a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tried_it`, which fails without the rule.
 
 If the roster is lost too, a sole steward who signs in one home, applies in another and plans in the first must still pass `--after`. That home and the nodes then hold the same bytes as in this bug's script.
+The ignored test is `a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force`.

@@ -210,3 +210,39 @@ fn a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tri
         expect(matches!(planned, Err(Error::NothingLost)), "nothing is lost")
     });
 }
+
+#[test]
+#[ignore = "open: abandoned-plan-replaces-whole-committee"]
+fn a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force() {
+    holds(|| {
+        let mut stage = staged(two_committees(6), right())?;
+        let (backups, image) = (stage.backups(&[A])?, stage.hosts[D].memory.backup());
+        stage.lose(&[A, B, C])?;
+        let applied = stage.recover_with(PlanInputs { backups, ..Default::default() })?.plan;
+        stage.nodes().for_each(|node| stage.cut_power(node));
+        stage.restore_image(D, &image);
+        [A, B, C, D].into_iter().for_each(|node| stage.start(node));
+        stage.renew(&[E, F])?;
+        let (earlier, only_signed) = (vec![applied.proof()], vec![applied.decree().courier]);
+        let second = stage.plan_with(PlanInputs { earlier, only_signed, ..Default::default() })?;
+        expect(second.plan.decree().replaces(&left()), "the replaced committee does not go on")
+    });
+}
+
+#[test]
+#[ignore = "open: lost-rotation-bars-returning-node"]
+fn a_node_that_knows_the_signers_as_former_stewards_rejoins() {
+    holds(|| {
+        let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
+        let (backups, founder) = (stage.backups(&[B])?, stage.roster.owner.clone());
+        stage.rotate_stewards()?;
+        stage.roster.owner = founder;
+        stage.lose(&[A])?;
+        stage.renew(&[B, C])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.start(A);
+        stage.run_for(ms(30_000))?;
+        let held = stage.call_node(A, Step::Decree { era: 1 }, None)?;
+        expect(matches!(held, Answer::Decree(Some(_))), "A stores the decree")
+    });
+}
