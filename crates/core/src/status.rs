@@ -328,7 +328,8 @@ impl Awaited {
                     .into()
             }
             Self::Record => {
-                "cannot end its move until the roster has recorded it: check the roster's committee".into()
+                "cannot end its move until the roster has recorded it, and till then needs a majority of its old \
+                 members too: check the roster's committee".into()
             }
             Self::Keepers { among } => format!(
                 "cannot end its move until that is stored by half of each set of nodes that has been outside it: start \

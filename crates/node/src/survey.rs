@@ -374,10 +374,12 @@ impl Survey {
                 let aims = committee.aims.iter().filter(|_| !stopped.is_empty());
                 aims.filter(|aim| !committee.is_quorate(aim, coming_state))
             };
+            let cold = committee.awaits.as_ref().filter(|awaited| awaited.is_cold());
+            // Moved data takes a vouch in place of the outside word, and for nothing else.
+            let unvouchable = if cold.is_some() { &committee.copied } else { &committee.unvouchable };
             let has_quorum = |if_vouched: bool| {
                 committee.has_quorum(|member| {
-                    state(member)
-                        .map(|gated| gated && (!if_vouched || committee.unvouchable.contains(member)))
+                    state(member).map(|gated| gated && (!if_vouched || unvouchable.contains(member)))
                 })
             };
             let names = |wanted: Option<bool>| {
@@ -385,7 +387,6 @@ impl Survey {
                 let members = members.filter(|member| coming_state(member) == wanted);
                 Vec::from_iter(members.map(|member| self.name(member)).collect::<BTreeSet<_>>())
             };
-            let cold = committee.awaits.as_ref().filter(|awaited| awaited.is_cold());
             let needs_no_vouch = cold.map_or(has_quorum(false), |awaited| {
                 matches!(awaited, keelway_core::Awaited::Listening | keelway_core::Awaited::Decree)
             });
@@ -394,8 +395,7 @@ impl Survey {
                 || committee.outrun.iter().filter(|_| is_outrun).map(|member| self.name(member)).collect();
             let vouch = || {
                 if !is_outrun && has_quorum(true) && !needs_no_vouch && copied().is_empty() {
-                    let refuses =
-                        |name: &String| committee.unvouchable.iter().any(|one| self.name(one) == *name);
+                    let refuses = |name: &String| unvouchable.iter().any(|one| self.name(one) == *name);
                     names(Some(true)).into_iter().filter(|name| !refuses(name)).collect()
                 } else {
                     Vec::new()

@@ -53,7 +53,7 @@ impl StartId {
     }
 
     /// Changes with each arrival, and is 0 only before the first.
-    pub(crate) fn arrivals(self) -> u8 {
+    pub fn arrivals(self) -> u8 {
         if self.0.starts_with(&ARRIVED) { self.0[10] } else { 0 }
     }
 

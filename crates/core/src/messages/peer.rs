@@ -189,6 +189,9 @@ pub(crate) enum Message {
     /// Answered by `Decree`.
     WhichDecree(Era),
     Decree(Arc<DecreeProof>),
+    /// From a member that has heard all the others, and waits for a clearance. Answered by `VouchedFor`, if that is so.
+    IsVouchedFor(Prefix, keelway_raft::StartId),
+    VouchedFor(Prefix, keelway_raft::StartId),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -138,7 +138,9 @@ impl Node {
                     let charter = host.directory.latest(&replica.committee);
                     let votes =
                         charter.is_none_or(|one| one.everyone().any(|one| *one == replica.seat.member));
-                    copies += usize::from(!replica.raft.vouch(now.elapsed) && votes);
+                    let is_taken = replica.raft.vouch(now.elapsed)
+                        || crate::restore::arrivals::vouch(&replica.committee, host);
+                    copies += usize::from(!is_taken && votes);
                     true
                 });
                 host.restore.vouched |= copies == 0;

@@ -6,6 +6,7 @@
 //! [calls the roll](super::roll_call) instead.
 
 use super::Wait;
+use super::arrivals::Vouches;
 use super::roll_call::Call;
 use crate::Awaited;
 use crate::host::Host;
@@ -17,7 +18,8 @@ use keelway_raft::StartId;
 
 pub(crate) struct Ask {
     /// As they were heard before anything was asked.
-    starts: Vec<(Member, StartId)>,
+    pub(super) starts: Vec<(Member, StartId)>,
+    pub(super) vouches: Vouches,
     read: Option<FreshRead>,
     pub(super) call: Option<Call>,
     pub(super) wait: Wait,
@@ -30,18 +32,19 @@ impl Ask {
         let is_bearing_it = replica.is_bearing(network) && rule("core.parents_of_the_roster_call_the_roll");
         let call = (replica.owns(network) || is_bearing_it).then(|| Call::new(replica, host));
         let read = (!replica.owns(network)).then(|| host.control.folded.readings.ask());
-        Self { starts, read, call, wait }
+        Self { starts, vouches: Vouches::default(), read, call, wait }
     }
 
     /// None once it is answered.
     fn awaited(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Awaited> {
         let is_read =
             |read| host.control.folded.readings.has_ended(read) || !rule("core.clearances_read_afresh");
-        match &mut self.call {
+        let awaited = match &mut self.call {
             _ if self.read.is_some_and(is_read) => None,
             Some(call) => call.awaited(replica, host),
             None => Some(Awaited::Roster),
-        }
+        };
+        awaited.filter(|_| !self.vouches.suffice(&self.starts, replica, host))
     }
 }
 

@@ -4,7 +4,7 @@
 //! their old images. So the charter must be wherever a [cold start](super::cold) would look: in the roster, and with
 //! half the [outsiders](super::roll_call) if any earlier log of the committee held the roster.
 
-use super::roll_call::outsiders;
+use super::roll_call::{lost_in_turn, outsiders};
 use super::{Rounds, Wait, named};
 use crate::Awaited;
 use crate::committees::Committees;
@@ -114,14 +114,20 @@ impl Leaving {
         if !folded.readings.has_ended(read) {
             return Some(Awaited::Record);
         }
-        let seats = (&outgoing[..], self.generation);
-        let mut unkept = outsiders(in_service(&folded.roster), seats, &host.directory);
+        let losses = lost_in_turn(self.generation, &folded.roster, &host.directory);
+        let mut unkept = outsiders(in_service(&folded.roster), outgoing, &losses[0]);
         unkept.retain(|node| !self.kept_by.contains(node));
-        let is_half_told = |list: &BTreeSet<PublicKey>| {
-            let list = outsiders(list.iter().copied(), seats, &host.directory);
-            2 * list.intersection(&unkept).count() <= list.len()
-        };
-        if folded.turnover.always(&folded.roster, tenure(replica), is_half_told) {
+        // Only those on a list that falls short hold the move up.
+        let mut awaited = BTreeSet::new();
+        folded.turnover.each_list(&folded.roster, tenure(replica), |serving| {
+            for lost in &losses[..if rule("core.lists_after_decrees_are_told") { losses.len() } else { 1 }] {
+                let list = outsiders(serving.iter().copied(), outgoing, lost);
+                if 2 * list.intersection(&unkept).count() > list.len() {
+                    awaited.extend(list.intersection(&unkept).copied());
+                }
+            }
+        });
+        if awaited.is_empty() {
             return None;
         }
         if self.rounds.is_due(replica, host.now.elapsed) {
@@ -130,7 +136,7 @@ impl Leaving {
                 host.out.send(*node, Message::Keep(committee, self.generation, chain.clone()))
             });
         }
-        Some(Awaited::Keepers { among: named(unkept.iter()) })
+        Some(Awaited::Keepers { among: named(awaited.iter()) })
     }
 }
 

@@ -1,5 +1,6 @@
 //! What keeps old disks from bringing back a committee that has been replaced.
 
+pub(crate) mod arrivals;
 pub(crate) mod backup;
 pub(crate) mod cold;
 pub(crate) mod decrees;
@@ -27,6 +28,8 @@ pub(crate) struct Restore {
     asks: BTreeMap<Prefix, cold::Ask>,
     leaving: BTreeMap<Prefix, leaving::Leaving>,
     keeping: leaving::Keeping,
+    /// The replicas whose arrival a member has asked about, and whether the operator has vouched for each since.
+    arrivals: BTreeMap<Prefix, bool>,
 }
 
 impl Restore {
@@ -41,6 +44,7 @@ impl Restore {
         self.leaps.leave(committee);
         self.asks.remove(committee);
         self.leaving.remove(committee);
+        self.arrivals.remove(committee);
     }
 }
 

@@ -16,20 +16,50 @@ use keelway_format::{
     Certified, Directory, DiskId, Head, Member, NodeInfo, Prefix, PublicKey, Statement, era_of,
 };
 use keelway_marks::{mark, rule};
+use keelway_roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// The outsiders among the nodes `in_service`, for a log with these members in this generation.
+/// The outsiders among the nodes `in_service`, for a log with these members.
 pub(super) fn outsiders(
     in_service: impl Iterator<Item = PublicKey>,
-    (members, generation): (&[Member], u64),
-    directory: &Directory,
+    members: &[Member],
+    lost: &BTreeSet<PublicKey>,
 ) -> BTreeSet<PublicKey> {
-    let mut nodes: BTreeSet<PublicKey> = in_service.collect();
-    let lost = directory.decree(era_of(generation)).into_iter().flat_map(|proven| &proven.decree.lost);
-    let seated = members.iter().map(|member| &member.node).filter(|_| rule("core.members_are_no_outsiders"));
-    lost.chain(seated).for_each(|node| _ = nodes.remove(node));
+    let mut nodes = BTreeSet::from_iter(in_service.filter(|node| !lost.contains(node)));
+    let seated = members.iter().filter(|_| rule("core.members_are_no_outsiders"));
+    seated.for_each(|member| _ = nodes.remove(&member.node));
     nodes
+}
+
+/// The nodes that a log of this generation takes for lost: at the start of its era, and after each decree in `roster`.
+///
+/// A decree that the node merely holds does not count. An image can learn of one from after a move, which told nobody
+/// on its account.
+pub(super) fn lost_in_turn(
+    generation: u64,
+    roster: &Roster,
+    directory: &Directory,
+) -> Vec<BTreeSet<PublicKey>> {
+    let own = era_of(generation);
+    let later = roster.admissions.recoveries.eras.iter().copied();
+    let later = later.filter(|era| *era > own && rule("core.lost_nodes_are_no_outsiders"));
+    let mut lost = BTreeSet::new();
+    Vec::from_iter([own].into_iter().chain(later).map(|era| {
+        lost.extend(directory.decree(era).into_iter().flat_map(|proven| &proven.decree.lost));
+        lost.clone()
+    }))
+}
+
+/// The nodes that a later decree has named lost, and that a committee of its era has since seated.
+fn returned(generation: u64, directory: &Directory) -> BTreeSet<PublicKey> {
+    let later = directory.charters().filter(|charter| charter.era() > era_of(generation));
+    let seats = later.flat_map(|charter| charter.everyone().map(|member| (charter.era(), member.node)));
+    let was_lost = |(era, node): &(_, PublicKey)| {
+        directory.decree(*era).is_some_and(|proven| proven.decree.lost.contains(node))
+            && rule("core.returned_nodes_are_outsiders")
+    };
+    seats.filter(was_lost).map(|(_, node)| node).collect()
 }
 
 pub(crate) struct Call {
@@ -57,9 +87,12 @@ impl Call {
             false => folded.roster.clone(),
         };
         let halves = [&config.voters, &config.outgoing].into_iter().filter(|half| !half.is_empty());
-        let list =
-            |half: &Vec<Member>| outsiders(in_service(&roster), (half, config.generation), &host.directory);
-        let lists = Vec::from_iter(halves.map(list));
+        let lost = lost_in_turn(config.generation, &roster, &host.directory).pop().unwrap_or_default();
+        // No move has told the list with those that are back, so it can only be called beside the other.
+        let gone = &lost - &returned(config.generation, &host.directory);
+        let lists =
+            halves.flat_map(|half| [&lost, &gone].map(|lost| outsiders(in_service(&roster), half, lost)));
+        let lists = Vec::from_iter(BTreeSet::from_iter(lists));
         let listens = lists.iter().any(BTreeSet::is_empty) && rule("core.logs_without_outsiders_listen");
         let question = RollCall {
             committee: replica.committee,

@@ -11,7 +11,7 @@ use keelway_store::memory::Backup;
 const H: usize = 7;
 const I: usize = 8;
 const FORMER: [usize; 3] = [A, B, C];
-const REVIVED: &str = "no old image leads";
+pub const REVIVED: &str = "no old image leads";
 
 /// The auction has a committee of its own on `members`, and the roster's is on G, H and I.
 fn apart_from_the_roster(members: &[usize]) -> Result<(Stage, Prefix), Failure> {
@@ -25,43 +25,43 @@ fn apart_from_the_roster(members: &[usize]) -> Result<(Stage, Prefix), Failure> 
 }
 
 /// Of every node, once all that it knows is on its disk.
-fn images(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
+pub fn images(stage: &mut Stage) -> Result<Vec<Backup>, Failure> {
     stage.run_for(ms(6_000))?;
     Ok(stage.hosts.iter().map(|host| host.memory.backup()).collect())
 }
 
-fn put_back(stage: &mut Stage, nodes: &[usize], images: &[Backup]) {
+pub fn put_back(stage: &mut Stage, nodes: &[usize], images: &[Backup]) {
     nodes.iter().for_each(|node| stage.restore_image(*node, &images[*node]));
     stage.lose_waiting();
     nodes.iter().for_each(|node| stage.start(*node));
 }
 
-fn cut_power(stage: &mut Stage, nodes: &[usize]) {
+pub fn cut_power(stage: &mut Stage, nodes: &[usize]) {
     nodes.iter().for_each(|node| stage.cut_power(*node));
     nodes.iter().for_each(|node| stage.start(*node));
 }
 
 /// Demands that none of `nodes` has begun to lead since it started, or does so for a while.
-fn stay_down(stage: &mut Stage, nodes: &[usize]) -> Verdict {
+pub fn stay_down(stage: &mut Stage, nodes: &[usize]) -> Verdict {
     let has_led = |world: &World| {
         nodes.iter().any(|node| world.status(*node).is_some_and(|one| one.counters.terms_led > 0))
     };
     expect(!stage.run_until(ms(20_000), has_led)?, REVIVED)
 }
 
-fn awaited(world: &World, committee: Prefix) -> Option<Awaited> {
+pub fn awaited(world: &World, committee: Prefix) -> Option<Awaited> {
     world.nodes().find_map(|node| world.replica(node, committee)?.awaits)
 }
 
 /// Begins a move, and leaves it time to end.
-fn try_move(stage: &mut Stage, committee: Prefix, nodes: &[usize]) -> Verdict {
+pub fn try_move(stage: &mut Stage, committee: Prefix, nodes: &[usize]) -> Verdict {
     let command = Command::Move { committee, nodes: nodes.iter().map(|node| stage.key_of(*node)).collect() };
     stage.insist("the start of a move", |world| world.command_leader(committee, command.clone()))?;
     stage.run_for(ms(10_000))
 }
 
 /// Whether a leader has left the joint charter of the committee's first move.
-fn has_moved(world: &World, committee: Prefix) -> bool {
+pub fn has_moved(world: &World, committee: Prefix) -> bool {
     world.nodes().any(|node| world.replica(node, committee).is_some_and(|one| one.generation > 1))
 }
 
@@ -199,6 +199,71 @@ fn processes_that_restart_ask_nobody_and_a_vouch_stands_in_for_the_roster() {
         [A, B].into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
         stage.bid(A, "after the vouches")?;
         stage.end()
+    });
+}
+
+/// Starts these nodes on copies of their folders, as `node depart` and `--arrive` do.
+fn arrive(stage: &mut Stage, nodes: &[usize]) {
+    nodes.iter().for_each(|node| stage.kill(*node));
+    for node in nodes {
+        let folder = stage.hosts[*node].memory.backup();
+        stage.restore_departed(*node, &folder);
+        stage.start(*node);
+    }
+}
+
+#[test]
+fn a_vouch_stands_in_for_the_outside_word_once_moved_folders_have_all_answered() {
+    for holds_the_roster in [true, false] {
+        for moved in [&FORMER[..], &[A, B]] {
+            needs("core.vouches_clear_arrivals", "the vouches are taken", || {
+                let mut stage =
+                    if holds_the_roster { Stage::new()? } else { apart_from_the_roster(&FORMER)?.0 };
+                stage.isolate(&FORMER);
+                arrive(&mut stage, moved);
+                expect(matches!(stage.try_bid(A, "too soon")?, Outcome::Unknown(_)), "it waits")?;
+                expect(
+                    [A, B].into_iter().all(|node| stage.command(node, Command::Vouch)),
+                    "the vouches are taken",
+                )?;
+                stage.bid(A, "after the vouches")?;
+                stage.end()
+            });
+        }
+    }
+}
+
+#[test]
+fn such_a_vouch_lifts_no_gate() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.isolate(&FORMER);
+        arrive(&mut stage, &FORMER);
+        stage.run_for(ms(10_000))?;
+        stage.kill(C);
+        expect([A, B].into_iter().all(|node| stage.command(node, Command::Vouch)), "the vouches are taken")?;
+        expect(matches!(stage.try_bid(A, "without C")?, Outcome::Unknown(_)), "it waits for C")?;
+        stage.start(C);
+        stage.bid(A, "with C")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn one_true_vouch_does_not_clear_two_old_archives() {
+    needs("core.most_arrivals_are_vouched_for", REVIVED, || {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        let archives = images(&mut stage)?;
+        stage.kill(C);
+        stage.move_to(child, &[D, E, F])?;
+        stage.isolate(&FORMER);
+        [A, B].into_iter().for_each(|node| stage.restore_departed(node, &archives[node]));
+        stage.lose_waiting();
+        [A, B].into_iter().for_each(|node| stage.start(node));
+        arrive(&mut stage, &[C]);
+        stage.run_for(ms(10_000))?;
+        expect(stage.command(C, Command::Vouch), "the vouch is taken")?;
+        stay_down(&mut stage, &FORMER)
     });
 }
 
@@ -454,6 +519,18 @@ fn so_must_half_of_each_earlier_list() {
         stage.bid(A, "after the listings")?;
         move_past(stage, &images, &[G])
     });
+}
+
+#[test]
+fn the_status_names_only_the_outsiders_that_hold_a_move_up() -> Verdict {
+    let mut stage = without_outsiders()?;
+    [G, D, E, F].into_iter().try_for_each(|node| stage.join(node, A))?;
+    [G, F].into_iter().for_each(|node| stage.kill(node));
+    try_move(&mut stage, root(), &[A, B, D])?;
+    let first = Some(Awaited::Keepers { among: vec![stage.key_of(G)] });
+    expect(awaited(&stage, root()) == first, "it names the first to join")?;
+    stage.start(G);
+    stage.insist("the end of the move", |world| has_moved(world, root()))
 }
 
 #[test]

@@ -48,22 +48,22 @@ impl Turnover {
         }
     }
 
-    /// Whether `holds` for the nodes in service at every moment from `since` to `until`.
-    pub fn always(
+    /// Shows `visit` the nodes in service at every moment from `since` to `until`.
+    pub fn each_list(
         &self,
         roster: &Roster,
         (since, until): (Time, Time),
-        holds: impl Fn(&BTreeSet<PublicKey>) -> bool,
-    ) -> bool {
+        mut visit: impl FnMut(&BTreeSet<PublicKey>),
+    ) {
         let mut list: BTreeSet<PublicKey> = in_service(roster).collect();
         for (time, changes) in self.entries.values().rev().take_while(|(time, _)| *time >= since) {
-            if *time <= until && !holds(&list) {
-                return false;
+            if *time <= until {
+                visit(&list);
             }
             for (node, is_in) in changes {
                 _ = if *is_in { list.remove(node) } else { list.insert(*node) };
             }
         }
-        holds(&list)
+        visit(&list);
     }
 }

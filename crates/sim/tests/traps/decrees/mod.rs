@@ -10,6 +10,7 @@ mod kept;
 mod latecomers;
 mod leftovers;
 mod losses;
+mod outsiders;
 mod repeats;
 mod replays;
 mod returns;
