@@ -18,3 +18,6 @@ The leader needs half of *every* list of outsiders since its members were seated
 A repair should wait in the same way, with a dead member among those whose majority it still needs. So should a former root, whose prefix covers the network ID. `ok-to-stop` was not asked about that node.
 
 `status` and the docs now state the true rule, so the script passes. The move still waits until that node is started or retired.
+
+`status` used to name the first eight of all the nodes that lacked the move, which could leave out the one that mattered. It now names only those on a list that falls short (`the_status_names_only_the_outsiders_that_hold_a_move_up`).
+The wait itself must stay. An image from just after the first node joined asks only that node, so `so_must_half_of_each_earlier_list` revives the old committee without it.

@@ -21,12 +21,20 @@ pub enum Rule {
     ClearanceNamesStarts,
     /// It comes from a fresh read of the roster.
     FreshRead,
+    /// The roster's quorum answers that read. The word of one of its members is not enough.
+    ReadsNeedAQuorum,
+    /// Nor is the word of most outsiders, unless the log holds the roster.
+    OnlyRostersCallTheRoll,
     /// The asker's log must also reach the births that handovers and decrees prove.
     BirthsCount,
     /// A leader leaves a joint charter only once the roster holds it.
     RecordBeforeLeave,
     /// It reads the roster up to that entry, and stops at a decree against it.
     RecordIsReadBack,
+    /// Half of the outsiders cannot record a move in the roster's place.
+    OutsidersAreNoRecord,
+    /// Nor can all the nodes that sit on neither committee, though each cold start hears one of them too.
+    WitnessesAreNoRecord,
     /// A log that holds the roster is cleared by its outsiders.
     RollCall,
     /// By more than half of them.
@@ -41,6 +49,10 @@ pub enum Rule {
     ListsEndBeforeJoint,
     /// Retired nodes count as having stored it.
     RetiredHaveStored,
+    /// A node that a decree in the log names lost is no outsider. A decree that the caller merely holds shortens no list.
+    OnlyLoggedDecreesCount,
+    /// Other committees do not wait for outsiders, as they would have to if a roll call could clear them.
+    OnlyRootsTell,
     /// A committee that once held the roster tells the outsiders of its moves and decrees too.
     FormerRootsToo,
     /// A plan is given all earlier decrees, and takes them to be in force.

@@ -1,6 +1,7 @@
 //! Asking outside before a cold start: a fresh read of the roster, or a roll call.
 
 use super::judge::{Limit, Verdict};
+use super::knowledge::lost_since;
 use super::nodes::Nodes;
 use super::state::{Clearance, Entry, State};
 use super::{Action, Bounds, Out, Rule};
@@ -32,10 +33,18 @@ impl Bounds {
             };
             if !self.has(Rule::Clearance) {
                 grant(None);
-            } else if group.owns(len, self.roster) {
+            } else if group.owns(len, self.roster) || !self.has(Rule::OnlyRostersCallTheRoll) {
                 self.call_roll(state, g, len, &mut grant);
+            } else if !self.has(Rule::ReadsNeedAQuorum) {
+                if self.any_agrees(state, self.roster_members(state), g, len) {
+                    grant(None);
+                }
             } else if self.has(Rule::FreshRead) {
-                self.read_roster(state, g, node, &mut grant);
+                if self.has(Rule::WitnessesAreNoRecord)
+                    || self.any_agrees(state, self.witnesses(state, members), g, len)
+                {
+                    self.read_roster(state, g, node, &mut grant);
+                }
             } else {
                 // Its own copy of the roster is as old as its log.
                 grant(None);
@@ -43,8 +52,15 @@ impl Bounds {
         }
     }
 
+    fn any_agrees(&self, state: &State, nodes: Nodes, g: usize, len: u8) -> bool {
+        (nodes & !state.dead)
+            .iter()
+            .any(|node| !self.contradicts(state, &self.facts_of(state, Nodes::one(node)), g, len))
+    }
+
     fn call_roll(&self, state: &State, g: usize, len: u8, grant: Grant) {
-        let (group, list) = (&state.groups[g], self.outsiders(state, g, len));
+        let unlogged = lost_since(state, g, |_| !self.has(Rule::OnlyLoggedDecreesCount));
+        let (group, list) = (&state.groups[g], self.outsiders(state, g, len) & !unlogged);
         let agrees = |node| !self.contradicts(state, &self.facts_of(state, Nodes::one(node)), g, len);
         let agreeing = Nodes::all(|node| (self.nodes & !state.dead).has(node) && agrees(node));
         // One proof vetoes. It may be lost on its way, so only the search for stalls counts on it.

@@ -121,9 +121,25 @@ impl Bounds {
     pub(super) fn outsiders(&self, state: &State, g: usize, len: u8) -> Nodes {
         let members =
             if self.has(Rule::MembersDoNotCount) { state.groups[g].charter(len).0 } else { Nodes::NONE };
-        let retired = retired(self.roster_line(state, g, len).entries());
-        self.listed(state, g, len) & !members & !retired & !state.decree_of(g).lost
+        let line = self.roster_line(state, g, len);
+        let lost = lost_since(state, g, |d| line.has(Entry::Decree(d as u8)));
+        self.listed(state, g, len) & !members & !retired(line.entries()) & !lost & !state.decree_of(g).lost
     }
+
+    /// The members of the roster's committee.
+    pub(super) fn roster_members(&self, state: &State) -> Nodes {
+        let rosters = state.all().filter(|(_, root)| root.owns(root.len, self.roster));
+        rosters.map(|(_, root)| root.charter(root.len).0).collect()
+    }
+
+    pub(super) fn witnesses(&self, state: &State, members: Nodes) -> Nodes {
+        self.nodes & !members & !self.roster_members(state)
+    }
+}
+
+/// The nodes that the decrees after the committee's own have named lost, of those decrees that `count`.
+pub(super) fn lost_since(state: &State, g: usize, count: impl Fn(usize) -> bool) -> Nodes {
+    state.signed().filter(|(d, one)| one.era > state.era(g) && count(*d)).map(|(_, one)| one.lost).collect()
 }
 
 pub(super) fn retired(entries: impl Iterator<Item = Entry>) -> Nodes {

@@ -46,6 +46,8 @@ impl Bounds {
         let record = Entry::Record { group: g as u8, at: group.last_joint(len) };
         group.owns(len, self.roster)
             || !self.has(Rule::RecordBeforeLeave)
+            || !self.has(Rule::OutsidersAreNoRecord)
+            || !self.has(Rule::WitnessesAreNoRecord)
             || self.read_back(state, record).any(|(_, facts)| {
                 !self.contradicts(state, &facts, g, len) || !self.has(Rule::RecordIsReadBack)
             })
@@ -55,7 +57,11 @@ impl Bounds {
     pub(super) fn outsiders_to_tell(&self, state: &State, g: usize, len: u8) -> Vec<Nodes> {
         let group = &state.groups[g];
         let was_root = self.covers_roster(group.prefix) && self.has(Rule::FormerRootsToo);
-        if !((was_root || group.owns(len, self.roster)) && self.has(Rule::OutsidersBeforeLeave)) {
+        if !self.has(Rule::WitnessesAreNoRecord) {
+            return vec![self.witnesses(state, group.charter(len).1)];
+        }
+        let all_tell = !(self.has(Rule::OnlyRootsTell) && self.has(Rule::OutsidersAreNoRecord));
+        if !((was_root || all_tell || group.owns(len, self.roster)) && self.has(Rule::OutsidersBeforeLeave)) {
             return vec![Nodes::NONE];
         }
         let joint = group.last_joint(len);
