@@ -37,7 +37,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
-    (Member, &["Approved"], &[]),
+    (Member, &["Approved", "IsVouchedFor"], &[]),
     (Leader, &["Propose"], &[]),
     (Member, &["Signed", "Serving", "Echo", "Echoed", "Distance", "Unfollowed", "Viable"], &[]),
     (Member, &["Inherited", "OldUse", "Restate", "Heads", "Overdue", "Borrow", "Loan"], &[]),
@@ -47,7 +47,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Terms", "Fetched", "Listed"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
-    (Chosen, &["Grown", "Present", "Kept", "ThisTicket"], &[]),
+    (Chosen, &["Grown", "Present", "Kept", "ThisTicket", "VouchedFor"], &[]),
     (Chosen, &["Relayed"], &[]),
 ];
 
