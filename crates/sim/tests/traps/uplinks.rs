@@ -153,22 +153,41 @@ fn a_neighbours_quick_answer_does_not_pass_for_a_clear_link() {
     });
 }
 
+fn stalled_in_the_first_sounding(
+    start_read: fn(&mut Stage, usize) -> Id,
+) -> Result<(Stage, Vec<Id>), Failure> {
+    let mut stage = archive_in_pages(&[A, B, C], 200, 20)?;
+    stage.take_letters();
+    let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
+    let sounds = (0..10_000).any(|_| {
+        stage.run_for(Duration::from_micros(50)).is_ok()
+            && stage.take_letters().iter().any(|letter| letter.kind == "Sound")
+    });
+    expect(sounds, "A sounds its fellows")?;
+    stage.tell("the members' host runs none of them for a moment, and is well from then on");
+    [A, B, C].into_iter().for_each(|node| stage.freeze(node));
+    stage.run_for(ms(800))?;
+    [A, B, C].into_iter().for_each(|node| stage.thaw(node));
+    Ok((stage, reads))
+}
+
+fn start_read_with_token(stage: &mut Stage, node: usize) -> Id {
+    let (user, ns) = (stage.via(node), stage.app.ns);
+    let access = Access::Token(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(300_000)));
+    stage.call(user, Command::Read(Read { access, ..Read::new(ns) }))
+}
+
+#[test]
+#[ignore = "fails: up to 150 ms of the stall pass for distance, and readers fill twice that"]
+fn bids_are_prompt_though_a_stall_has_met_the_first_sounding() {
+    holds(|| bids_are_prompt(&mut stalled_in_the_first_sounding(start_read_with_token)?.0, 10));
+}
+
 #[test]
 fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
     const SOON: &str = "each bid is saved within 1.5 s";
     let script = |start_read: fn(&mut Stage, usize) -> Id| {
-        let mut stage = archive_in_pages(&[A, B, C], 200, 20)?;
-        stage.take_letters();
-        let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
-        let sounds = (0..10_000).any(|_| {
-            stage.run_for(Duration::from_micros(50)).is_ok()
-                && stage.take_letters().iter().any(|letter| letter.kind == "Sound")
-        });
-        expect(sounds, "A sounds its fellows")?;
-        stage.tell("the members' host runs none of them for a moment, and is well from then on");
-        [A, B, C].into_iter().for_each(|node| stage.freeze(node));
-        stage.run_for(ms(800))?;
-        [A, B, C].into_iter().for_each(|node| stage.thaw(node));
+        let (mut stage, reads) = stalled_in_the_first_sounding(start_read)?;
         let (user, mut bids) = (stage.via(A), Vec::new());
         for _ in 0..300 {
             bids.push(send_bid(&mut stage, user, vec![7; 10]));
@@ -182,12 +201,7 @@ fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
     };
     holds(|| script(start_read));
     // Readers with keys first ask for the size. Those with tokens have all asked for pages when the stall comes.
-    let with_token = |stage: &mut Stage, node| {
-        let (user, ns) = (stage.via(node), stage.app.ns);
-        let access = Access::Token(Token::sign(&stage.app.owner, ns, stage.time().plus_ms(300_000)));
-        stage.call(user, Command::Read(Read { access, ..Read::new(ns) }))
-    };
-    needs("core.first_soundings_are_bounded", SOON, || script(with_token));
+    needs("core.first_soundings_are_bounded", SOON, || script(start_read_with_token));
 }
 
 #[test]

@@ -34,8 +34,8 @@ const SOUND_EVERY: Duration = Duration::from_millis(20);
 /// A link is clear if a sounding waits no longer than the first, and full if it waits longer than the second.
 const CLEAR: Duration = Duration::from_millis(10);
 const FULL: Duration = Duration::from_millis(50);
-/// A node that is run late allows more, but never so much that a router's whole queue would pass for none.
-const MOST_PATIENCE: Duration = Duration::from_millis(200);
+/// A node that is run late cannot tell a wait of up to this long from its own lateness. The window then stays as it is.
+const MOST_DOUBT: Duration = Duration::from_millis(100);
 /// For this long after the link was full, the window grows by a quarter where it would double.
 const WARY_FOR: Duration = Duration::from_secs(10);
 /// Readers' bytes may wait in the connections' buffers for this long after the window has shut. A delay that lasts longer
@@ -220,13 +220,12 @@ impl Uplink {
 
     fn end_sounding(&mut self, waited: Duration, patience: Duration, now: Duration) {
         let (used, window) = (self.out_bytes(), self.window());
-        let patience = patience.min(MOST_PATIENCE);
-        let is_clear = waited <= CLEAR.max(patience / 2);
+        let (is_clear, doubt) = (waited <= CLEAR, MOST_DOUBT.min(patience / 2));
         self.slow_since = self.slow_since.or(Some(now)).filter(|_| !is_clear);
         let has_lasted = self.slow_since.is_some_and(|since| since + DRAINS_IN <= now);
         let window = match is_clear {
             true if used >= window / 4 => window + if now < self.wary_until { window / 4 } else { window },
-            false if has_lasted || waited > FULL.max(patience) => {
+            false if has_lasted || waited > FULL.max(doubt) => {
                 self.wary_until = now + WARY_FOR;
                 self.flight.halve();
                 used.min(window) / 2
@@ -237,6 +236,25 @@ impl Uplink {
         let is_pinched = !is_clear && window <= LEAST_WINDOW_BYTES;
         self.pinched_since = self.pinched_since.or(Some(now)).filter(|_| is_pinched);
         (self.sounded_bytes, self.passed_bytes) = (None, 0);
-        self.flight.slow_until = if is_clear { now.min(self.flight.slow_until) } else { now + LOST_AFTER };
+        self.flight.slow_until =
+            if waited <= CLEAR.max(doubt) { now.min(self.flight.slow_until) } else { now + LOST_AFTER };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_run_late_takes_no_queue_for_a_clear_link() {
+        let window_after = |waited_ms| {
+            let mut uplink = Uplink { sounded_bytes: Some(FIRST_WINDOW_BYTES), ..Uplink::default() };
+            uplink.end_sounding(Duration::from_millis(waited_ms), Duration::from_secs(1), Duration::ZERO);
+            uplink.window()
+        };
+        assert_eq!(
+            [5, 80, 150].map(window_after),
+            [2 * FIRST_WINDOW_BYTES, FIRST_WINDOW_BYTES, FIRST_WINDOW_BYTES / 2]
+        );
     }
 }
