@@ -61,18 +61,22 @@ fn a_distant_member_catches_up_with_a_namespace_that_is_trimmed_steadily() {
         plan.tuning.log_window_bytes = 100_000;
         let mut stage = Stage::with(plan)?;
         stage.kill(C);
-        let last = (0..3_000).try_fold(0, |_, _| stage.bid(A, "a bid"))?;
+        let last = (0..6_000).try_fold(0, |_, _| stage.bid(A, "a bid"))?;
         stage.change(Change::Trim { floor: last - 1_000 })?;
         stage.run_for(ms(6_000))?;
-        [(A, C), (C, A), (B, C), (C, B)].into_iter().for_each(|(from, to)| stage.slow_down(from, to, ms(75)));
+        [(A, C), (C, A), (B, C), (C, B)]
+            .into_iter()
+            .for_each(|(from, to)| stage.slow_down(from, to, ms(150)));
         let applied = |stage: &Stage, node| stage.replica(node, root()).map(|replica| replica.applied);
-        let missed = applied(&stage, A);
+        let mut missed = None;
         stage.start(C);
         for floor in last - 1_000..=last - 850 {
             stage.change(Change::Trim { floor })?;
             stage.run_for(ms(200))?;
+            missed = if floor == last - 860 { applied(&stage, A) } else { missed };
         }
         expect(missed <= applied(&stage, C), "C catches up")?;
+        stage.run_for(ms(8_000))?;
         expect(crate::catching_up::floor(&stage, A) == last - 850, "A has carried out every trim")?;
         stage.end()
     });

@@ -1,10 +1,10 @@
 //! Bids under a closing time, in a busy committee over three sites.
 
 use crate::audience::{busy, send_bid};
-use crate::overload::outcomes;
+use crate::overload::{neighbour, outcomes};
 use crate::stage::*;
 use keelway_format::Change;
-use keelway_protocol::Outcome;
+use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, Plan, ms};
 use std::time::Duration;
 
@@ -83,4 +83,35 @@ fn no_late_bid_lands_though_the_leader_and_the_forwarder_were_both_paused() {
         }
         Ok(())
     });
+}
+
+/// The auction's share of what it and a neighbour save, while each offers more than the leader's link carries.
+/// One seed's share is a matter of luck, so it is summed over several.
+fn share_of_full_links(closes: bool, via: [usize; 2]) -> Result<f64, Failure> {
+    let mut saved = [0, 0];
+    for nth in 0..4 {
+        let mut stage = Stage::seeded(if nth % 2 == 0 { plan() } else { busy(plan()) }, seed() + nth)?;
+        let other = neighbour(&mut stage)?;
+        stage.change(Change::CloseAt(closes.then(|| stage.time().plus_ms(600_000))))?;
+        stage.hosts.iter_mut().for_each(|host| host.link_rate = Some(500_000));
+        let (users, mut bids) = (via.map(|node| stage.via(node)), Vec::new());
+        for _ in 0..600 {
+            bids.push(send_bid(&mut stage, users[0], vec![7; 3_000]));
+            bids.push(stage.send(users[1], Draft::data(other.ns, &other.owner, vec![7; 3_000]), ms(60_000)));
+            stage.run_for(ms(10))?;
+        }
+        for (at, bid) in bids.into_iter().enumerate() {
+            saved[at % 2] += u32::from(matches!(stage.outcome(bid), Some(Outcome::Saved(_))));
+        }
+    }
+    Ok(f64::from(saved[0]) / f64::from(saved[0] + saved[1]))
+}
+
+#[test]
+fn on_full_links_a_namespace_with_a_closing_time_keeps_its_share() {
+    for via in [[D, D], [D, E], [B, A], [A, B]] {
+        let [without, with] = [false, true].map(|closes| share_of_full_links(closes, via).expect("it runs"));
+        println!("Through {via:?} its share is {with:.2}, and {without:.2} with no closing time.");
+        assert!(with > without * 2.0 / 3.0);
+    }
 }

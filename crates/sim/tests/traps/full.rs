@@ -318,6 +318,22 @@ fn a_full_member_says_so_and_returns_once_what_it_holds_is_deleted() {
     });
 }
 
+#[test]
+fn a_namespace_stays_deleted_under_a_leader_that_was_too_full_for_the_deletion() {
+    holds(|| {
+        let mut stage = with_small_disks(&[C])?;
+        fill(&mut stage, 300)?;
+        stage.run_for(ms(1_000))?;
+        expect(stage.replica(C, root()).is_some_and(|c| c.too_full), "C is left behind")?;
+        let at = stage.change(Change::Delete)?;
+        stage.run_for(ms(30_000))?;
+        stage.restart(C);
+        stage.make_leader(root(), C)?;
+        let deleted = Outcome::Refused(keelway_format::Refusal::Deleted { at });
+        expect(stage.try_bid(C, "too late")? == deleted, "it stays deleted")
+    });
+}
+
 /// Every disk is full. C is killed before its index has saved the last bids, and misses what `meanwhile` does.
 fn kill_a_full_member(
     catch_up_bytes: usize,

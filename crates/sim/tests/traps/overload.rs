@@ -237,6 +237,28 @@ fn slow_checks() -> Plan {
 }
 
 #[test]
+#[ignore = "fails: signature checks are shared out by connection, since no app is known before them"]
+fn a_wave_of_writes_to_quiet_namespaces_leaves_the_auction_its_share() {
+    holds(|| {
+        let mut stage = Stage::with(slow_checks())?;
+        let (owner, mut alarms) = (stage.new_key(), Vec::new());
+        for n in 0..400 {
+            let first = FirstPolicy::plain(stage.network(), owner.public(), &format!("{n}"));
+            alarms.push(App::new(owner.clone(), first));
+            stage.create(A, &alarms[n])?;
+        }
+        let (bidder, users) = (stage.via(D), [D; 40].map(|node| stage.via(node)));
+        stage.run_for(ms(60_000))?;
+        let ring =
+            |(app, user): (&App, &usize)| stage.send(*user, Draft::data(app.ns, &owner, "ring"), ms(20_000));
+        let wave = Vec::from_iter(alarms.iter().zip(users.iter().cycle()).map(ring));
+        let bids = flood(&mut stage, bidder, 100);
+        outcomes(&mut stage, bids)?;
+        expect(unanswered(&stage, &wave) > 200, "the bids get a third of the checks")
+    });
+}
+
+#[test]
 fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_leader() {
     let script = || {
         let mut plan = slow_checks();

@@ -86,6 +86,23 @@ fn a_leader_that_overload_stalls_once_is_kept() {
 }
 
 #[test]
+#[ignore = "fails: until it answers, nothing tells it from the frozen leader of `patience_is_bounded_and_fades`"]
+fn a_leader_that_overload_stalls_is_kept_though_somebody_waits() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let user = stage.via(D);
+        stage.bid(A, "before")?;
+        let term = stage.term(A);
+        stage.freeze(A);
+        send_bid(&mut stage, user, "waiting");
+        stage.run_for(ms(600))?;
+        stage.thaw(A);
+        stage.bid(D, "afterwards")?;
+        expect(stage.term(B) == term, SAME)
+    });
+}
+
+#[test]
 fn a_silent_leader_that_was_spared_is_replaced_at_the_first_request_or_soon_without() {
     for (is_asked, wait_ms) in [(true, 400), (false, 600)] {
         holds(|| {

@@ -386,6 +386,19 @@ fn a_node_that_was_away_holds_one_limit_for_each_committee_and_then_stops_both()
 }
 
 #[test]
+#[ignore = "fails: each committee goes on without the absent node, and knows nothing of the other's writes"]
+fn a_node_that_was_away_holds_no_more_than_the_limit() {
+    holds(|| {
+        let (mut world, apps) = two_leaders(10, 1 << 30)?;
+        world.kill(C);
+        flood(&mut world, creations(&apps[..30]))?;
+        world.start(C);
+        world.run_for(ms(10_000))?;
+        expect(flood(&mut world, creations(&apps[30..]))?.0 <= 10, "the limit holds")
+    });
+}
+
+#[test]
 fn a_move_passes_a_limit_by_what_it_brings_and_no_more() {
     holds(|| {
         let (mut world, apps) = two_leaders(10, 1 << 30)?;

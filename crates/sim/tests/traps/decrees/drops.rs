@@ -47,6 +47,35 @@ fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
 }
 
 #[test]
+fn a_namespace_whose_deletion_a_full_survivor_has_missed_takes_no_write() {
+    holds(|| {
+        let mut plan = two_committees(7);
+        plan.tuning.reserve_bytes = RESERVE;
+        let mut stage = staged(plan, right())?;
+        let last = stage.bid(A, "deleted")?;
+        stage.settle()?;
+        leave_free(&mut stage, C, RESERVE / 3);
+        for _ in 0..4 {
+            stage.bid(A, "missed")?;
+            stage.settle()?;
+        }
+        expect(stage.replica(C, left()).is_some_and(|c| c.too_full), "C is left behind")?;
+        stage.change(Change::Delete)?;
+        stage.run_for(ms(20_000))?;
+        let floor = keelway_store::trim_floor(&stage.hosts[C].memory.disk(), stage.app.ns);
+        expect(floor.is_ok_and(|floor| floor > last), "C drops the entries")?;
+        stage.lose(&[A, B])?;
+        leave_free(&mut stage, C, 100 * RESERVE);
+        stage.settle()?;
+        stage.recover()?;
+        stage.settle()?;
+        stage.judge_afresh();
+        let frozen = keelway_protocol::Outcome::NotYet(keelway_format::NotYet::Frozen { era: 1 });
+        expect(stage.try_bid(G, "too late")? == frozen, "only its owners can open it again")
+    });
+}
+
+#[test]
 fn a_floor_that_only_a_stopped_nodes_journal_has_stands() {
     const STANDS: &str = "the floor stands";
     for rule in ["core.unapplied_ops_count", "recover.floors_stand"] {
