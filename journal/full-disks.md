@@ -29,5 +29,5 @@ With three real nodes on file systems of 700 MiB, data was turned away at 504 Mi
 
 ## What is left
 
-A member whose build judges batches differently votes for a leader, and then rejects its batches. If the majority needs that member, an election follows every few seconds.
-It cannot abstain, since the next candidate may be the one with a sound log. The simulator does not count terms while such a build runs.
+A member whose build judges batches differently votes for a leader, and then rejects its batches. If the majority needs that member, elections go on.
+It cannot abstain, since the next candidate may be the one with a sound log. It [withholds its pre-vote for up to 15 s](bugs/rejecting-member-elects-in-turn.md) instead, and the simulator counts those terms like any others.

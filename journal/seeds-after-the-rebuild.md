@@ -31,7 +31,9 @@ The scripts bring a fifth node back to 32 committees, with links and flushes of 
 
 The price is that a light member is filled only until nobody leads more than its share: the second case ends at 7, 7, 7, 7 and 4.
 
-## Still open
+## What was left open then
+
+Both loops of elections [have since been fixed](bugs/restless-leads.md), and `traps/restless.rs` has their scripts.
 
 Disks that hover at the reserve pass the lead back and forth, about once a second. Writing takes a leader below the reserve, the cleaner lifts the other member just above it, and each handover is right when it is made.
 One seed in over 100,000 shows it. No promise is broken. The likely cure is to ask an heir for a margin above the reserve. An idle node would then have to go on measuring its disk

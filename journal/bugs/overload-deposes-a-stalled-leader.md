@@ -14,6 +14,8 @@ A grace of a whole second was tried first. A follower cannot see a write that wa
 
 `a_leader_that_overload_stalls_once_is_kept` passes. `patience_is_bounded_and_fades` had demanded a new leader in 400 ms with nobody waiting, which no rule could meet together with it. It now sends a bid as the leader freezes, and keeps its limits.
 
+`a_leader_that_overload_stalls_is_kept_though_somebody_waits` is ignored, and fails. For its first 600 ms the followers see just what they see of a leader that is frozen for good, and they must replace that one within 400 ms. So no rule can give both, and the quick failover is kept.
+
 ## Why leaders stall
 
 Two smaller runs were pinned to 4 cores of a host that others were loading too.
