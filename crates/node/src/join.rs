@@ -72,8 +72,13 @@ pub async fn addresses(driver: Arc<Driver>, urls: Vec<String>, trust: Trust) {
     let http = Http::new(PATIENCE).trusting(trust).reading_at_most(4 << 10);
     let began = tokio::time::Instant::now();
     let ask = async |url: &String| {
-        let answer = http.get(url, "/v1/network").await;
-        answer.map(|Whereabouts { node, peer_address }| driver.peers.hint(node, peer_address)).is_ok()
+        let Ok(Whereabouts { node, peer_address }) = http.get(url, "/v1/network").await else { return false };
+        if driver.peers.node(node).is_none() {
+            // The core asks only its peers for decrees, and this may be the only node in reach that holds one.
+            _ = tokio::time::timeout(PATIENCE, crate::peers::introduce(&driver, node, &peer_address)).await;
+        }
+        driver.peers.hint(node, peer_address);
+        true
     };
     _ = tokio::time::timeout(FIRST_ANSWERS, futures::future::join_all(urls.iter().map(ask))).await;
     driver.peers.first_hints_are_in();

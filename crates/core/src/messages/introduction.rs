@@ -28,6 +28,8 @@ pub struct Rebuff {
     pub(crate) missed: Vec<Handover>,
     /// Whether the receiver has shut the sender out as retired.
     pub(crate) is_retired: bool,
+    /// Whether the receiver lacked a decree that the sender named.
+    pub(crate) is_uninformed: bool,
     /// Those that the sender lacks. With no link, it has no other way to learn that it has been replaced.
     pub(crate) decrees: Vec<Arc<DecreeProof>>,
 }

@@ -18,6 +18,7 @@ mod twin;
 pub(crate) use tls::VERSION as PROTOCOL;
 
 pub use connection::{call, serve};
+pub use strangers::introduce;
 pub use twin::give_way_to_twin;
 
 use crate::driver::Driver;
@@ -223,20 +224,20 @@ impl Peers {
     }
 
     /// The first of the node's addresses at which it proves its key.
-    async fn connect(&self, node: &NodeInfo) -> Result<tls::Stream> {
-        let lost = self.lost_addresses.read().get(&node.key).cloned();
-        let addresses: BTreeSet<String> = lost.into_iter().chain([node.address.clone()]).collect();
+    async fn connect(&self, node: PublicKey, address: &str) -> Result<tls::Stream> {
+        let lost = self.lost_addresses.read().get(&node).cloned();
+        let addresses: BTreeSet<String> = lost.into_iter().chain([address.into()]).collect();
         // Something else may accept connections at one of a name's addresses, so a turn is kept only if it works.
-        let turn = self.table.lock().turns.insert(node.key, rand::random::<u16>().into()).unwrap_or(0);
+        let turn = self.table.lock().turns.insert(node, rand::random::<u16>().into()).unwrap_or(0);
         let attempt = async |address: String| {
             let stream = tcp::connect_in_turn(&address, self.dial_from, turn).await;
-            self.tls.connect(stream.with_context(|| address.clone())?, node.key).await.context(address)
+            self.tls.connect(stream.with_context(|| address.clone())?, node).await.context(address)
         };
         let listed = select_ok(addresses.iter().map(|address| attempt(address.clone()).boxed()));
         let hinted = async {
             let mut hints = self.hints.subscribe();
-            let is_settled = |hints: &Hints| !hints.are_coming || hints.addresses.contains_key(&node.key);
-            let hint = hints.wait_for(is_settled).await.ok()?.addresses.get(&node.key).cloned();
+            let is_settled = |hints: &Hints| !hints.are_coming || hints.addresses.contains_key(&node);
+            let hint = hints.wait_for(is_settled).await.ok()?.addresses.get(&node).cloned();
             attempt(hint.filter(|hint| !addresses.contains(hint))?).await.ok()
         };
         let stream = match select(listed, std::pin::pin!(hinted)).await {
@@ -244,7 +245,7 @@ impl Peers {
             Either::Left((Err(error), hinted)) => hinted.await.ok_or(error)?,
             Either::Right((None, listed)) => listed.await?.0,
         };
-        self.table.lock().turns.insert(node.key, turn);
+        self.table.lock().turns.insert(node, turn);
         Ok(stream)
     }
 

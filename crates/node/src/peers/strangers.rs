@@ -12,7 +12,7 @@ use crate::inbox::Source;
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use keelway_core::{Input, Introduction, Rebuff};
-use keelway_format::{NodeInfo, PublicKey, decode, encode};
+use keelway_format::{PublicKey, decode, encode};
 use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -36,10 +36,9 @@ pub(super) async fn hear(driver: &Arc<Driver>, peer: PublicKey, mut stream: Stre
     Ok(stream.shutdown().await?)
 }
 
-pub(super) async fn introduce(driver: &Arc<Driver>, node: &NodeInfo) -> Result<()> {
-    let peer = node.key;
+pub async fn introduce(driver: &Arc<Driver>, peer: PublicKey, address: &str) -> Result<()> {
     let introduction = driver.introduction(peer).context("this node is not in the roster")?;
-    let mut stream = driver.peers.connect(node).await?;
+    let mut stream = driver.peers.connect(peer, address).await?;
     Greeting { link: NOBODY, channel: Channel::Main }.write(&mut stream).await?;
     stream.write_all(&encode(&introduction)).await?;
     stream.shutdown().await?;

@@ -131,12 +131,17 @@ impl Host {
             reached: (introduction.committee, self.directory.reach(&introduction.committee)),
             missed: fitting(behind.flat_map(|known| self.chain_after(&known.committee, *known))),
             is_retired: self.shuts_out(&from),
+            is_uninformed: self.lacks_any(&introduction.eras),
             decrees,
         }
     }
 
+    fn lacks_any(&self, eras: &[keelway_format::Era]) -> bool {
+        eras.iter().any(|era| self.directory.decree(*era).is_none())
+    }
+
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &Rebuff) {
-        if !self.is_peer(&from) {
+        if !self.is_peer(&from) && !rebuff.is_uninformed {
             self.control.canvass.introduced_to.insert((self.directory.decrees().count(), from));
         }
         rebuff.decrees.iter().for_each(|proof| self.hear_decree(proof));
@@ -153,7 +158,7 @@ impl Host {
 
     /// `from` has proved its key, which is not in the address book.
     pub fn meet(&mut self, from: PublicKey, introduction: Introduction) {
-        let Introduction { info, committee, chain, decrees, .. } = introduction;
+        let Introduction { info, committee, chain, eras, decrees, .. } = introduction;
         if info.key != from || !rule("core.newcomers_introduce_themselves") {
             return;
         }
@@ -167,6 +172,14 @@ impl Host {
         }
         self.learn(&chain);
         if self.is_listed(&from) {
+            // A decree may be too long for an introduction, but the answer to one has room for it.
+            if self.lacks_any(&eras)
+                && self.is_peer(&from)
+                && rule("core.long_decrees_are_fetched")
+                && self.control.folded.newcomers.questions.take(QUESTIONS, self.now.elapsed)
+            {
+                self.out.outputs.push(crate::Output::Introduce(Box::new(info)));
+            }
             return;
         }
         let members: Vec<PublicKey> = self.members_of(committee).collect();

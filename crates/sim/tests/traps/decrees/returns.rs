@@ -149,3 +149,43 @@ fn a_lost_majority_that_is_retired_is_called_by_any_informed_node_in_reach() {
         stage.expect_no_old_era()
     });
 }
+
+#[test]
+fn a_lost_majority_that_is_called_fetches_a_decree_that_the_call_has_no_room_for() {
+    needs("core.long_decrees_are_fetched", OLD_ERA_SAVES, || {
+        let mut stage = staged(two_committees(10), right())?;
+        // The decree names each of these committees.
+        for child in (0..256).map(|at| Prefix::nth(at, 20)) {
+            stage.carve(left(), child)?;
+        }
+        stage.settle()?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        stage.replace_the_gone(backups)?;
+        retire_the_gone(&mut stage)?;
+        stage.run_for(ms(60_000))?;
+        for node in GONE {
+            // It knows no present address of any peer.
+            stage.hosts[node].withholds = vec!["HowAreYou"];
+            stage.start(node);
+        }
+        stage.run_for(ms(60_000))?;
+        stage.expect_no_old_era()
+    });
+}
+
+#[test]
+#[ignore = "fails: a start waits 30 s for a decree that a peer has named, since that peer may be lying"]
+fn a_lost_majority_waits_for_a_named_decree_however_long_it_takes() {
+    holds(|| {
+        let mut stage = staged(two_committees(10), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        let informed = stage.replace_the_gone(backups)?;
+        stage.let_the_gone_reach(informed);
+        stage.hosts[informed].withholds = vec!["Decree"];
+        GONE.into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(40_000))?;
+        stage.expect_no_old_era()
+    });
+}
