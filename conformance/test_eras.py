@@ -79,6 +79,9 @@ def test_an_idle_writer_and_an_old_number_do_not_pass_a_loss(network: Network, c
         assert fate(idle.write(ns, b"after the lost one", expect_seq=3)) == "not_yet: other_era"
     assert len(idle.read(ns)) == 2
     assert fate(idle.write(ns, b"told", expect_seq=3)) == 3
+    fresh = connect()
+    assert len(fresh.read(ns, start=3)) == 1
+    assert fate(fresh.write(ns, b"read on from a stored number", expect_seq=4)) == "not_yet: other_era"
     assert fate(connect().write(ns, b"fresh", expect_seq=4)) == 4
     client.call("append", ns, data=[b"past the loss"])
     client.flush()
@@ -242,8 +245,8 @@ def test_a_repeat_keeps_the_era_of_its_number(network: Network, connect: Connect
 
 
 def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
-    def trim(home: Path, ns: str, *flags: str) -> int | str:
-        command = [str(BINARY), "ns", "trim", ns, "--below", "4", *flags, "--json", "--home", str(home)]
+    def trim(home: Path, ns: str, *flags: str, below: int = 4) -> int | str:
+        command = [str(BINARY), "ns", "trim", ns, f"--below={below}", *flags, "--json", "--home", str(home)]
         return fate(json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout))
 
     spaces = one, other = [network.cli("ns", "create", name)[0]["ns"] for name in ("one", "other")]
@@ -255,14 +258,18 @@ def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
     network.recover(backup)
     newcomer = ["--home", str(backup.with_name("new")), "--network", network.id, "--node", network.urls[0]]
     assert json.loads(subprocess.check_output([BINARY, "ns", "show", one, "--json", *newcomer]))["era"] == 1
+    fresh = copytree(idle, backup.with_name("fresh"), ignore=ignore_patterns("networks"))
     for ns in spaces:
-        network.cli("ns", "resume", ns)
+        subprocess.run([BINARY, "ns", "resume", ns, "--home", idle], check=True)
         network.cli("write", ns, "new")
+        assert trim(fresh, ns, below=9) == "not_yet: other_era"
+        subprocess.run([BINARY, "ns", "resume", ns, "--home", idle], check=True)
     with subprocess.Popen(
         [BINARY, "read", one, "--follow", "--home", idle], stdout=subprocess.PIPE
     ) as follow:
         assert follow.stdout
-        follow.stdout.readline()
+        while b"new" not in next(follow.stdout):
+            pass
         follow.kill()
     for _ in range(2):
         assert trim(network.home, one, "--id", "archived") == trim(idle, other) == "not_yet: other_era"

@@ -271,3 +271,5 @@ def test_a_restarted_proxy_keeps_the_era_of_a_repeat(network: Network) -> None:
     network.cli("ns", "resume", ns)
     with running(network, "--admin") as proxy:
         assert proxy.fate("trim", ns, body={"below": 3}, id="archived") == "not_yet: other_era"
+        assert proxy.fate("write", ns, body=b"another caller's") == 3
+        assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"

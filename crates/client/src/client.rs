@@ -178,8 +178,9 @@ impl Client {
         }
     }
 
-    /// The era in which this client last saw each namespace, for a program that keeps numbers between its runs.
-    pub async fn eras_seen(&self) -> Vec<(NsId, Era)> {
+    /// The era in which this client last saw each namespace, and the numbers that it gave there. It is for a program
+    /// that keeps numbers between its runs.
+    pub async fn eras_seen(&self) -> Vec<(NsId, Era, crate::Shown)> {
         let (answer, eras) = oneshot::channel();
         drop(self.shared.messages.send(Message::ErasSeen(answer)));
         eras.await.unwrap_or_default()

@@ -27,7 +27,7 @@ const CALLER_MESSAGES: usize = 1024;
 pub(crate) enum Message {
     Command(Id, Box<Command>, Option<Listener>),
     Time(NsId, oneshot::Sender<Option<Time>>),
-    ErasSeen(oneshot::Sender<Vec<(NsId, Era)>>),
+    ErasSeen(oneshot::Sender<Vec<(NsId, Era, crate::Shown)>>),
     /// The sender is dropped once every earlier write has its outcome.
     Flush(oneshot::Sender<()>),
     Close,
@@ -281,9 +281,11 @@ impl Driver {
                 self.tell_reader(id, ReadEvent::Started(Box::new(head), cursor))
             }
             Event::Entries(id, batch) => {
-                if let Some(sightings) = &self.sightings {
-                    let head = &batch.page.head;
-                    sightings.read_in(head.item.ns, head.certificate.statement.era());
+                if let Some(sightings) = &self.sightings
+                    && let head = &batch.page.head
+                    && let Some(shown) = self.machine.shown(head.item.ns)
+                {
+                    sightings.read_in(head.item.ns, head.certificate.statement.era(), shown);
                 }
                 self.tell_reader(id, ReadEvent::Entries(batch))
             }

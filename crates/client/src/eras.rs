@@ -3,7 +3,7 @@
 use crate::client::Client;
 use keelway_format::{Action, Change, Entry, Era, NsId, Refusal, SecretKey};
 use keelway_log::Eras;
-use keelway_protocol::{Access, Command, Draft, Outcome, Question, ReadError, Written};
+use keelway_protocol::{Access, Answer, Command, Draft, Outcome, Question, ReadError, Written};
 
 impl Client {
     /// A handle on the same connection with another [`crate::Options::accept_era`].
@@ -50,7 +50,9 @@ impl Client {
         access: Access,
         open: bool,
     ) -> Result<(Era, Vec<Change>), ReadError> {
-        let policy = self.policy(ns, access).await?;
+        let Answer::Policy(policy) = self.ask(ns, access, Question::Rights).await? else {
+            unreachable!("the policy was asked for")
+        };
         let era = policy.head.certificate.statement.era();
         let is_open = |entry: &Entry| match entry.write.body.action.changes() {
             [Change::Resume { era: resumed, open }] if *resumed == era => Some(*open),

@@ -67,7 +67,7 @@ pub use keelway_format as format;
 pub use keelway_log::{ClosingState, MayWrite, PolicyTrail, audit};
 pub use keelway_protocol::{
     Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Numbering, Outcome, ParseCursorError, Read,
-    ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
+    ReadError, Recovery, Shown, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
 pub use options::{ConnectError, Options, Sightings};

@@ -2,13 +2,13 @@
 
 use crate::dial::CertifiedPlaces;
 use keelway_format::{Era, NsId, limits};
-use keelway_protocol::{Fault, Trust, Tuning};
+use keelway_protocol::{Fault, Shown, Trust, Tuning};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// Hears of the entries that a client's reads give, before their consumers do. It runs on the connection's task.
 pub trait Sightings: Send + Sync + std::fmt::Debug {
-    fn read_in(&self, ns: NsId, era: Era);
+    fn read_in(&self, ns: NsId, era: Era, shown: &Shown);
 }
 
 #[derive(Clone, Debug)]

@@ -90,17 +90,29 @@ impl Action {
     /// The last entry that the signers of a write vouch for: they drop it, let its grants stand, or follow it
     /// directly. It is 0 if the write means the same in every era.
     pub fn last_named(&self, expect_seq: Option<Seq>) -> Seq {
+        let [by_change, by_turn] = self.named(expect_seq);
+        by_change.max(by_turn)
+    }
+
+    /// Those of the entries that it vouches for which its signers gave by number. A deletion gives none.
+    pub fn numbers(&self, expect_seq: Option<Seq>) -> impl Iterator<Item = Seq> + use<> {
+        let [by_change, by_turn] = self.named(expect_seq);
+        let is_deletion = matches!(self.changes(), [Change::Delete]);
+        [if is_deletion { 0 } else { by_change }, by_turn].into_iter().filter(|seq| *seq > 0)
+    }
+
+    fn named(&self, expect_seq: Option<Seq>) -> [Seq; 2] {
         let by_change = match self.changes() {
             // It only asks about its ID.
-            _ if matches!(expect_seq, Some(0 | NEVER_REACHED..)) => return 0,
+            _ if matches!(expect_seq, Some(0 | NEVER_REACHED..)) => return [0; 2],
             // It has an era of its own.
-            [Change::Resume { .. }] => return 0,
+            [Change::Resume { .. }] => return [0; 2],
             [Change::Trim { floor }] => floor.saturating_sub(1),
             [Change::Delete] => Seq::MAX,
             [Change::Revoke { grants: Grants::FallAfter(last), .. }] => *last,
             _ => 0,
         };
-        by_change.max(expect_seq.map_or(0, |seq| seq - 1))
+        [by_change, expect_seq.map_or(0, |seq| seq - 1)]
     }
 }
 

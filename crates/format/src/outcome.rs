@@ -74,8 +74,8 @@ pub enum NotYet {
     DiskFull,
     /// A client that is too old to name an era reads this as `stale_copy`, which asks for an upgrade.
     #[error(
-        "its numbers may be from before a recovery, which gave them again: read the namespace again, and \
-         name the era that you read"
+        "its numbers may be from before a recovery, which gave them again: check them against the log, and \
+         pass the era that you read them in (`keelway ns show` names the present one)"
     )]
     OtherEra,
     #[error(

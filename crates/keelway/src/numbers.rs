@@ -1,13 +1,14 @@
 //! Which era a number on the command line belongs to.
 //!
-//! A running client knows when it last saw a namespace, and what it has signed. Each command is a new client, so the
+//! A running client knows which numbers it has given, and what it has signed. Each command is a new client, so the
 //! home folder remembers both. A command whose home cannot be written to knows only what a new client does.
 
 use crate::{context::Context, files, home::Home};
 use anyhow::Result;
-use keelway_client::{Draft, Numbering, Sightings, Trust, Written};
-use keelway_format::{Decree, Era, Hash, NsId, Prefix, limits};
-use std::{collections::HashSet, fs, fs::File, path::PathBuf, sync::Mutex};
+use keelway_client::{Draft, Numbering, Shown, Sightings, Trust, Written};
+use keelway_format::{Action, Decree, Era, Hash, NsId, Prefix, Seq, limits};
+use std::path::{Path, PathBuf};
+use std::{collections::HashSet, fs, fs::File, io::Write, sync::Mutex};
 
 /// How many of one namespace's named commands are remembered.
 const CALLS: usize = 1024;
@@ -16,7 +17,7 @@ const MARKS: usize = 65_536;
 
 #[derive(clap::Args)]
 pub struct EraFlag {
-    /// The era in which you read the numbers that you give [default: that in which this home last saw the namespace]
+    /// The era in which you read the numbers that you give [default: that in which this home was given them]
     #[arg(long, id = "era", value_name = "ERA", value_parser = clap::value_parser!(Era).range(..=i64::from(limits::ERA)))]
     pub era: Option<Era>,
 }
@@ -33,7 +34,7 @@ pub async fn send<F: Future<Output = Result<Written>>>(
     let (ns, call) = (draft.ns, draft.id.as_ref().map(|id| draft.call(id)));
     let numbering = match (draft.numbering, call.and_then(|call| signed_era(context, ns, call))) {
         (Numbering::Era(era), _) | (_, Some(era)) => Numbering::Era(era),
-        (Numbering::LastSeen, None) => seen_era(context, ns).into(),
+        (Numbering::LastSeen, None) => remembered_era(context, ns, &draft.action, draft.expect_seq).into(),
         (Numbering::FirstSeen(_), None) => Numbering::FirstSeen(seen_era(context, ns)),
     };
     let keep = |call: Option<Hash>, era| drop(call.map(|call| keep_signed(context, ns, call, era)));
@@ -77,13 +78,16 @@ impl Marks {
 }
 
 impl Sightings for Marks {
-    fn read_in(&self, ns: NsId, era: Era) {
+    fn read_in(&self, ns: NsId, era: Era, shown: &Shown) {
         let mut made = self.made.lock().expect("no holder of this lock panics");
         if made.len() >= MARKS {
             made.clear();
         }
         if made.insert((ns, era)) {
             _ = self.make(ns, era);
+        }
+        if era > 0 {
+            _ = folder_in(&self.home, self.trust.network()).and_then(|folder| keep_shown(&folder, ns, shown));
         }
     }
 }
@@ -100,8 +104,34 @@ pub fn known_era(context: &Context, ns: NsId) -> Era {
     known_eras(context, ns).max().unwrap_or(0)
 }
 
+/// As [`Numbering::LastSeen`], by what all of this home's commands have seen.
+pub fn remembered_era(context: &Context, ns: NsId, action: &Action, expect_seq: Option<Seq>) -> Option<Era> {
+    let shown = shown(context, ns).unwrap_or_default();
+    Some(action.numbers(expect_seq).map(|seq| shown.era_of(seq)).fold(seen_era(context, ns)?, Era::min))
+}
+
+fn shown(context: &Context, ns: NsId) -> Result<Shown> {
+    let file = File::open(shown_path(&folder(context)?, ns))?;
+    file.lock_shared()?;
+    Ok(Shown::parse(&std::io::read_to_string(&file)?))
+}
+
+/// Nothing is flushed, since a number that is forgotten only holds a write back.
+fn keep_shown(folder: &Path, ns: NsId, shown: &Shown) -> Result<()> {
+    let mut file = File::options().read(true).append(true).create(true).open(shown_path(folder, ns))?;
+    file.lock()?;
+    let mut all = Shown::parse(&std::io::read_to_string(&file).unwrap_or_default());
+    all.add_all(shown);
+    file.set_len(0)?;
+    Ok(file.write_all(all.to_string().as_bytes())?)
+}
+
+fn shown_path(folder: &Path, ns: NsId) -> PathBuf {
+    folder.join(format!("{ns}.shown"))
+}
+
 /// The era in which this home last saw a namespace, if it has.
-pub fn seen_era(context: &Context, ns: NsId) -> Option<Era> {
+fn seen_era(context: &Context, ns: NsId) -> Option<Era> {
     let folder = folder(context).ok()?;
     known_eras(context, ns).filter(|era| folder.join(format!("{ns}@{era}")).exists()).max()
 }
@@ -111,7 +141,10 @@ pub async fn keep_seen(context: &Context, has_succeeded: bool) -> Result<()> {
     let Some(client) = context.started_client() else { return Ok(()) };
     let (eras, folder) = (client.eras_seen().await, folder(context)?);
     context.keep_trust();
-    for (ns, era) in eras {
+    for (ns, era, shown) in eras {
+        if era > 0 {
+            keep_shown(&folder, ns, &shown)?;
+        }
         let mark = folder.join(format!("{ns}@{era}"));
         if !mark.exists() && (has_succeeded || era == 0 || seen_era(context, ns).is_none()) {
             File::create(mark)?;

@@ -219,7 +219,9 @@ pub enum Question {
     AnyHead,
     Head,
     Policy,
-    /// As `Policy`, but the answer keeps only the entries that begin an era.
+    /// As `Policy`, for one who does not pass the head's number on, so that it is not [shown](crate::Shown).
+    Rights,
+    /// As `Rights`, but the answer keeps only the entries that begin an era.
     Resumptions,
     /// One page of the policy entries from this number on. Only its head is proved.
     PolicyFrom(Seq),

@@ -8,6 +8,7 @@ use crate::link::{Fault, Link, Need};
 use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
+use crate::shown::Shown;
 use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
@@ -67,9 +68,13 @@ impl Client {
         self.link.clock.undisputed(now, ns)
     }
 
-    /// The era in which it last saw each namespace.
-    pub fn eras_seen(&self) -> Vec<(NsId, Era)> {
+    /// The era in which it last saw each namespace, and the numbers that it has given there.
+    pub fn eras_seen(&self) -> Vec<(NsId, Era, Shown)> {
         self.reads.view.eras()
+    }
+
+    pub fn shown(&self, ns: NsId) -> Option<&Shown> {
+        self.reads.view.shown(ns)
     }
 
     /// How long the machine has slept in all, which [`Now::elapsed`] leaves out. Lifetimes run on through that.
@@ -156,7 +161,7 @@ impl Client {
                 Some(Asker::Caller(id)) => {
                     self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
                 }
-                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, ns),
+                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, &mut self.reads.view, ns),
                 _ => {}
             }
         }
@@ -218,11 +223,11 @@ impl Client {
         match command {
             Command::Submit { write, timeout } => self.writes.submit(link, id, write, timeout),
             Command::Write { draft, timeout } => {
-                self.writes.draft(link, &self.reads.view, id, draft, None, timeout)
+                self.writes.draft(link, &mut self.reads.view, id, draft, None, timeout)
             }
             Command::OpenWriter { ns, key } => self.writes.open_writer(id, Writer::new(ns, key)),
             Command::Append { writer, action, timeout } => {
-                self.writes.append(link, &self.reads.view, id, writer, action, timeout)
+                self.writes.append(link, &mut self.reads.view, id, writer, action, timeout)
             }
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
@@ -230,7 +235,11 @@ impl Client {
                 let open = match question {
                     Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
                     Question::AnyHead => Open::new(Asker::Caller(id), ns, Query::TIME, Access::Public),
-                    Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
+                    Question::Policy | Question::Rights => {
+                        let mut open = Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout));
+                        open.shows_size = matches!(question, Question::Policy);
+                        open
+                    }
                     Question::Resumptions => Open::resumptions(Asker::Caller(id), ns, access, Some(timeout)),
                     Question::PolicyFrom(from) => {
                         Open::new(Asker::Caller(id), ns, Query::Policy { from }, access)
@@ -441,11 +450,11 @@ impl Client {
         Ok(())
     }
 
-    /// The node has shown the decree that a namespace is under, or knows of none.
+    /// The node has shown the decree that a namespace is under and its head, or lacks one of them.
     fn era_told(&mut self, tag: Tag, ns: NsId) {
         self.reads.queries.calls.remove(tag);
         self.reads.view.raise(ns, Height { era: self.link.trust.era(ns), size: 0 });
-        self.writes.era_settled(&self.link, ns);
+        self.writes.era_settled(&self.link, &mut self.reads.view, ns);
     }
 
     /// A decree is asked for to sign for its era, or on the way to a committee's charters.
@@ -457,10 +466,8 @@ impl Client {
         }
         mark("protocol.decree-fetched");
         self.link.trust.learn_decree(proof).map_err(Fault::unproven)?;
-        match open.asker {
-            Asker::Era(ns) => self.era_told(tag, ns),
-            _ => drop(self.reads.queries.replace(&mut self.link, tag, Query::Locate)),
-        }
+        let next = if let Asker::Era(_) = open.asker { Query::TIME } else { Query::Locate };
+        self.reads.queries.replace(&mut self.link, tag, next);
         Ok(())
     }
 
@@ -475,6 +482,12 @@ impl Client {
                 }
                 Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Head(page.head.clone())))),
                 Asker::Reader(id) => self.reads.sized(&mut self.link, id, tag, page.head.item.size),
+                Asker::Era(ns) => {
+                    // A new client takes a number at the log's very end for one that its caller has just read.
+                    let Height { era, size } = Height::of(&page.head);
+                    self.reads.view.show(ns, era, size.saturating_sub(1)..=size);
+                    self.era_told(tag, ns);
+                }
                 _ => {}
             }
             self.reads.queries.calls.remove(tag);
@@ -486,7 +499,7 @@ impl Client {
             self.reads.queries.calls.remove(tag);
             return Ok(());
         }
-        let (asker, queries) = (open.asker, &mut self.reads.queries);
+        let (asker, shows_size, queries) = (open.asker, open.shows_size, &mut self.reads.queries);
         let Some(fetch) = queries.calls.get_mut(tag).and_then(|call| call.what.policy.as_mut()) else {
             return Err(Fault::lie("it answered another question"));
         };
@@ -501,6 +514,9 @@ impl Client {
         };
         queries.calls.remove(tag);
         self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
+        if shows_size {
+            self.reads.view.show_last(whole.head.item.ns, Height::of(&whole.head));
+        }
         self.link.progressed();
         match asker {
             Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole),

@@ -12,12 +12,14 @@ const CALLS: usize = 65_536;
 /// Unless it is given, a call that repeats an earlier one under its ID means the same era as that did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Numbering {
-    /// That in which the client last saw the namespace, or the present one if it never has.
+    /// The latest in which the client has [given](crate::Shown) that number, or else era 0. For a deletion, it is that
+    /// in which the client last saw the namespace. If it never has, a deletion or a number at the log's end is for the
+    /// present era.
     #[default]
     LastSeen,
-    /// The first in which the client saw the log reach that number. It is for a client whose callers do not know
-    /// of each other, where one may have seen a recovery that another has missed. If it has never seen the
-    /// namespace, it is the one given here, or the present one.
+    /// The same, but no later than the first era in which the client saw the log reach that number. It is for a client
+    /// whose callers do not know of each other, where one may have seen a recovery that another has missed. If it has
+    /// never seen the namespace, the era given here stands in for that.
     FirstSeen(Option<Era>),
     Era(Era),
 }

@@ -54,6 +54,8 @@ pub(crate) struct Open {
     pub known: Height,
     /// The pages so far, if the whole policy is wanted.
     pub policy: Option<Box<PolicyFetch>>,
+    /// Whether the size in the policy's head counts as [shown](crate::Shown).
+    pub shows_size: bool,
     /// The start and the limit of the range to ask for once this has given the size.
     pub range: Option<(u64, u32)>,
     /// Whether it is open past its time-out, because the link is busy with pages.
@@ -80,6 +82,7 @@ impl Open {
             access,
             known: Height::default(),
             policy: None,
+            shows_size: false,
             range: None,
             is_overdue: false,
             waited: Duration::ZERO,

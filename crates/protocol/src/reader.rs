@@ -44,6 +44,9 @@ pub(crate) struct Reader {
     pub is_stalled: bool,
     /// Whether its start has moved up to a floor, and it has not caught up since.
     pub has_moved: bool,
+    /// Whether it started at a number that may be another era's. Its consumer may then have missed entries before
+    /// that, so its numbers do not count as [shown](crate::Shown).
+    pub has_bare_start: bool,
     /// The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries.
     pub cut_off: Option<ReadError>,
     /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
@@ -74,6 +77,7 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
+            has_bare_start: matches!(read.from, Start::At(2..)),
             read,
             opener: None,
             asked: BTreeMap::new(),

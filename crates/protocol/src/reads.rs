@@ -13,7 +13,7 @@ use crate::lineage::Lineage;
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
 use crate::queries::{Asker, HEAD, Open, Queries, within};
-use crate::read::{Read, ReadError, Start, weight};
+use crate::read::{Batch, Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
@@ -524,6 +524,7 @@ impl Reads {
             (Some(Asker::Reader(id)), Err(fork)) => self.end(link, id, Err(fork)),
             (Some(Asker::Caller(id)), fork) => {
                 self.queries.calls.remove(tag);
+                self.view.show_last(opened.page.head.item.ns, Height::of(&opened.page.head));
                 link.emit(Event::Answered(id, fork.map(|()| Answer::Head(opened.page.head.clone()))));
             }
             _ => {}
@@ -612,6 +613,9 @@ impl Reads {
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         if let Some((head, cursor)) = reader.announce() {
+            if !reader.has_bare_start {
+                self.view.show(cursor.ns, cursor.era, cursor.seq..=cursor.seq);
+            }
             link.emit(Event::Started(id, head, cursor));
             if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
                 reader.shed(link.tuning.least_read_ahead_bytes());
@@ -619,7 +623,10 @@ impl Reads {
         }
         loop {
             match reader.next_batch() {
-                Ok(Some(batch)) => link.emit(Event::Entries(id, batch)),
+                Ok(Some(batch)) => {
+                    show(&mut self.view, reader, &batch);
+                    link.emit(Event::Entries(id, batch));
+                }
                 Ok(None) if reader.is_done() => return self.end(link, id, Ok(())),
                 Ok(None) => break,
                 Err(ReadError::Diverged { .. }) if reader.earlier_cursor().is_some() => {
@@ -665,6 +672,17 @@ impl Reads {
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);
         }
+    }
+}
+
+fn show(view: &mut View, reader: &mut Reader, batch: &Batch) {
+    let (ns, era, first) = (reader.read.ns, reader.height().era, batch.entries[0].seq);
+    let has_eras_start = !batch.lineage.is_empty() && batch.lineage.up_to(first - 1).written_in() == 0;
+    reader.has_bare_start = reader.has_bare_start
+        && !has_eras_start
+        && view.shown_in(ns, first - 1).max(view.shown_in(ns, first)) < era;
+    if !reader.has_bare_start {
+        view.show(ns, era, first..=first - 1 + batch.entries.len() as u64);
     }
 }
 

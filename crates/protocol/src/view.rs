@@ -2,8 +2,9 @@
 
 use crate::eras::Height;
 use crate::read::ReadError;
+use crate::shown::Shown;
 use keelway_format::{Era, NsId, Page, Seq};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// At least this many of the most recently used namespaces are remembered, and at most twice that.
 const NAMESPACES: usize = 65_536;
@@ -13,6 +14,7 @@ struct Seen {
     height: Height,
     /// How far it was seen in each earlier era, oldest first.
     earlier: Vec<Height>,
+    shown: Shown,
     /// An empty page under the largest head.
     witness: Option<Arc<Page>>,
 }
@@ -49,8 +51,29 @@ impl View {
         Some(earlier.iter().find(|then| seq <= then.size).unwrap_or(height).era)
     }
 
-    pub fn eras(&self) -> Vec<(NsId, Era)> {
-        self.older.iter().chain(&self.recent).map(|(ns, seen)| (*ns, seen.height.era)).collect()
+    pub fn eras(&self) -> Vec<(NsId, Era, Shown)> {
+        let all = self.older.iter().chain(&self.recent);
+        all.map(|(ns, seen)| (*ns, seen.height.era, seen.shown.clone())).collect()
+    }
+
+    pub fn shown(&self, ns: NsId) -> Option<&Shown> {
+        Some(&self.seen(ns)?.shown)
+    }
+
+    /// As [`Shown::era_of`].
+    pub fn shown_in(&self, ns: NsId, seq: Seq) -> Era {
+        self.shown(ns).map_or(0, |shown| shown.era_of(seq))
+    }
+
+    /// The caller is given these numbers of `era`.
+    pub fn show(&mut self, ns: NsId, era: Era, numbers: RangeInclusive<Seq>) {
+        if era > 0 {
+            self.entry(ns).shown.add(era, numbers);
+        }
+    }
+
+    pub fn show_last(&mut self, ns: NsId, Height { era, size }: Height) {
+        self.show(ns, era, size..=size);
     }
 
     fn seen(&self, ns: NsId) -> Option<&Seen> {

@@ -88,7 +88,7 @@ impl Writes {
     pub fn draft(
         &mut self,
         link: &mut Link,
-        view: &View,
+        view: &mut View,
         id: Id,
         draft: Draft,
         writer: Option<Id>,
@@ -102,6 +102,7 @@ impl Writes {
                 known => drafted.era = known,
             }
             self.keep_era(&drafted);
+            show_expected(view, &drafted);
         }
         let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
@@ -114,14 +115,15 @@ impl Writes {
 
     /// None if it is the present one, which a node must name.
     fn era_for(&self, view: &View, draft: &Draft) -> Option<Era> {
+        let ns = draft.ns;
         let seen = match draft.numbering {
             Numbering::Era(era) => return Some(era),
             // A takeover is for the present era, which its signers may have no right to read.
             _ if draft.last_named() == 0 => return None,
-            Numbering::LastSeen => view.era(draft.ns),
-            Numbering::FirstSeen(before) => view.first_era(draft.ns, draft.last_named()).or(before),
+            Numbering::LastSeen => view.era(ns),
+            Numbering::FirstSeen(before) => view.first_era(ns, draft.last_named()).or(before),
         };
-        self.signed_eras.of(draft).or(seen)
+        self.signed_eras.of(draft).or(seen.map(|era| as_shown(view, draft, era)))
     }
 
     fn keep_era(&mut self, drafted: &Drafted) {
@@ -140,10 +142,11 @@ impl Writes {
     }
 
     /// The question for a namespace's era has been answered or given up. An era that is too old only holds a write back.
-    pub fn era_settled(&mut self, link: &Link, ns: NsId) {
+    pub fn era_settled(&mut self, link: &Link, view: &mut View, ns: NsId) {
         for tag in self.awaiting_era.remove(&ns).unwrap_or_default() {
             if let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) {
-                drafted.era.get_or_insert_with(|| link.trust.era(ns));
+                drafted.era.get_or_insert_with(|| as_shown(view, &drafted.draft, link.trust.era(ns)));
+                show_expected(view, drafted);
                 self.unsigned.push(tag);
             }
         }
@@ -163,7 +166,7 @@ impl Writes {
     pub fn append(
         &mut self,
         link: &mut Link,
-        view: &View,
+        view: &mut View,
         id: Id,
         writer: Id,
         action: Action,
@@ -235,7 +238,11 @@ impl Writes {
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
             match judged.verdict {
-                Verdict::Saved(seq) => view.raise(batch.receipts[at].1.ns, Height { era, size: seq }),
+                Verdict::Saved(size) => {
+                    let (ns, height) = (batch.receipts[at].1.ns, Height { era, size });
+                    view.raise(ns, height);
+                    view.show_last(ns, height);
+                }
                 Verdict::Refused(Refusal::Expired { now }) => {
                     link.clock.certify(link.now, batch.certificate.statement.committee, now);
                     if self.sign_again(link, judged.tag) {
@@ -245,6 +252,9 @@ impl Writes {
                 Verdict::Refused(Refusal::SeqPassed { .. }) if self.only_asks(judged.tag) => {
                     self.finish(link, judged.tag, Outcome::Refused(Refusal::ClosingTimePast), None);
                     continue;
+                }
+                Verdict::Refused(Refusal::SeqPassed { last }) => {
+                    view.show_last(batch.receipts[at].1.ns, Height { era, size: last })
                 }
                 Verdict::Refused(_) => {}
             }
@@ -504,6 +514,18 @@ impl Writes {
         draft.iter().for_each(|drafted| self.keep_era(drafted));
         self.bytes -= bytes;
         Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
+    }
+}
+
+/// The latest era, up to `latest`, in which the caller has been given each of a draft's numbers.
+fn as_shown(view: &View, draft: &Draft, latest: Era) -> Era {
+    draft.action.numbers(draft.expect_seq).map(|seq| view.shown_in(draft.ns, seq)).fold(latest, Era::min)
+}
+
+/// The next write may count on this one's number before it is answered.
+fn show_expected(view: &mut View, drafted: &Drafted) {
+    if let (Some(era), Some(size)) = (drafted.era, drafted.draft.expect_seq) {
+        view.show_last(drafted.draft.ns, Height { era, size });
     }
 }
 

@@ -63,7 +63,7 @@ export interface WriteOptions {
   id?: string;
   /** The write takes this number or none. */
   expectSeq?: number;
-  /** The era in which you read the numbers that you give. The default is that in which the client last saw the namespace. */
+  /** The era in which you read the numbers that you give. The default is that in which this client gave them, or else 0. */
   era?: number;
   /** How long after the call the write may still land. The default is 30 s. */
   lifetimeMs?: number;
@@ -368,12 +368,13 @@ export class Client {
     options: AccessOptions = {},
   ): Promise<{ ns: string; lastSeq: number; root: string; time: number }> {
     const query = { kind: "read", from: 1, limit: 0 } as const;
-    const { head } = await this.session.queries.ask(
+    const { head, era } = await this.session.queries.ask(
       this.id(ns),
       query,
       this.access(options),
       this.timeout(options),
     );
+    this.session.queries.view.show(head.ns, era, head.size);
     return { ns: head.ns, lastSeq: head.size, root: toHex(head.root), time: head.time };
   }
 

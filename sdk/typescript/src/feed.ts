@@ -105,6 +105,8 @@ export class Feed {
   place: Place = { seq: 0, root: undefined };
   private to: number;
   private hasHandedOn = false;
+  /** Whether it started at a number that may be another era's, so that its own numbers do not count as shown. */
+  private hasBareStart: boolean;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
   /** From a move up to a floor until it has caught up, the number under which its ranges count as one read. */
@@ -137,6 +139,7 @@ export class Feed {
     private readonly owner: Owner,
   ) {
     this.to = span.to;
+    this.hasBareStart = typeof span.from === "object" && span.from.seq > 0 && !span.floor;
     this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
@@ -191,6 +194,7 @@ export class Feed {
     this.measure(page);
     this.hold(page);
     await this.weighing;
+    if (!this.hasBareStart) this.queries.view.show(this.ns, this.place.era!, this.place.seq);
     if (isOutlived(page)) this.throwIfFailed();
   }
 
@@ -247,6 +251,7 @@ export class Feed {
       if (last >= this.size) this.number = undefined;
       if (last > seq) {
         this.mayMove = false;
+        this.show(seq + 1, page.era);
         this.fillGaps();
         return { page, entries };
       }
@@ -260,6 +265,15 @@ export class Feed {
   close(): void {
     this.fail(new ReadError("stopped", this.ns));
     this.dropHeld();
+  }
+
+  /** The consumer is given the entries from `first` up to the place. */
+  private show(first: number, era: number): void {
+    const [{ ns }, { view }, { seq, lineage }] = [this, this.queries, this.place];
+    this.hasBareStart &&=
+      upTo(lineage ?? [], first - 1).at(-1)?.era !== 0 &&
+      Math.max(view.shownIn(ns, first - 1), view.shownIn(ns, first)) < era;
+    if (!this.hasBareStart) view.show(ns, era, first, seq);
   }
 
   private throwIfFailed(): void {

@@ -38,7 +38,7 @@ export class Parts {
     const order = this.link.tag();
     const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
     const present = needsEra(first) ? this.writes.eras.of(ns, { ...terms, ...first, id }, timeoutMs) : 0;
-    let era = typeof present === "number" ? present : this.link.directory.era(ns);
+    let era = typeof present === "number" ? present : this.writes.eras.known(ns, first);
     let kept: Kept | undefined;
     const prepare = async () => {
       const whole = await this.sign(ns, changes, id, terms, era);

@@ -139,7 +139,7 @@ export class Queries {
 
   constructor(
     readonly link: Link,
-    private readonly view: View,
+    readonly view: View,
     private readonly clock: Clock,
   ) {}
 

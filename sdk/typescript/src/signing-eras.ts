@@ -1,21 +1,22 @@
 /**
  * For which era a namespace's numbers are signed, unless the caller names one: that of the call which it repeats, or
- * else that in which this client last saw the namespace.
+ * else that in which this client gave them. A deletion is for the era in which it last saw the namespace.
  */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { settledBy } from "./clock.js";
-import { parseId, payloadOf, printId } from "./format/write.js";
+import { numbersOf, parseId, payloadOf, printId } from "./format/write.js";
 import type { Draft } from "./lane.js";
-import { PRESENT_ERA, type Queries } from "./queries.js";
-import type { View } from "./view.js";
+import { PRESENT_ERA, type Queries, TIME } from "./queries.js";
+import { heightOf, type View } from "./view.js";
 
 /** The longest that a draft waits to hear its era. */
 const ERA_WITHIN_MS = 10_000;
 /** How many of the latest calls' eras are remembered. */
 const CALLS = 65_536;
 
+type Numbers = Pick<Draft, "action" | "expectSeq">;
 type Call = Pick<Draft, "action" | "expectSeq" | "id" | "era">;
 
 /** What a call shares with its repeats under `id`. */
@@ -40,8 +41,27 @@ export class SigningEras {
     // A takeover is for the present era, which its signers may have no right to read.
     if (isTakeover(call)) return call.era ?? this.present(ns, timeoutMs);
     const repeated = call.id === undefined ? undefined : this.signed.get(nameOf(ns, call, call.id));
-    const era = call.era ?? repeated ?? this.view.era(ns) ?? this.present(ns, timeoutMs);
+    const seen = this.view.era(ns);
+    const era =
+      call.era ??
+      repeated ??
+      (seen === undefined
+        ? this.present(ns, timeoutMs).then((era) => this.asShown(ns, call, era))
+        : this.asShown(ns, call, seen));
     this.keep(ns, { ...call, era });
+    return era;
+  }
+
+  /** What a call is stored for while the present era is asked for. */
+  known(ns: string, call: Numbers): number {
+    return this.asShown(ns, call, this.queries.link.directory.era(ns));
+  }
+
+  /** The latest era, up to `latest`, in which the caller has been given each of a call's numbers. */
+  private asShown(ns: string, call: Numbers, latest: number): number {
+    const era = Math.min(latest, ...numbersOf(call).map((seq) => this.view.shownIn(ns, seq)));
+    // The next write may count on this one's number before it is answered.
+    if (call.expectSeq !== null) this.view.show(ns, era, call.expectSeq);
     return era;
   }
 
@@ -70,11 +90,19 @@ export class SigningEras {
       this.asking.get(ns) ??
       new Promise((end) =>
         this.queries.start({ ...question, endsAtDecree: true, answer: end, fail: end }),
-      ).then(() => {
-        this.view.raise(ns, { era: this.queries.link.directory.era(ns), size: 0 });
+      ).then(async () => {
+        const era = this.queries.link.directory.era(ns);
+        if (era > 0 && this.view.era(ns) === undefined) await this.showEnd(ns).catch(() => {});
+        this.view.raise(ns, { era, size: 0 });
         this.asking.delete(ns);
       });
     this.asking.set(ns, asking);
     return asking;
+  }
+
+  /** A new client takes a number at the log's very end for one that its caller has just read. */
+  private async showEnd(ns: string): Promise<void> {
+    const { era, size } = heightOf((await this.queries.ask(ns, TIME, {}, ERA_WITHIN_MS)).head);
+    this.view.show(ns, era, size - 1, size);
   }
 }

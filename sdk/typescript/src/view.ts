@@ -2,6 +2,7 @@
 
 import { eraOf } from "./format/decree.js";
 import type { Certified, Head } from "./format/types.js";
+import { Shown } from "./shown.js";
 
 /** At least this many of the most recently used namespaces are remembered, and at most twice that. */
 const NAMESPACES = 65_536;
@@ -21,6 +22,7 @@ export const heightOf = ({ item, certificate }: Certified<Head>): Height => ({
 
 interface Seen {
   height: Height;
+  shown?: Shown;
   /** The highest head. */
   head?: Height & { root: string };
 }
@@ -38,6 +40,15 @@ export class View {
   era(ns: string): number | undefined {
     const height = this.height(ns);
     return height === NOTHING ? undefined : height.era;
+  }
+
+  /** The caller is given these numbers of `era`. */
+  show(ns: string, era: number, first: number, last = first): void {
+    if (era > 0) (this.seen(ns).shown ??= new Shown()).add(era, first, last);
+  }
+
+  shownIn(ns: string, seq: number): number {
+    return this.seen(ns).shown?.eraOf(seq) ?? 0;
   }
 
   raise(ns: string, height: Height): void {

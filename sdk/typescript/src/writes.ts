@@ -246,7 +246,10 @@ export class Writes {
         this.link.pace.up.measure(bytes.length, performance.now() - write.sentAt);
       }
       write.sentAt = undefined;
-      if (verdict.kind === "saved") this.view.raise(write.ns, { era, size: verdict.seq });
+      if (verdict.kind === "saved") {
+        this.view.raise(write.ns, { era, size: verdict.seq });
+        this.view.show(write.ns, era, verdict.seq);
+      } else if (verdict.why.kind === "seq_passed") this.view.show(write.ns, era, verdict.why.lastSeq);
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
         if (this.signAgain(write)) return;
@@ -500,7 +503,7 @@ export class Writes {
       const signIn = (era: number) =>
         signWith(nonce === undefined ? inEra(era, after?.id) : { kind: "signing", nonce, after });
       // It is stored at once, for the era that is known, and sent only when the node has named the present one.
-      const known = typeof era === "number" ? era : this.link.directory.era(ns);
+      const known = typeof era === "number" ? era : this.eras.known(ns, { action, expectSeq });
       const settle =
         typeof era === "number"
           ? undefined

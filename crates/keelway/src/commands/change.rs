@@ -83,9 +83,11 @@ impl Delivery {
         spare_roster(context, ns, &changes)?;
         if let Some(path) = &self.proposing.propose {
             // A takeover is for the present era, whenever the namespace was last seen.
-            let seen =
-                numbers::seen_era(context, ns).filter(|_| !matches!(changes[..], [Change::Recover(_)]));
-            let era = self.numbers.era.or(seen).unwrap_or_else(|| numbers::known_era(context, ns));
+            let first = Action::change(changes[0].clone());
+            let seen = numbers::remembered_era(context, ns, &first, self.expect_seq)
+                .filter(|_| !matches!(changes[..], [Change::Recover(_)]));
+            let unseen = first.numbers(self.expect_seq).next().map(|_| 0);
+            let era = self.numbers.era.or(seen).or(unseen).unwrap_or_else(|| numbers::known_era(context, ns));
             let steps = changes.into_iter().map(Action::change);
             let numbers = proposal::Numbers { expect_seq: self.expect_seq, era };
             return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);

@@ -363,6 +363,53 @@ fn a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace() {
     }
 }
 
+/// Nine entries were read, and five remain. A new client trims those nine once the new era has written `count` more.
+fn trim_by_a_new_client(count: usize) -> Outcome {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.others_write(4);
+    recover(&mut world, &backup, 1);
+    resume(&mut world, 1);
+    world.others_write(count);
+    let trim = trim(&world, 10);
+    draft(&mut world, trim).outcome
+}
+
+#[test]
+fn a_new_client_holds_back_a_stored_number() {
+    assert_eq!([1, 2, 5, 20].map(trim_by_a_new_client), [Outcome::NotYet(NotYet::OtherEra); 4]);
+}
+
+#[test]
+#[ignore = "open: stored-number-trims-new-era"]
+fn a_new_client_holds_back_a_stored_number_at_the_logs_end() {
+    assert_eq!([3, 4].map(trim_by_a_new_client), [Outcome::NotYet(NotYet::OtherEra); 2]);
+}
+
+#[test]
+fn a_new_client_that_has_met_the_new_era_still_holds_back_a_stored_number() {
+    let (mut world, backup) = backed_up(&["one"]);
+    recover(&mut world, &backup, 1);
+    let (ns, owner, held) = (world.ns, world.owner.clone(), Outcome::NotYet(NotYet::OtherEra));
+    let change = |change| Draft::new(ns, &owner, Action::change(change));
+    let (trim, bid) = (|floor| change(Change::Trim { floor }), Draft::data(ns, &owner, "bid"));
+    assert_eq!(draft(&mut world, change(Change::Resume { era: 1, open: true })).outcome, Outcome::Saved(6));
+    world.others_write(5);
+    assert!(world.ask(Question::Rights).is_ok());
+    assert_eq!(draft(&mut world, trim(12)).outcome, held);
+    // An archiver goes on from the number that it stored, and has never had 7 and 8.
+    world.read(world.all().from(9));
+    assert_eq!([9, 12].map(|floor| draft(&mut world, trim(floor)).outcome), [held; 2]);
+    assert_eq!(draft(&mut world, bid.clone()).outcome, Outcome::Saved(12));
+    assert_eq!(draft(&mut world, trim(9)).outcome, held);
+    assert_eq!(draft(&mut world, trim(6)).outcome, Outcome::Saved(13));
+    world.others_write(1);
+    assert!(world.ask(Question::Head).is_ok());
+    let write = |seq| Command::Write { draft: bid.clone().expect_seq(seq), timeout: TIMEOUT };
+    let together = [15, 16].map(|seq| world.command(write(seq)));
+    world.run();
+    assert_eq!(together.map(|id| world.written(id).outcome), [15, 16].map(Outcome::Saved));
+}
+
 /// The client has read nine entries of era 0 and done `before`. Five remain, and it has read on to entry 12 of era 1.
 fn renumbered<T>(before: impl FnOnce(&mut World) -> T) -> (World, T) {
     let (mut world, backup) = backed_up(&["one"]);
@@ -453,7 +500,7 @@ fn a_trim_or_a_deletion_does_not_hide_a_loss() {
         world.others_write(7);
         assert!(world.ask(Question::Head).is_ok());
         let change = Draft::new(world.ns, &world.owner, Action::change(change.clone()));
-        assert!(draft(&mut world, change).saved().is_ok());
+        assert!(draft(&mut world, change.numbering(Numbering::Era(1))).saved().is_ok());
         let [kept, lost] =
             cursors.map(|cursor| world.read(Read { follow, ..world.all().start(Start::After(cursor)) }));
         assert!(matches!(

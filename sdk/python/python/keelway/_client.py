@@ -125,7 +125,7 @@ class _Operations:
     ) -> Task[Saved]:
         """Saves one entry, or raises Refused, NotYet or Unknown. Of one key's writes with one `id`, at
         most one is ever saved. With `expect_seq`, the write takes that number or none. `era` is the one in
-        which you read that number, and by default that in which this client last saw the namespace."""
+        which you read that number, and by default that in which this client gave it."""
         return self._connection.write(
             self._id(ns), self._signer(key), data, id, (expect_seq, era), invitation
         )

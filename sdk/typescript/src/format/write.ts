@@ -219,12 +219,17 @@ export function needsEra({ action, expectSeq }: Pick<Body, "action" | "expectSeq
   const change = action.kind === "change" ? action.change : undefined;
   if (change?.kind === "recover") return true;
   if (expectSeq === 0 || expectSeq === Number.MAX_SAFE_INTEGER || change?.kind === "resume") return false;
-  return (
-    (expectSeq ?? 0) > 1 ||
-    change?.kind === "delete" ||
-    (change?.kind === "trim" && change.floor > 1) ||
-    (change?.kind === "revoke" && change.grants.kind === "fall_after" && change.grants.seq > 0)
-  );
+  return change?.kind === "delete" || numbersOf({ action, expectSeq }).length > 0;
+}
+
+/** The entries that a write names by number: it drops up to one, lets its grants stand, or follows it directly. */
+export function numbersOf({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): number[] {
+  const change = action.kind === "change" ? action.change : undefined;
+  return [
+    (expectSeq ?? 0) - 1,
+    change?.kind === "trim" ? change.floor - 1 : 0,
+    change?.kind === "revoke" && change.grants.kind === "fall_after" ? change.grants.seq : 0,
+  ].filter((seq) => seq > 0);
 }
 
 /** Whether a change has more settings or sites than it may. A node does not even decode one with far more. */

@@ -114,7 +114,8 @@ pub struct Changing {
     id: Option<String>,
     /// The change takes this number or none.
     expect_seq: Option<u64>,
-    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them.
+    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them,
+    /// and 0 for a trim or a fall of grants.
     era: Option<u32>,
 }
 
@@ -126,7 +127,11 @@ impl Call<Changing> {
         if id.as_deref() == Some("") {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
-        let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(self.query.era));
+        // A trim or a fall of grants cannot be undone, and another caller may be the one who was given its number.
+        let has_number =
+            |change: &Change| keelway_format::Action::change(change.clone()).numbers(None).count() > 0;
+        let era = self.query.era.or(changes.list().iter().any(has_number).then_some(0));
+        let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(era));
         let (last, changes) = (changes.last_draft(ns, self.signer.key.clone()), &changes);
         let send = |numbering| async move {
             Ok(self.client.change_all(ns, &self.signer.key, &changes.clone().numbering(numbering)).await)
