@@ -112,6 +112,28 @@ def test_a_second_recovery_and_a_trim_still_say_what_remains(network: Network, c
         network.cli("ns", "trim", ns, "--below", str(last + 1))
 
 
+def test_a_floor_and_a_start_past_the_resume_are_places_in_their_eras(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    ns = str(network.cli("ns", "create", "lot", "--public")[0]["ns"])
+    backup = network.back_up(ns)
+    floor = [network.cli("write", ns, "lost")[0]["seq"] for _ in range(3)][-1]
+    network.cli("ns", "trim", ns, "--below", str(floor))
+    assert client.read(ns, resume=f"{ns}:2") == "trimmed"
+    network.recover(backup)
+    network.cli("ns", "resume", ns)
+    network.cli("write", ns, "new")
+    assert client.read(ns, start=floor) == "diverged"
+
+    client.call("open", ns, start="last")
+    cursor = client.take(ns)["cursor"]
+    backup.with_name("plan").unlink()
+    backup.with_name("plan.seed").unlink()
+    network.recover(backup)
+    assert (client.call("open", ns, resume=cursor) or client.take(ns, 1))["cursor"].startswith(f"{ns}:2:")
+
+
 def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Connect) -> None:
     client, guest = connect(), connect()
     ns = client.create()
@@ -201,7 +223,7 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
         assert json.load(answer) == {"entries": [], "next": 9, "last_seq": 4, "era": 1}
     assert first_event("2")[1] == "id: 3@1~0.1~1.3"
     assert first_event("3@1~0.1~1.3")[1] == "id: 4@1~0.1~1.3"
-    assert first_event("3@1")[1] == "id: 4@1"
+    assert first_event("3@1")[1] == "id: 4@1~0.1~1.3"
     assert first_event("3")[:2] == ["id: 3", "event: problem"]
 
 

@@ -37,7 +37,7 @@ pub struct Client {
     writes: Writes,
     reads: Reads,
     /// Replies from committees whose charters are being asked for, each with its count of waits.
-    parked: BTreeMap<Prefix, Vec<(Reply, u8)>>,
+    parked: BTreeMap<(Prefix, Era), Vec<(Reply, u8)>>,
     parked_bytes: usize,
     /// The namespace whose leader to stay with.
     leader_of: Option<NsId>,
@@ -272,13 +272,15 @@ impl Client {
         if let Some((certificate, ns)) = self.claim(&reply) {
             // A reply that nothing waits for any more.
             let Some(ns) = ns else { return Ok(()) };
+            // A question that another era's reply has asked does not help this one.
+            let committee = (certificate.statement.committee, certificate.statement.era());
             match self.link.trust.verify(certificate) {
                 Err(_) if !rule("client-checks-certificates") => {}
-                Err(ProofError::UnknownCharter { committee, .. }) if parkings < PARKINGS => {
+                Err(ProofError::UnknownCharter { .. }) if parkings < PARKINGS => {
                     return self.park(committee, ns, Query::Locate, reply, parkings + 1);
                 }
                 // No node shows a replaced committee's charters, so only a decree can still excuse this one.
-                Err(error @ ProofError::UnknownCharter { committee, .. }) => {
+                Err(error @ ProofError::UnknownCharter { .. }) => {
                     self.link.trust.check_era(certificate, ns).map_err(Fault::unproven)?;
                     if parkings > PARKINGS {
                         return Err(Fault::lie(error));
@@ -286,7 +288,6 @@ impl Client {
                     return self.park(committee, ns, Query::PRESENT_DECREE, reply, parkings + 1);
                 }
                 Err(ProofError::UnknownEra { era }) if parkings < PARKINGS => {
-                    let committee = certificate.statement.committee;
                     return self.park(committee, ns, Query::Decree { era }, reply, parkings + 1);
                 }
                 checked => checked.map_err(Fault::unproven)?,
@@ -372,7 +373,7 @@ impl Client {
     /// Keeps a reply until the node has shown how its signers came to be the committee.
     fn park(
         &mut self,
-        committee: Prefix,
+        committee: (Prefix, Era),
         ns: NsId,
         query: Query,
         reply: Reply,

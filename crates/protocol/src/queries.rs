@@ -12,7 +12,7 @@ use crate::policy::PolicyFetch;
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
-use keelway_format::{Certified, Decline, Head, NotYet, NsId, Page, Prefix, Time, Token, challenge};
+use keelway_format::{Certified, Decline, Era, Head, NotYet, NsId, Page, Prefix, Time, Token, challenge};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -33,8 +33,8 @@ const THAW_POLL_MS: u32 = 1000;
 pub(crate) enum Asker {
     Reader(Id),
     Caller(Id),
-    /// The client, to learn this committee's charters and their decree.
-    Charters(Prefix),
+    /// The client, to learn this committee's charters of this era, and their decree.
+    Charters((Prefix, Era)),
     /// The client, to move to the leader.
     Dialler,
     /// The client, to learn this committee's time.
@@ -266,7 +266,9 @@ impl Queries {
             }
             (Decline::TokenTime { .. }, _) => return Ok(Some(ReadError::TokenExpired)),
             (Decline::Invalid(_), Access::Public | Access::Key(_)) => {
-                return Err(Fault::lie("it called a valid query invalid"));
+                return Err(Fault::lie(
+                    "it called a valid query invalid. If it runs 0.5.0 or earlier, upgrade the node",
+                ));
             }
             (Decline::NotReader | Decline::Invalid(_), _) => return Ok(Some(ReadError::NotReader)),
             (Decline::Trimmed { floor }, _) => return Ok(Some(ReadError::Trimmed { floor })),

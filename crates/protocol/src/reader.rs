@@ -15,7 +15,7 @@ use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
 use keelway_format::wire::Tag;
-use keelway_format::{Certified, Entry, Era, Frontier, Head, Page, Seq, limits};
+use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_log::Eras;
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
@@ -51,7 +51,8 @@ pub(crate) struct Reader {
     pub cut_off: Option<ReadError>,
     /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
     pub tracer: Option<Tag>,
-    /// That of the entries up to `position`. It is empty if the read began in the middle of a recovered log.
+    wants_one_entry: bool,
+    /// That of the entries up to `position`. It is empty at first if the read began in the middle of a recovered log.
     lineage: Lineage,
     /// The last entry delivered. None until the first head has come.
     position: Option<Seq>,
@@ -77,6 +78,7 @@ pub(crate) struct Reader {
 impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
+            wants_one_entry: read.to.map(Start::At) == Some(read.from),
             has_bare_start: matches!(read.from, Start::At(2..)),
             read,
             opener: None,
@@ -301,18 +303,19 @@ impl Reader {
         }
     }
 
-    /// Whether its next page holds a `Resume`, and only the policy can say which era wrote the entries before that.
-    /// Most readers never meet one, and are spared a policy that may be large.
+    /// Whether it has entries to deliver, and only the policy can say which eras wrote those before them. Whoever asks
+    /// for a single entry is spared a policy that may be large.
     pub fn lacks_lineage(&self) -> bool {
-        let wanted = self.delivered().saturating_add(1)..=self.last();
-        let resumes = |entry: &Entry| wanted.contains(&entry.seq) && entry.write.resumed_era().is_some();
+        let position = self.delivered();
         self.era > 0
             && self.lineage.is_empty()
             && self.has_started()
+            && position < self.last()
+            && !self.wants_one_entry
             && self
                 .early
                 .first_key_value()
-                .is_some_and(|(first, next)| first <= wanted.start() && next.entries.iter().any(resumes))
+                .is_some_and(|(first, next)| (first - 1..next.end.left.size()).contains(&position))
     }
 
     pub fn trace(&mut self, eras: &Eras) {

@@ -18,7 +18,7 @@ use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Decline, Era, NsId, Page, PolicyPage, ProofError};
+use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError};
 use keelway_log::Eras;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -76,6 +76,11 @@ impl Reads {
             && cursor.is_ahead()
         {
             read.from = Start::At(cursor.seq.saturating_add(1));
+        }
+        if let Start::At(floor) = read.from
+            && let Some(era) = self.view.take_trim(read.ns, floor)
+        {
+            read.from = Start::After(Cursor::bare(read.ns, floor - 1, era));
         }
         if read.follow {
             self.followers.insert((read.ns, id));
@@ -156,6 +161,16 @@ impl Reads {
         self.end(link, id, Err(error));
     }
 
+    /// Ends a read that was turned away. If its consumer goes on from the floor, that is a place in this head's era.
+    fn end_cut_off(&mut self, link: &mut Link, id: Id, error: ReadError, head: &Certified<Head>) {
+        if let ReadError::Trimmed { floor: floor @ 2.. } = error
+            && floor - 1 <= head.item.size
+        {
+            self.view.note_trim(head.item.ns, Height { size: floor - 1, ..Height::of(head) });
+        }
+        self.end(link, id, Err(error));
+    }
+
     /// Takes the size that a reader's first range [waits for](Open::within_head).
     pub fn sized(&mut self, link: &mut Link, id: Id, tag: Tag, size: u64) {
         let range = self.queries.calls.get_mut(tag).and_then(|call| call.what.range.take());
@@ -187,7 +202,7 @@ impl Reads {
         let seq = if shared < at {
             shared.min(cursor.seq)
         } else if let Some(error) = reader.cut_off.take() {
-            return self.end(link, id, Err(error));
+            return self.end_cut_off(link, id, error, &policy.head);
         } else if cursor.root.is_none() {
             reader.read.from = Start::After(Cursor { era, lineage: Lineage::of(eras, cursor.seq), ..cursor });
             return self.ask_for_start(link, id);
@@ -550,7 +565,7 @@ impl Reads {
         if let Some(error) = reader.cut_off.clone() {
             match reader.earlier_cursor() {
                 Some(_) => self.ask_what_was_lost(link, id),
-                None => self.end(link, id, Err(error)),
+                None => self.end_cut_off(link, id, error, &opened.page.head),
             }
             return Ok(());
         }

@@ -15,6 +15,8 @@ struct Seen {
     /// How far it was seen in each earlier era, oldest first.
     earlier: Vec<Height>,
     shown: Shown,
+    /// The last dropped entry, if a read has just ended at a trim.
+    trimmed: Option<Height>,
     /// An empty page under the largest head.
     witness: Option<Arc<Page>>,
 }
@@ -70,6 +72,16 @@ impl View {
         if era > 0 {
             self.entry(ns).shown.add(era, numbers);
         }
+    }
+
+    pub fn note_trim(&mut self, ns: NsId, trimmed: Height) {
+        self.entry(ns).trimmed = Some(trimmed);
+    }
+
+    /// The era of `floor`, if a read has just ended with it.
+    pub fn take_trim(&mut self, ns: NsId, floor: Seq) -> Option<Era> {
+        let seen = self.recent.get_mut(&ns).or(self.older.get_mut(&ns))?;
+        seen.trimmed.take_if(|last| last.size + 1 == floor).map(|last| last.era)
     }
 
     pub fn show_last(&mut self, ns: NsId, Height { era, size }: Height) {

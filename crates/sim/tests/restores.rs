@@ -63,7 +63,6 @@ fn random_restores_notice_the_loss_of_a_rule() {
 }
 
 #[test]
-#[ignore = "open: floor-of-a-lost-era-strands-follower"]
 fn a_follower_that_starts_at_a_floor_hears_of_a_recovery() {
     run_restores(510_005_899, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

@@ -12,15 +12,7 @@ import type { Share } from "./budget.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
-import {
-  type Lineage,
-  lineageAfter,
-  ORIGINAL,
-  printLineage,
-  resumedEra,
-  sharedEntries,
-  upTo,
-} from "./lineage.js";
+import { type Lineage, lineageAfter, ORIGINAL, printLineage, sharedEntries, upTo } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
 import { type Access, type Queries, TIME } from "./queries.js";
@@ -44,7 +36,7 @@ export interface Place {
   root: string | undefined;
   /** The era in which those entries were read. A start that no cursor gave has none. */
   era?: number | undefined;
-  /** The eras in which they were written, unless the read began in the middle of a recovered log. */
+  /** The eras in which they were written, if they are known. */
   lineage?: Lineage | undefined;
   /** Whether the log had not reached it, so that it says nothing of what the log holds. */
   isAhead?: boolean;
@@ -139,12 +131,21 @@ export class Feed {
     private readonly owner: Owner,
   ) {
     this.to = span.to;
-    this.hasBareStart = typeof span.from === "object" && span.from.seq > 0 && !span.floor;
+    const bare = typeof span.from === "object" && !span.floor ? span.from.seq : 0;
+    const floor = queries.view.takeTrim(ns, bare);
+    if (floor) this.span = { ...span, floor };
+    this.hasBareStart = bare > 0 && !floor;
     this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
   get isDone(): boolean {
     return this.place.seq >= this.to && !this.weighing;
+  }
+
+  /** Such a read is spared a policy that may be large. */
+  private get wantsOneEntry(): boolean {
+    const { from, floor, to } = this.span;
+    return typeof from === "object" && !floor && from.seq + 1 === to;
   }
 
   private get isFromEarlierEra(): boolean {
@@ -220,14 +221,14 @@ export class Feed {
     while (!this.weighing && this.held[0] && this.held[0].first <= this.place.seq + 1) {
       const { seq, root } = this.place;
       const known = lineageAt(this.place);
-      // Most readers never meet a `resume`, and are spared a policy that may be large.
-      const resumes = (entry: Entry) => seq < entry.seq && entry.seq <= this.to && resumedEra(entry) > 0;
+      const hasEntries = seq < Math.min(this.held[0].end.size, this.to);
       if (
         !known &&
         this.era > 0 &&
         !this.isFromEarlierEra &&
         !this.failure &&
-        this.held[0].entries.some(resumes)
+        hasEntries &&
+        !this.wantsOneEntry
       )
         return void this.trace();
       const page = this.held.shift()!;
@@ -385,11 +386,14 @@ export class Feed {
         this.span.timeoutMs,
       );
       if (head.era > era) this.weighBy(await this.policy());
+      // If the consumer goes on from the floor, that is a place in this head's era.
+      const size = (error.floor ?? 0) - 1;
+      if (size > 0 && size <= head.head.size) this.queries.view.noteTrim(this.ns, { era: head.era, size });
     };
     this.pauseFor(weigh());
   }
 
-  /** Finds out which eras wrote the entries before a `resume` that it has met. */
+  /** Finds out which eras wrote the entries before its place. */
   private trace(): void {
     const learn = (policy: Policy) => {
       if (policy.era === this.place.era || this.place.isAhead)

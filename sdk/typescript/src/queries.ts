@@ -428,13 +428,13 @@ export class Queries {
       open.question.stalled?.();
       return retryInTime("unavailable");
     }
-    if (
-      query.kind.startsWith("locate") ||
-      query.kind === "decree" ||
-      (why.kind === "invalid" && !access.token)
-    ) {
+    if (query.kind.startsWith("locate") || query.kind === "decree")
       throw new ProofError("wrong_answer", "it turned away a valid query");
-    }
+    if (why.kind === "invalid" && !access.token)
+      throw new ProofError(
+        "wrong_answer",
+        "it called a valid query invalid. If it runs 0.5.0 or earlier, upgrade the node",
+      );
     if (why.kind === "trimmed" || why.kind === "deleted") return end(why.kind, why);
     if (why.kind !== "token_time") return end("not_reader");
     open.question.told?.(why.now);

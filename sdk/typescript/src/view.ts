@@ -23,6 +23,8 @@ export const heightOf = ({ item, certificate }: Certified<Head>): Height => ({
 interface Seen {
   height: Height;
   shown?: Shown;
+  /** The last dropped entry, if a read has just ended at a trim. */
+  trimmed?: Height;
   /** The highest head. */
   head?: Height & { root: string };
 }
@@ -45,6 +47,19 @@ export class View {
   /** The caller is given these numbers of `era`. */
   show(ns: string, era: number, first: number, last = first): void {
     if (era > 0) (this.seen(ns).shown ??= new Shown()).add(era, first, last);
+  }
+
+  noteTrim(ns: string, trimmed: Height): void {
+    this.seen(ns).trimmed = trimmed;
+  }
+
+  /** That entry, if its number is `seq`. */
+  takeTrim(ns: string, seq: number): Height | undefined {
+    const seen = this.seen(ns);
+    const { trimmed } = seen;
+    if (trimmed?.size !== seq) return undefined;
+    delete seen.trimmed;
+    return trimmed;
   }
 
   shownIn(ns: string, seq: number): number {

@@ -248,6 +248,23 @@ fn a_late_answer_under_a_charter_that_the_client_lacks_is_no_lie() {
 }
 
 #[test]
+fn a_new_eras_answer_that_waits_behind_an_old_one_is_no_lie() {
+    let (mut world, mut replaced) = backed_up(&["bad", "good"]);
+    replaced.replace_members();
+    world.committee = replaced.clone().recovered(1);
+    world.intercept = Box::new(move |request| match *request {
+        Request::Query { tag, ns, token, query: query @ Query::TIME } => {
+            Some(vec![replaced.answer(tag, ns, token, query)])
+        }
+        _ => None,
+    });
+    let (ns, access) = (world.ns, Access::Public);
+    world.command(Command::Ask { ns, access, question: Question::AnyHead, timeout: TIMEOUT });
+    assert!(world.ask(Question::Head).is_ok());
+    assert_eq!(lies(&world), 0);
+}
+
+#[test]
 fn a_generation_that_never_was_is_a_lie_in_any_era() {
     for era in [0, 1] {
         let (mut world, backup) = backed_up(&["bad", "good"]);
@@ -485,6 +502,36 @@ fn a_reader_keeps_what_came_before_a_resume_that_a_second_recovery_loses() {
             assert_eq!(divergence(&world, id, 2).1.seq, 5, "{start:?}");
         }
     }
+}
+
+#[test]
+fn a_reader_that_began_past_the_resume_keeps_what_came_before_it() {
+    for start in [Start::At(8), Start::Last, Start::Next] {
+        let (mut world, backup) = backed_up(&["one"]);
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(3);
+        let id = world.read(world.all().start(start).follow());
+        world.others_write(1);
+        world.run();
+        recover(&mut world, &backup, 2);
+        world.run();
+        assert_eq!(divergence(&world, id, 2).1.seq, 5, "{start:?}");
+    }
+}
+
+#[test]
+fn a_read_from_the_floor_that_ended_the_last_hears_of_a_loss() {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.others_write(4);
+    let (cursor, trim) = (cursor_at(&mut world, 3), trim(&world, 9));
+    assert!(draft(&mut world, trim).saved().is_ok());
+    let id = world.read(world.all().start(Start::After(cursor)));
+    assert_eq!(world.ended(id), Some(Err(ReadError::Trimmed { floor: 9 })));
+    recover(&mut world, &backup, 1);
+    resume(&mut world, 1);
+    let id = world.read(world.all().from(9).follow());
+    assert_eq!(divergence(&world, id, 1).1.seq, 5);
 }
 
 #[test]
