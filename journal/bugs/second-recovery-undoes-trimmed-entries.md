@@ -11,6 +11,6 @@ A cursor in a recovered namespace now ends with its lineage, such as `@1~0.1~1.7
 
 A reader learns its lineage from the `Resume`s that it passes. One that began in the middle of a recovered log fetches the policy when it first meets one, because a `Resume` does not say whether it is its era's first, or which era came before. Fetching the policy at every start was rejected: 200,000 bidders would each fetch megabytes.
 
-So a reader that began in the middle and has met no `Resume` has no lineage, nor has a cursor of 0.5.0. If a second recovery loses its era and its root does not hold, it is still told to keep nothing. That is too much only if it had stopped before the `Resume`, and the second backup is older than the first.
+That left [a reader that met no `Resume`](mid-log-reader-keeps-nothing.md) without a lineage, so the policy is now fetched at such a start after all.
 
 The tests are `a_reader_keeps_what_came_before_a_resume_that_a_second_recovery_loses` and `test_a_second_recovery_and_a_trim_still_say_what_remains`. The tests that pin a cursor's text now pin the longer one.
