@@ -44,7 +44,7 @@ So are both halves of the rule for moves: without `Approvals` a leader moves alo
 These came from reasoning alone, and have no switch:
 
 - Only what bears on the asker's own committee vetoes a roll call. A certificate of an earlier era, or a decree for another range, would deadlock it.
-- Every signed decree counts as in force, so its members must store the next one, whether or not its era began.
+- A signed decree counts as in force unless [a plan drops it](bugs/dropped-plan-begins-its-era.md), so its members must store the next one, whether or not its era began.
 - A plan keeps a child that would start. A member that is gated and no copy only waits for the roster.
 - Anybody can send a lost, owner-signed change to the resumed log while its deadline holds, and a named ID's deadline has no bound.
 

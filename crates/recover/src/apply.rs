@@ -263,6 +263,10 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         if other.era < self.decree.era && self.directory.decree(other.era).is_none() {
             return plan_again(format!("{holder} holds a decree of era {} that it lacks", other.era));
         }
+        // That plan has dropped this one, and may have replaced the roster that records it.
+        if other.era > self.decree.era && rule("recover.later_decrees_end_plans") {
+            return plan_again(format!("{holder} holds the later decree of era {}", other.era));
+        }
         Ok(())
     }
 

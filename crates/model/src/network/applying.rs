@@ -4,7 +4,7 @@
 
 use super::nodes::Nodes;
 use super::planning::is_born;
-use super::state::{Entry, Facts, State};
+use super::state::{Decree, Entry, Facts, State};
 use super::{Action, Bounds, Out, Rule};
 
 impl Bounds {
@@ -39,11 +39,19 @@ impl Bounds {
     fn is_recorded(&self, state: &State, d: usize) -> bool {
         let is_latest =
             |r: usize| !(1..d).any(|earlier| state.replaces(earlier, r)) || !self.has(Rule::InLatestRoster);
+        // A roster that a later decree has replaced answers only through a majority that was named lost.
+        // That is excused if this plan was dropped, and none of its nodes holds the later decree.
+        let is_excused = |r: usize| {
+            state.replaced_by(r).filter(|later| *later > d).is_some_and(|later| {
+                let Decree { known, stored_by, .. } = state.decrees[later];
+                !known.has_decree(d) && !stored_by.meets(self.must_report(state, d))
+            })
+        };
         state.decrees[d].covers(self.roster)
             || !self.has(Rule::DecreeInRoster)
             || self
                 .read_back(state, Entry::Decree(d as u8))
-                .any(|(r, facts)| is_latest(r) && !self.has_new_charters(state, d, &facts))
+                .any(|(r, facts)| is_latest(r) && !is_excused(r) && !self.is_out_of_date(state, d, &facts))
     }
 
     /// The new members, and every node that a replaced charter has seated, unless it is named lost.
@@ -62,6 +70,16 @@ impl Bounds {
                 .collect()
         };
         seated & !decree.lost | state.groups[usize::from(decree.group)].first_members
+    }
+
+    fn is_out_of_date(&self, state: &State, d: usize, facts: &Facts) -> bool {
+        let decree = &state.decrees[d];
+        let rules_out = |other: usize| match other < d {
+            true => !decree.known.has_decree(other) && self.has(Rule::DecreesRechecked),
+            false => other > d && self.has(Rule::LaterDecreesEndPlans),
+        };
+        state.signed().any(|(other, _)| facts.has_decree(other) && rules_out(other))
+            || self.has_new_charters(state, d, facts)
     }
 
     fn has_new_charters(&self, state: &State, d: usize, facts: &Facts) -> bool {
@@ -84,7 +102,7 @@ impl Bounds {
     fn store(&self, state: &State, d: usize, nodes: Nodes) -> State {
         let (mut next, decree) = (*state, &state.decrees[d]);
         let reporting = nodes & !decree.lost & !decree.reported;
-        if !self.has_new_charters(state, d, &self.facts_of(state, reporting))
+        if !self.is_out_of_date(state, d, &self.facts_of(state, reporting))
             && !self.has_new_entries(state, d, reporting)
         {
             next.decrees[d].reported |= reporting;

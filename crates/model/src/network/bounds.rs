@@ -57,6 +57,12 @@ pub enum Rule {
     FormerRootsToo,
     /// A plan is given all earlier decrees, and takes them to be in force.
     StewardsRemember,
+    /// It drops one only if nobody has tried it, or if a replaced committee or an older roster that lacks it has a leader.
+    DropsNeedProof,
+    /// A plan is not applied if the roster or a node holds an earlier decree that it has dropped.
+    DecreesRechecked,
+    /// Nor is it if they hold any later decree, whose plan may have dropped this one.
+    LaterDecreesEndPlans,
     /// A decree replaces the children that it does not keep, known or not.
     CoversChildren,
     /// It keeps each child whose majority answers unharmed.

@@ -33,7 +33,13 @@ pub const NEEDS: &[(Rule, &str)] = &[
     (OutsidersBeforeLeave, "nodes=8 founded=ABC aims=0DEF victims=ABC moves=1 images=2"),
     (EveryList, "nodes=4 founded=A aims=0D victims=A admits=2 moves=1 images=1"),
     (FormerRootsToo, "nodes=4 founded=A roster=1 aims=0B victims=A carves=1 moves=1 images=1"),
-    (StewardsRemember, "nodes=3 founded=A heirs=0B,0C victims=A deaths=1 recoveries=2"),
+    (StewardsRemember, "nodes=4 founded=A,B heirs=0C,1D victims=ABD deaths=3 images=1 recoveries=2"),
+    (DropsNeedProof, "nodes=4 founded=A,B heirs=0C,1D victims=ABD deaths=3 images=1 recoveries=2"),
+    (DecreesRechecked, "nodes=4 founded=A,B heirs=0C,1D victims=B deaths=1 images=1 recoveries=2 unheard=1"),
+    (
+        LaterDecreesEndPlans,
+        "nodes=4 founded=A,B heirs=0C,1D victims=B deaths=1 images=1 recoveries=2 unheard=1",
+    ),
     (CoversChildren, "nodes=3 founded=C,A heirs=1B victims=A carves=1 deaths=1 images=1 recoveries=1"),
     (KeepsLiving, "nodes=4 founded=D,A aims=2B heirs=1C victims=A carves=1 moves=1 deaths=1 recoveries=1"),
     (
@@ -141,7 +147,7 @@ pub const WIDE: &[&str] = &[
     "nodes=5 founded=E,ABC heirs=1BCD victims=ABC writes=2 copies=2 recoveries=2 unheard=2",
     "nodes=4 founded=D,A heirs=1B,1C victims=ABC writes=2 revokes=1 deaths=1 images=1 recoveries=2 unheard=1",
     "nodes=5 founded=E,A heirs=1B,1C aims=1D victims=ABD moves=1 images=2 recoveries=2 unheard=1",
-    "nodes=4 founded=A heirs=0B,0C writes=2 images=2 recoveries=2 unheard=1",
+    "nodes=4 founded=A heirs=0B,0C writes=2 images=3 recoveries=2 unheard=1",
     // Nodes that another committee's decree has named lost.
     "nodes=6 founded=A,B aims=0C,0E heirs=1D victims=AC moves=2 images=2 recoveries=1 unheard=3",
     // Retired nodes that run on.

@@ -3,7 +3,7 @@
 use super::judge::Broken;
 use super::lines::{Line, NS};
 use super::nodes::Nodes;
-use super::state::{Decree, Facts, Group, Source, State};
+use super::state::{Decree, Entry, Facts, Group, Source, State};
 use super::{Action, Bounds, Out, Rule};
 
 impl Bounds {
@@ -25,7 +25,10 @@ impl Bounds {
     fn draft(&self, state: &State, prefix: u8, heard: Nodes) -> Option<Decree> {
         let mut known = self.facts_of(state, heard);
         known.decrees |= 1;
-        for (d, _) in state.signed().filter(|_| self.has(Rule::StewardsRemember)) {
+        let (heard_of, remembers) = (known, self.has(Rule::StewardsRemember));
+        for (d, _) in
+            state.signed().filter(|(d, _)| remembers && !self.is_dropped(state, *d, heard, &heard_of))
+        {
             self.learn_decree(state, &mut known, d);
         }
         let is_current = |(g, group): &(usize, &Group)| {
@@ -44,7 +47,7 @@ impl Bounds {
         let (_, old) = current().filter(|(g, group)| group.prefix == prefix && !works(*g, group)).last()?;
         let kept = current()
             .filter(|(g, group)| group.prefix > prefix && works(*g, group) && self.has(Rule::KeepsLiving));
-        let earlier = state.signed().filter(|(d, _)| known.has_decree(*d));
+        let earlier = state.signed().filter(|(d, _)| remembers || known.has_decree(*d));
         Some(Decree {
             era: earlier.map(|(_, one)| one.era).max().unwrap_or(0) + 1,
             prefix,
@@ -54,6 +57,24 @@ impl Bounds {
             known,
             ..Decree::default()
         })
+    }
+
+    /// Whether a plan takes a decree that only the stewards remember for one whose era never began.
+    fn is_dropped(&self, state: &State, d: usize, heard: Nodes, known: &Facts) -> bool {
+        let decree = &state.decrees[d];
+        let has_leader = |g: usize| {
+            let mut is_led = false;
+            self.quorums(state, g, &mut |quorum| is_led |= !quorum.is_cold && heard.has_all(quorum.by));
+            is_led && !self.is_fenced_by(state, known, g)
+        };
+        let records = |group: &Group| group.entries(group.len).contains(&Entry::Decree(d as u8));
+        let shows_it = |(g, group): (usize, &Group)| {
+            let is_older_roster = group.owns(group.len, self.roster) && state.era(g) < decree.era;
+            (self.fences(state, d, g) || is_older_roster && !records(group)) && has_leader(g)
+        };
+        let is_untried =
+            decree.stored_by.is_empty() && !decree.is_ready && !state.all().any(|(_, group)| records(group));
+        !known.has_decree(d) && (is_untried || state.all().any(shows_it) || !self.has(Rule::DropsNeedProof))
     }
 
     fn sign(&self, state: &State, mut decree: Decree, heard: Nodes, out: Out) {

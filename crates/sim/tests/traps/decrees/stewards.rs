@@ -246,3 +246,20 @@ fn a_node_that_knows_the_signers_as_former_stewards_rejoins() {
         expect(matches!(held, Answer::Decree(Some(_))), "A stores the decree")
     });
 }
+
+#[test]
+fn a_plan_that_a_later_one_has_dropped_begins_no_era() {
+    needs("recover.later_decrees_end_plans", "plan again", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let first = stage.plan_with(PlanInputs::default())?;
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.settle()?;
+        stage.lose(&[D, E])?;
+        stage.settle()?;
+        stage.recover_with(PlanInputs { earlier: vec![first.plan.proof()], ..Default::default() })?;
+        [D, E].into_iter().for_each(|node| stage.start(node));
+        stage.lose(&[B, C])?;
+        expect(matches!(stage.world.apply_plan(&first)?, Err(Error::PlanAgain(_))), "it says to plan again")
+    });
+}
