@@ -12,4 +12,4 @@ Letting callers without a key keep notices that only bind each other was weighed
 
 The tests are `a_stranger_keeps_nobody_from_stopping` and `a_token_is_good_for_one_notice_at_one_node_for_a_while`. The cost is that a caller with neither key is still told no, but gets an error in place of a yes.
 
-A flood of unsigned calls can still [slow `recover plan`](../decrees.md). That is a matter of a shared budget, and leaves no state behind.
+A flood of unsigned calls can still [slow `recover plan`](stranger-slows-a-plan.md). That is a matter of a shared budget, and leaves no state behind.

@@ -46,30 +46,46 @@ fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
     });
 }
 
+fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, Failure> {
+    let mut plan = two_committees(7);
+    plan.tuning.reserve_bytes = RESERVE;
+    let mut stage = staged(plan, right())?;
+    let last = stage.bid(A, "deleted")?;
+    stage.settle()?;
+    leave_free(&mut stage, C, RESERVE / 3);
+    for _ in 0..4 {
+        stage.bid(A, "missed")?;
+        stage.settle()?;
+    }
+    expect(stage.replica(C, left()).is_some_and(|c| c.too_full), "C is left behind")?;
+    stage.change(Change::Delete)?;
+    stage.run_for(ms(20_000))?;
+    let floor = keelway_store::trim_floor(&stage.hosts[C].memory.disk(), stage.app.ns);
+    expect(floor.is_ok_and(|floor| floor > last), "C drops the entries")?;
+    stage.lose(&[A, B])?;
+    leave_free(&mut stage, C, 100 * RESERVE);
+    stage.settle()?;
+    stage.recover()?;
+    stage.settle()?;
+    stage.judge_afresh();
+    Ok(stage)
+}
+
+#[test]
+#[ignore = "fails: the seed has the deletion only as leave for its floor, and nobody repeats it"]
+fn a_deletion_that_a_full_survivor_has_carried_out_outlasts_a_resume() {
+    holds(|| {
+        let mut stage = recovered_from_a_member_that_was_too_full_for_a_deletion()?;
+        stage.reopen(G, 1)?;
+        let outcome = stage.try_bid(G, "too late")?;
+        expect(matches!(outcome, keelway_protocol::Outcome::Refused(_)), "it stays deleted")
+    });
+}
+
 #[test]
 fn a_namespace_whose_deletion_a_full_survivor_has_missed_takes_no_write() {
     holds(|| {
-        let mut plan = two_committees(7);
-        plan.tuning.reserve_bytes = RESERVE;
-        let mut stage = staged(plan, right())?;
-        let last = stage.bid(A, "deleted")?;
-        stage.settle()?;
-        leave_free(&mut stage, C, RESERVE / 3);
-        for _ in 0..4 {
-            stage.bid(A, "missed")?;
-            stage.settle()?;
-        }
-        expect(stage.replica(C, left()).is_some_and(|c| c.too_full), "C is left behind")?;
-        stage.change(Change::Delete)?;
-        stage.run_for(ms(20_000))?;
-        let floor = keelway_store::trim_floor(&stage.hosts[C].memory.disk(), stage.app.ns);
-        expect(floor.is_ok_and(|floor| floor > last), "C drops the entries")?;
-        stage.lose(&[A, B])?;
-        leave_free(&mut stage, C, 100 * RESERVE);
-        stage.settle()?;
-        stage.recover()?;
-        stage.settle()?;
-        stage.judge_afresh();
+        let mut stage = recovered_from_a_member_that_was_too_full_for_a_deletion()?;
         let frozen = keelway_protocol::Outcome::NotYet(keelway_format::NotYet::Frozen { era: 1 });
         expect(stage.try_bid(G, "too late")? == frozen, "only its owners can open it again")
     });

@@ -272,3 +272,17 @@ fn large_calls_from_strangers_use_up_their_budget_which_then_comes_back() {
         )
     });
 }
+
+#[test]
+#[ignore = "fails: a plan's calls are unsigned, so they share one budget with everybody's"]
+fn a_strangers_calls_do_not_slow_a_plan() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (committee, keeps) = (left(), vec![stage.child(); 100_000]);
+        let step = Step::Holdings { committee, keeps, from: Default::default(), digest: Default::default() };
+        stage.call_node(G, step, None)?;
+        let steward = stage.roster.owner.clone();
+        let answer = stage.call_node(G, Step::Decree { era: 1 }, Some(&steward))?;
+        expect(answer == Answer::Decree(None), "the steward is answered at once")
+    });
+}
