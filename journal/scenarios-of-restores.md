@@ -15,6 +15,6 @@
 | A power cut in the middle | `the_survivor_loses_power_before_each_round_of_calls` |
 | A restored roster stops a whole committee, or undoes new addresses | `decrees/kept.rs`, and the script `restored-parent-forks-living-child` |
 | Vouching for copies | `a_known_copy_takes_no_vouch` |
-| Snapshots that are put back in place | None passes: it is the first of [the four cases](../docs/guarantees.md#old-disks) |
+| Snapshots that are put back in place | The script `lost-backup-replaces-saved-writes`. Those that no node notices are the first of [the four cases](../docs/guarantees.md#old-disks) |
 
 Thirteen random restores that failed then are in `restores_that_have_failed_pass`. Their stories have changed since, so they prove little.

@@ -64,7 +64,12 @@ impl Bounds {
         let decree = &state.decrees[d];
         let has_leader = |g: usize| {
             let mut is_led = false;
-            self.quorums(state, g, &mut |quorum| is_led |= !quorum.is_cold && heard.has_all(quorum.by));
+            self.quorums(state, g, &mut |quorum| {
+                // Such a leader makes a real plan drop an era that has begun. That is the fourth limit, and not followed.
+                let is_excused =
+                    decree.has_begun && (state.groups[g].has_outlived || state.is_named_lost(d, g, quorum));
+                is_led |= !quorum.is_cold && heard.has_all(quorum.by) && !is_excused;
+            });
             is_led && !self.is_fenced_by(state, known, g)
         };
         let records = |group: &Group| group.entries(group.len).contains(&Entry::Decree(d as u8));
