@@ -127,6 +127,14 @@ impl Bounds {
         forget(&mut next, d, loading);
         next.decrees[d].stored_by |= loading;
         next.decrees[d].has_begun = true;
+        // An era that has begun is a move too, and this roster's sources have all missed it.
+        for (h, _) in state.all().filter(|_| decree.covers(self.roster) && !decree.has_begun) {
+            let is_missed = |earlier: usize| earlier < d && !decree.known.has_decree(earlier);
+            let was_careful = self.has(Rule::StewardsRemember) && self.has(Rule::DropsNeedProof);
+            next.groups[h].is_forgotten |= was_careful
+                && self.has(Rule::DecreesRechecked)
+                && state.replaced_by(h).is_some_and(is_missed);
+        }
         next.broken = next.broken.or_else(|| self.judge_lines(&next, g, Entry::Birth));
         next
     }
