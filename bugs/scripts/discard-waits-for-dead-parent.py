@@ -2,6 +2,7 @@
 
 Six nodes are put back from copies once, and recovered. Nothing is lost. n3 leaves the shared committee and returns to it.
 While n3 is off, `orders` moves to n4, n5 and n6. n1 and n2 then die, so the shared committee stalls, and n3 starts. `orders` is moved from n6 to n3.
+n3 must come to vote. The move stays joint until n1 and n2 are back, since the roster must record it.
 With --control there is no recovery.
 """
 
@@ -28,12 +29,15 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     n3.start()
     time.sleep(8)
     net.ok("write", ns, "saved", *via)
-    has_moved = move(net, f"{ns}/256", [n3, n4, n5], 60)
-    seats = [(seat["committee"][:4], seat["applied"], seat["catching_up"]) for seat in n3.status()["replicas"]]
-    if not has_moved:
-        n1.start(), n2.start()
-        print("once n1 and n2 are back, the move ends:", bool(move(net, f"{ns}/256", [n3, n4, n5], 30)))
-finish(
-    not has_moved,
-    f"the move to n3 ended within 60 s: {bool(has_moved)}. n3's seats (committee, applied, copying): {seats}",
-)
+    child = f"{ns}/256"
+
+    def votes() -> bool:
+        move(net, child, [n3, n4, n5], 0)
+        seats = (seat for seat in n3.status()["replicas"] if seat["committee"] == child)
+        return any(key_of(n3) in seat["members"] and not seat["catching_up"] for seat in seats)
+
+    has_joined = wait(votes, 60)
+    net.ok("write", ns, "saved with n3", *via)
+    n1.start(), n2.start()
+    has_moved = move(net, child, [n3, n4, n5], 60)
+finish(not (has_joined and has_moved), f"n3 voted while the parent was down: {has_joined}. The move ended: {has_moved}")

@@ -3,9 +3,6 @@
 //! Until then the outgoing members still take part in every quorum. From then on only the rest of the network can stop
 //! their old images. So the charter must be wherever a [cold start](super::cold) would look: in the roster, and with
 //! half the [outsiders](super::roll_call) if any earlier log of the committee held the roster.
-//!
-//! If the roster does not answer, the members that **stay** stand in for it, where they are most of the new ones. A cold
-//! start needs every member, so the old members can then return only if most of the present ones are put back.
 
 use super::roll_call::{lost_in_turn, outsiders};
 use super::{Rounds, Wait, named};
@@ -16,30 +13,23 @@ use crate::message::Message;
 use crate::replica::Replica;
 use crate::roster::readings::FreshRead;
 use crate::roster::turnover::in_service;
-use keelway_format::{Charter, Handover, Member, Prefix, PublicKey, Time, era_of, first_generation};
+use keelway_format::{Handover, Prefix, PublicKey, Time, era_of};
 use keelway_marks::{mark, rule};
-use keelway_raft::Index;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How often a leader looks again at a charter that the roster lacks.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// How long the roster has to record a move, before the members that stay stand in for it.
-const RECORD_WITHIN: Duration = Duration::from_secs(3);
-
 /// A leader's work on one joint charter.
 pub(crate) struct Leaving {
     generation: u64,
-    /// An index at or past the joint entry.
-    applied: Index,
     /// A read that shows every list of nodes from before the charter.
     read: Option<FreshRead>,
     kept_by: BTreeSet<PublicKey>,
     rounds: Rounds,
     /// When it may next ask whether the roster has been opened.
     looks_at: Duration,
-    stayers_count_from: Duration,
     pub(super) wait: Wait,
 }
 
@@ -52,12 +42,10 @@ pub(crate) fn may_leave(replica: &mut Replica, host: &mut Host) -> bool {
     let known = host.restore.leaving.remove(&committee).filter(|known| known.generation == generation);
     let mut leaving = known.unwrap_or_else(|| Leaving {
         generation,
-        applied: replica.applied,
         read: None,
         kept_by: BTreeSet::new(),
         rounds: Rounds::default(),
         looks_at: Duration::ZERO,
-        stayers_count_from: host.now.elapsed + RECORD_WITHIN,
         wait: Wait::new(host.now.elapsed),
     });
     let awaited = leaving.post(replica, host).or_else(|| leaving.tell_outsiders(replica, host));
@@ -70,64 +58,11 @@ pub(crate) fn may_leave(replica: &mut Replica, host: &mut Host) -> bool {
     may_leave
 }
 
-/// Forgets the work of a replica that no longer leads under a joint charter. Whoever leads after a move that has ended
-/// unrecorded goes on posting it.
-pub(crate) fn drive(replica: &mut Replica, host: &mut Host) {
-    let (leads, generation) = (replica.raft.is_leader(), replica.raft.config().generation);
-    if leads && replica.raft.config().is_joint() {
-        return;
+/// Forgets the work of a replica that no longer leads under a joint charter.
+pub(crate) fn drive(replica: &Replica, host: &mut Host) {
+    if !(replica.raft.is_leader() && replica.raft.config().is_joint()) {
+        host.restore.leaving.remove(&replica.committee);
     }
-    host.restore.leaving.remove(&replica.committee);
-    let folded = &host.control.folded;
-    if leads
-        && generation > first_generation(era_of(generation))
-        && folded.roster.size > 0
-        && !folded.is_posted(replica.committee, generation - 1)
-        && !replica.owns(host.directory.network())
-        && rule("core.joint_charters_are_read_back")
-        && rule("core.ended_moves_are_posted_at_once")
-    {
-        urge_record(replica, host);
-    }
-}
-
-/// Has the committee's handovers posted without waiting for a review.
-fn urge_record(replica: &mut Replica, host: &mut Host) {
-    let (folded, now) = (&mut host.control.folded, host.now.elapsed);
-    replica.wake_by(now + LOOK_EVERY);
-    folded.readings.urgent.insert(replica.committee);
-    // A retired node may have lost its right to write to the roster.
-    let serves = |node| {
-        folded.roster.nodes.get(&node).is_some_and(|one| one.standing != keelway_roster::Standing::Retired)
-    };
-    if !serves(host.out.me) && rule("core.retired_leaders_hand_over_their_moves") {
-        let voters = replica.raft.config().voters.iter().copied();
-        let heard_at = |voter: &_| replica.raft.progress(*voter).map(|progress| progress.heard_at);
-        if let Some(heir) = voters.filter(|voter| serves(voter.node)).max_by_key(heard_at) {
-            replica.raft.transfer(now, Some(heir));
-        }
-    }
-}
-
-/// The new members of a joint charter that have sat ever since the last move that the roster holds, in the committee
-/// or its ancestors. None if it has shrunk since, for copies that are most of the new members may be few of the old.
-fn stayers(committee: Prefix, generation: u64, host: &Host) -> Option<Vec<Member>> {
-    let directory = &host.directory;
-    let mut stayers = directory.charter(&committee, generation)?.members.clone();
-    let (size, mut charter) = (stayers.len(), directory.charter(&committee, generation - 1)?);
-    while charter.members.len() <= size {
-        stayers.retain(|member| charter.members.contains(member));
-        let (committee, generation) = (charter.committee, charter.generation);
-        let is_settled =
-            host.control.folded.is_posted(committee, generation) || !rule("core.stayers_sat_throughout");
-        let Some(handover) = directory.handover(&committee, generation).filter(|_| !is_settled) else {
-            return Some(stayers);
-        };
-        let signed = &handover.certificate.statement;
-        let before = if charter.is_first() { signed.generation } else { generation - 1 };
-        charter = directory.charter(&signed.committee, before)?;
-    }
-    None
 }
 
 impl Leaving {
@@ -139,37 +74,31 @@ impl Leaving {
         if replica.owns(host.directory.network()) || is_posted || !rule("core.joint_charters_are_read_back") {
             return None;
         }
+        replica.wake_by(now + LOOK_EVERY);
         if folded.roster.size == 0 {
-            replica.wake_by(now + LOOK_EVERY);
             if self.looks_at <= now {
                 self.looks_at = now + LOOK_EVERY;
                 folded.readings.ask();
             }
             return Some(Awaited::Opening);
         }
-        urge_record(replica, host);
-        let may_stand_in = self.stayers_count_from <= now && rule("core.stayers_stand_in_for_the_roster");
-        (!(may_stand_in && self.is_kept_by_stayers(replica, host))).then_some(Awaited::Record)
-    }
-
-    /// Whether most of the new members have stayed, and have the joint entry and its certificate on disk. A recovery
-    /// goes by the certificate.
-    fn is_kept_by_stayers(&mut self, replica: &mut Replica, host: &mut Host) -> bool {
-        let (committee, needed) = (replica.committee, replica.raft.config().voters.len() / 2 + 1);
-        let stayers = stayers(committee, self.generation, host).unwrap_or_default();
-        let holds = |member: &&Member| {
-            // A busy member is never level with the leader, so the mark stays where it was first set.
-            let has_entry = replica.raft.progress(**member).is_some_and(|one| one.matched >= self.applied);
-            (has_entry && self.kept_by.contains(&member.node)) || !rule("core.stayers_hold_the_charter")
+        folded.readings.urgent.insert(replica.committee);
+        // A retired node may have lost its right to write to the roster.
+        let serves = |node| {
+            folded
+                .roster
+                .nodes
+                .get(&node)
+                .is_some_and(|one| one.standing != keelway_roster::Standing::Retired)
         };
-        let is_kept = stayers.iter().filter(holds).count() >= needed;
-        if !is_kept && stayers.len() >= needed && self.rounds.is_due(replica, host.now.elapsed) {
-            let chain = host.chain(&committee);
-            for Member { node, .. } in stayers.into_iter().filter(|one| !self.kept_by.contains(&one.node)) {
-                host.out.send(node, Message::Keep(committee, self.generation, chain.clone()));
+        if !serves(host.out.me) && rule("core.retired_leaders_hand_over_their_moves") {
+            let voters = replica.raft.config().voters.iter().copied();
+            let heard_at = |voter: &_| replica.raft.progress(*voter).map(|progress| progress.heard_at);
+            if let Some(heir) = voters.filter(|voter| serves(voter.node)).max_by_key(heard_at) {
+                replica.raft.transfer(now, Some(heir));
             }
         }
-        is_kept
+        Some(Awaited::Record)
     }
 
     /// None once half of every list of outsiders that an image of the outgoing members may hold has kept the charter.
@@ -182,14 +111,7 @@ impl Leaving {
         }
         let read = *self.read.get_or_insert_with(|| host.control.folded.readings.ask());
         let (folded, outgoing) = (&host.control.folded, &replica.raft.config().outgoing);
-        // An image calls the roll only from before the roster was carved out, so a copy from after that has every list.
-        let is_past_carving = folded.readings.head.as_ref().is_some_and(|head| {
-            committee.is_above(&head.certificate.statement.committee)
-                && head.item.size <= folded.roster.size
-                && !replica.owns(network)
-                && rule("core.former_roots_need_no_read")
-        });
-        if !(is_past_carving || folded.readings.has_ended(read)) {
+        if !folded.readings.has_ended(read) {
             return Some(Awaited::Record);
         }
         let losses = lost_in_turn(self.generation, &folded.roster, &host.directory);
@@ -218,20 +140,6 @@ impl Leaving {
     }
 }
 
-/// Whether the move in which this node left `committee` is missing from its copy of the roster.
-pub(super) fn has_left_unrecorded(committee: Prefix, host: &Host) -> bool {
-    let (directory, folded) = (&host.directory, &host.control.folded);
-    let Some(latest) = directory.latest(&committee) else { return false };
-    let earlier = (first_generation(latest.era())..latest.generation)
-        .filter_map(|at| directory.charter(&committee, at));
-    let last_seat =
-        earlier.rev().find(|charter| charter.outgoing.iter().any(|member| member.node == host.out.me));
-    last_seat.is_some_and(|joint| !folded.is_posted(committee, joint.generation))
-        && folded.roster.size > 0
-        && directory.owner(directory.network()).committee != committee
-        && rule("core.former_members_await_the_record")
-}
-
 /// From the seating of the outgoing members to the joint entry that ends it, or else to the present.
 fn tenure(replica: &Replica) -> (Time, Time) {
     let [since, until] = replica.ledger.joints;
@@ -239,7 +147,7 @@ fn tenure(replica: &Replica) -> (Time, Time) {
     (if rule("core.every_list_is_told") { since } else { until }, until)
 }
 
-/// The joint charters that this node has been asked to keep, as an outsider or a member that stays.
+/// The joint charters that this node has been asked to keep as an outsider.
 #[derive(Default)]
 pub(crate) struct Keeping {
     /// Each committee's latest, and the update of the index after which it is on disk.
@@ -251,11 +159,8 @@ pub(crate) struct Keeping {
 pub(crate) fn keep(from: PublicKey, committee: Prefix, generation: u64, chain: &[Handover], host: &mut Host) {
     host.learn_from(from, chain);
     let directory = &host.directory;
-    let is_concerned = |charter: &Charter| {
-        committee.covers(directory.network())
-            || charter.members.iter().any(|member| member.node == host.out.me)
-    };
-    if directory.charter(&committee, generation).is_some_and(is_concerned)
+    if committee.covers(directory.network())
+        && directory.charter(&committee, generation).is_some()
         && directory.era_at(&committee) <= era_of(generation)
     {
         let Keeping { charters, owed } = &mut host.restore.keeping;

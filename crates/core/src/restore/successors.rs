@@ -94,16 +94,12 @@ pub(crate) fn poll(committees: &mut Committees, host: &mut Host) -> Vec<Input> {
 
 /// Takes the committees in turn, so that a dead one holds up no other.
 fn round(committees: &mut Committees, host: &mut Host) -> Vec<Input> {
-    // A recovery that knows only the old members would come here for its copy.
-    let left = host.restore.successors.left.keys().copied();
-    let unrecorded =
-        BTreeSet::from_iter(left.filter(|left| super::leaving::has_left_unrecorded(*left, host)));
     let successors = &mut host.restore.successors;
     successors.left.retain(|committee, _| committees.get(committee).is_none());
     let (mut inputs, mut unlisted, mut served) = (Vec::new(), Vec::new(), Vec::new());
     let (later, earlier): (Vec<Prefix>, Vec<_>) =
         successors.left.keys().partition(|one| **one > successors.turn);
-    for committee in later.into_iter().chain(earlier).filter(|one| !unrecorded.contains(one)) {
+    for committee in later.into_iter().chain(earlier) {
         if inputs.len() + unlisted.len() >= ASKED_AT_ONCE {
             break;
         }

@@ -35,16 +35,6 @@ pub enum Rule {
     OutsidersAreNoRecord,
     /// Nor can all the nodes that sit on neither committee, though each cold start hears one of them too.
     WitnessesAreNoRecord,
-    /// The members that stay can, so a repair ends while the roster is down.
-    StayersRecord,
-    /// They must be most of the new members.
-    StayersAreMost,
-    /// Each of them must hold the joint charter.
-    StayersHoldTheCharter,
-    /// Each must have sat since the last charter that the roster holds, in the committee's ancestors too.
-    StayersSatThroughout,
-    /// None of those charters may have more members than the new one.
-    StayersShrinkNothing,
     /// A log that holds the roster is cleared by its outsiders.
     RollCall,
     /// By more than half of them.

@@ -22,11 +22,6 @@ pub const NEEDS: &[(Rule, &str)] = &[
     (OnlyRostersCallTheRoll, "nodes=6 founded=A,B aims=1C victims=B moves=1 images=1"),
     (OnlyRootsTell, "nodes=6 founded=A,B aims=1C victims=DEF moves=1 deaths=3 heals=1"),
     (OutsidersAreNoRecord, "nodes=4 founded=A,B aims=1C victims=B moves=1 images=1"),
-    (StayersRecord, "nodes=5 founded=E,ABC aims=1ABD victims=CE moves=1 deaths=2 heals=1"),
-    (StayersAreMost, "nodes=6 founded=F,ABC aims=1ADE victims=ABC moves=1 images=2"),
-    (StayersHoldTheCharter, "nodes=5 founded=E,ABC aims=1ABD victims=ABC moves=1 images=2"),
-    (StayersSatThroughout, "nodes=6 founded=F,ABC aims=1ABD,1ADE victims=AB moves=2 images=2"),
-    (StayersShrinkNothing, "nodes=4 founded=D,ABC aims=1A victims=AB moves=1 images=1 copies=1"),
     (WitnessesAreNoRecord, "nodes=4 founded=A,B aims=1C victims=BD moves=1 images=2"),
     (
         OnlyLoggedDecreesCount,
@@ -155,11 +150,6 @@ pub const WIDE: &[&str] = &[
     "nodes=4 founded=A heirs=0B,0C writes=2 images=3 recoveries=2 unheard=1",
     // Nodes that another committee's decree has named lost.
     "nodes=6 founded=A,B aims=0C,0E heirs=1D victims=AC moves=2 images=2 recoveries=1 unheard=3",
-    // Repairs that end before the roster holds them.
-    "nodes=6 founded=F,ABC aims=2ABD victims=AB carves=1 moves=1 images=2",
-    "nodes=6 founded=F,ABC aims=1ABD heirs=1E victims=ABC moves=1 deaths=1 images=2 recoveries=1 unheard=2",
-    "nodes=6 founded=F,ABC aims=1ABD heirs=1E victims=AB moves=1 images=1 recoveries=1 unheard=2 stepwise=1",
-    "nodes=5 founded=E,ABC aims=1ABD victims=ABCD moves=1 deaths=1 images=3 copies=1",
     // Retired nodes that run on.
     "nodes=6 founded=A aims=0B victims=ACDE moves=1 retires=2 images=2",
     // Faults, moves and repeats between the steps of a recovery.

@@ -28,7 +28,7 @@ impl Bounds {
             let mut next = *state;
             let group = &mut next.groups[g];
             group.has_outlived |=
-                state.signed().any(|(d, _)| state.replaces(d, g) && self.is_named_lost(state, d, g, quorum));
+                state.signed().any(|(d, _)| state.replaces(d, g) && state.is_named_lost(d, g, quorum));
             if let Some(entry) = entry {
                 assert!(usize::from(len) < LOG, "the log is too short for these bounds");
                 group.log[usize::from(len)] = entry;
@@ -82,7 +82,6 @@ impl Bounds {
         if self.may_leave(state, g, group.len) {
             for told in self.outsiders_to_tell(state, g, group.len) {
                 commit(by, Some(Entry::Leave), &|next| {
-                    next.groups[g].has_left_unrecorded |= !self.is_on_record(state, g, group.len);
                     told.iter().for_each(|node| next.groups[g].told[node] = group.last_joint(group.len));
                 });
             }
@@ -100,7 +99,6 @@ impl Bounds {
             let mut child = Group {
                 birth: Some((g as u8, parent.len)),
                 has_outlived: parent.has_outlived,
-                has_left_unrecorded: parent.has_left_unrecorded,
                 gated: parent.gated | !members,
                 copies: parent.copies,
                 knew: parent.knew.map(|knew| if knew == u8::MAX { knew } else { 0 }),
@@ -124,11 +122,9 @@ impl Bounds {
                 &|_| {},
             );
         }
-        for (h, other) in state.all().filter(|(_, other)| other.last_joint(other.len) > 0) {
+        for (h, other) in state.all().filter(|(_, other)| !other.charter(other.len).1.is_empty()) {
             let record = Entry::Record { group: h as u8, at: other.last_joint(other.len) };
-            let is_due = !other.charter(other.len).1.is_empty()
-                || state.shown_move(h, self.roster) < other.finished_move();
-            if is_due && !other.owns(other.len, self.roster) && !line.has(record) {
+            if !other.owns(other.len, self.roster) && !line.has(record) {
                 // What a replaced roster records, the next one never hears of.
                 commit(by, Some(record), &|next| next.groups[h].is_forgotten |= state.is_doomed(g));
             }

@@ -9,7 +9,7 @@ use super::{Bounds, Rule};
 /// The cases in which the nodes that are asked hold the same bytes as in a harmless history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Limit {
-    /// Most present members are put back, most of them unmarked, and no finished and recorded move shows it.
+    /// Most present members are put back, most of them unmarked, and no finished move shows it.
     PresentMajority,
     /// A roll call has no outsiders, or needs one that was put back, retired or named lost.
     Outsiders,
@@ -41,13 +41,10 @@ pub enum Verdict {
 }
 
 impl State {
-    /// Whether the stewards have named as lost a majority that now acts, but for the newcomers of an unrecorded repair.
-    fn is_named_lost(&self, d: usize, g: usize, quorum: Quorum, is_unrecorded: bool) -> bool {
-        let (group, decree) = (&self.groups[g], &self.decrees[d]);
-        let (members, outgoing) = group.charter(quorum.len);
-        let has_unknown = is_unrecorded && quorum.by.meets(decree.lost);
-        let unknown = if has_unknown { !group.charter(decree.known.proven[g].max(1)).0 } else { Nodes::NONE };
-        [members, outgoing].into_iter().any(|half| (quorum.by & (decree.lost | unknown)).is_most_of(half))
+    /// Whether the stewards have named as lost a majority that now acts.
+    pub(super) fn is_named_lost(&self, d: usize, g: usize, quorum: Quorum) -> bool {
+        let (members, outgoing) = self.groups[g].charter(quorum.len);
+        [members, outgoing].into_iter().any(|half| (quorum.by & self.decrees[d].lost).is_most_of(half))
     }
 
     /// Whether two logs of a namespace are one, or part at a `Resume` that was signed for its committee's era.
@@ -58,13 +55,6 @@ impl State {
 }
 
 impl Bounds {
-    pub(super) fn is_named_lost(&self, state: &State, d: usize, g: usize, quorum: Quorum) -> bool {
-        let group = &state.groups[g];
-        let is_leaving =
-            !group.charter(quorum.len).1.is_empty() && self.is_kept_by_stayers(state, g, quorum.len);
-        state.is_named_lost(d, g, quorum, group.has_left_unrecorded || is_leaving)
-    }
-
     /// Whether this quorum should exist.
     pub(super) fn judge_quorum(&self, state: &State, g: usize, quorum: Quorum) -> Verdict {
         let group = &state.groups[g];
@@ -88,7 +78,7 @@ impl Bounds {
             }
             Some(d)
                 if self.shows != Some(Limit::NamedLost)
-                    && (group.has_outlived || self.is_named_lost(state, d, g, quorum)) =>
+                    && (group.has_outlived || state.is_named_lost(d, g, quorum)) =>
             {
                 Verdict::Fine
             }
@@ -99,25 +89,21 @@ impl Bounds {
     }
 
     /// The limit that covers a cold start from `len` entries, whoever clears it. The first never covers undoing a
-    /// recorded move, of this committee or of a child, unless the roster that records the child's is what was put back.
+    /// finished move, of this committee or of a child, unless the roster that records the child's is what was put back.
     pub(super) fn own_excuse(&self, state: &State, g: usize, len: u8) -> Option<Limit> {
         let group = &state.groups[g];
         let (members, outgoing) = group.charter(group.len);
-        // Until a move is recorded, its newcomers can no more stop the old members than while it was joint.
-        let is_unrecorded = state.shown_move(g, self.roster) < group.finished_move();
-        let asked = if is_unrecorded { group.charter(len).0 } else { !Nodes::NONE };
-        let (dead, copies) = (state.dead & asked, group.copies & asked);
-        let is_put_back =
-            |half: Nodes| group.forgot.is_most_of(half) && !copies.is_most_of(half) && !half.meets(dead);
+        let is_put_back = |half: Nodes| {
+            group.forgot.is_most_of(half) && !group.copies.is_most_of(half) && !half.meets(state.dead)
+        };
         let has_moved = |(h, child): (usize, &Group)| {
             state.descends(h, g)
-                && state.shown_move(h, self.roster) > 0
+                && child.finished_move() > 0
                 && (!group.owns(len, self.roster) || child.owns(child.len, self.roster))
                 && !child.is_forgotten
         };
         let forks_child = group.last_carve(group.len) > len && state.all().any(has_moved);
-        let is_shown =
-            state.shown_move(g, self.roster) > len || forks_child || state.replaced_by(g).is_some();
+        let is_shown = group.finished_move() > len || forks_child || state.replaced_by(g).is_some();
         if group.is_forgotten {
             return Some(Limit::ForgottenMove);
         }

@@ -42,36 +42,6 @@ impl Bounds {
     }
 
     pub(super) fn may_leave(&self, state: &State, g: usize, len: u8) -> bool {
-        self.is_on_record(state, g, len) || self.is_kept_by_stayers(state, g, len)
-    }
-
-    /// Whether no members that the roster would clear can answer whole, unless most of the new ones are put back.
-    pub(super) fn is_kept_by_stayers(&self, state: &State, g: usize, len: u8) -> bool {
-        let group = &state.groups[g];
-        let (members, joint) = (group.charter(len).0, group.last_joint(len));
-        let holders = group.holders(|held| held >= joint || !self.has(Rule::StayersHoldTheCharter));
-        let earlier = self.members_since_record(state, g, joint - 1);
-        let stayers = earlier.iter().fold(members & holders, |stayers, sat| stayers & *sat);
-        let shrinks = earlier.iter().any(|sat| sat.count() > members.count());
-        self.has(Rule::StayersRecord)
-            && (stayers.is_most_of(members) || !(stayers.is_empty() || self.has(Rule::StayersAreMost)))
-            && !(shrinks && self.has(Rule::StayersShrinkNothing))
-    }
-
-    /// The members at `len`, and all before them whom no record shows to have been replaced.
-    fn members_since_record(&self, state: &State, g: usize, len: u8) -> Vec<Nodes> {
-        let group = &state.groups[g];
-        let before = match group.last_joint(len) {
-            _ if !self.has(Rule::StayersSatThroughout) => None,
-            0 => group.birth.map(|(parent, born_at)| (parent.into(), born_at)),
-            joint => (!self.is_on_record(state, g, joint)).then_some((g, joint - 1)),
-        };
-        let mut all = before.map_or(Vec::new(), |(h, len)| self.members_since_record(state, h, len));
-        all.push(group.charter(len).0);
-        all
-    }
-
-    pub(super) fn is_on_record(&self, state: &State, g: usize, len: u8) -> bool {
         let group = &state.groups[g];
         let record = Entry::Record { group: g as u8, at: group.last_joint(len) };
         group.owns(len, self.roster)

@@ -66,8 +66,6 @@ pub struct Group {
     pub is_forgotten: bool,
     /// Ghost: nodes that were named lost have carried it on.
     pub has_outlived: bool,
-    /// Ghost: it has ended a move that it had not read back from the roster.
-    pub has_left_unrecorded: bool,
     pub held: [u8; NODES],
     /// The latest place that each node holds a certificate for, apart from its own log.
     pub told: [u8; NODES],
@@ -299,19 +297,6 @@ impl State {
     /// Ghost: the later era that has begun for its prefix.
     pub fn replaced_by(&self, group: usize) -> Option<usize> {
         self.signed().find(|(at, one)| one.has_begun && self.replaces(*at, group)).map(|(at, _)| at)
-    }
-
-    /// The place of the latest joint charter whose move has finished, and is recorded unless it is the roster's own.
-    pub fn shown_move(&self, g: usize, roster: u8) -> u8 {
-        let (group, finished) = (&self.groups[g], self.groups[g].finished_move());
-        let is_shown = |at: &u8| {
-            let record = Entry::Record { group: g as u8, at: *at };
-            group.owns(*at, roster) || self.all().any(|(_, root)| root.entries(root.len).contains(&record))
-        };
-        (1..=group.len)
-            .filter(|at| group.last_joint(*at) == *at)
-            .rfind(is_shown)
-            .map_or(0, |at| at.min(finished))
     }
 
     pub fn descends(&self, child: usize, ancestor: usize) -> bool {

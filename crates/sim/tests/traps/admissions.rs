@@ -154,27 +154,22 @@ fn a_retired_node_spends_no_allowance_of_its_operators_nodes() {
 
 #[test]
 fn new_handovers_are_posted_faster_than_an_allowance_grows() {
-    needs_beside(
-        "core.stayers_stand_in_for_the_roster",
-        "core.new_handovers_are_free",
-        "the end of a move",
-        || {
-            let mut world = opened()?;
-            let (child, leader) = (Prefix::whole(world.app_under(root()).ns), world.hosts[A].key.clone());
-            world.carve(root(), child)?;
-            world.make_leader(child, A)?;
-            flood(&mut world, &leader)?;
-            world.run_for(ms(200_000))?;
-            let size = |world: &World| world.status(A).map(|status| status.roster_size);
-            for third in [D, C].repeat(6) {
-                let before = size(&world);
-                world.move_to(child, &[A, B, third])?;
-                world.run_until(ms(15_000), |world| size(world) > before)?;
-                expect(size(&world) > before, "each move is posted")?;
-            }
-            Ok(())
-        },
-    );
+    needs("core.new_handovers_are_free", "the end of a move", || {
+        let mut world = opened()?;
+        let (child, leader) = (Prefix::whole(world.app_under(root()).ns), world.hosts[A].key.clone());
+        world.carve(root(), child)?;
+        world.make_leader(child, A)?;
+        flood(&mut world, &leader)?;
+        world.run_for(ms(200_000))?;
+        let size = |world: &World| world.status(A).map(|status| status.roster_size);
+        for third in [D, C].repeat(6) {
+            let before = size(&world);
+            world.move_to(child, &[A, B, third])?;
+            world.run_until(ms(15_000), |world| size(world) > before)?;
+            expect(size(&world) > before, "each move is posted")?;
+        }
+        Ok(())
+    });
 }
 
 #[test]

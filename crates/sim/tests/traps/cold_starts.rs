@@ -289,162 +289,35 @@ fn a_move_ends_only_once_the_roster_holds_it() {
 
 #[test]
 fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
-    needs_beside(
-        "core.stayers_stand_in_for_the_roster",
-        "core.retired_leaders_hand_over_their_moves",
-        STUCK,
-        || {
-            let (mut stage, child) = apart_from_the_roster(&FORMER)?;
-            stage.make_leader(child, A)?;
-            stage.cut(&[A, B, C, D], &[G, H, I]);
-            try_move(&mut stage, child, &[B, C, D])?;
-            stage.tell("the stewards bar A before it has reached the roster");
-            let (user, roster) = (stage.via(G), stage.roster.clone());
-            let bar = keelway_format::Change::Revoke {
-                keys: vec![stage.key_of(A)],
-                grants: keelway_format::Grants::Stand,
-            };
-            stage.save(user, roster.ns, &roster.owner, keelway_format::Action::change(bar))?;
-            stage.isolate_instead(&[]);
-            stage.insist("the end of the move", |world| has_moved(world, child))?;
-            stage.bid(G, "on the new member")?;
-            stage.end()
-        },
-    );
+    needs("core.retired_leaders_hand_over_their_moves", STUCK, || {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        stage.make_leader(child, A)?;
+        stage.cut(&[A, B, C, D], &[G, H, I]);
+        try_move(&mut stage, child, &[B, C, D])?;
+        stage.tell("the stewards bar A before it has reached the roster");
+        let (user, roster) = (stage.via(G), stage.roster.clone());
+        let bar = keelway_format::Change::Revoke {
+            keys: vec![stage.key_of(A)],
+            grants: keelway_format::Grants::Stand,
+        };
+        stage.save(user, roster.ns, &roster.owner, keelway_format::Action::change(bar))?;
+        stage.isolate_instead(&[]);
+        stage.insist("the end of the move", |world| has_moved(world, child))?;
+        stage.bid(G, "on the new member")?;
+        stage.end()
+    });
 }
 
 #[test]
 fn members_whose_clocks_are_ahead_of_the_rosters_still_record_their_move() {
-    needs_beside(
-        "core.stayers_stand_in_for_the_roster",
-        "core.posts_go_by_the_rosters_time",
-        "the end of the move",
-        || {
-            let (mut stage, child) = apart_from_the_roster(&FORMER)?;
-            for node in [A, B, C, D] {
-                stage.hosts[node].clock_ms = 3_600_000;
-                stage.restart(node);
-            }
-            try_move(&mut stage, child, &[A, B, D])?;
-            stage.insist("the end of the move", |world| has_moved(world, child))
-        },
-    );
-}
-
-/// The roster's members are cut off, and the auction's committee begins to replace C with D.
-fn repair_without_the_roster() -> Result<(Stage, Prefix, Vec<Backup>), Failure> {
-    let (mut stage, child) = apart_from_the_roster(&FORMER)?;
-    let images = images(&mut stage)?;
-    stage.isolate(&[G, H, I]);
-    try_move(&mut stage, child, &[A, B, D])?;
-    stage.bid(D, "during or after the repair")?;
-    Ok((stage, child, images))
-}
-
-#[test]
-fn members_that_stay_end_a_repair_without_the_roster() {
-    needs("core.stayers_stand_in_for_the_roster", STUCK, || {
-        let (mut stage, ..) = repair_without_the_roster()?;
-        [B, C].into_iter().for_each(|node| stage.cut_power(node));
-        stage.bid(D, "on A and D")?;
-        stage.end()
-    });
-}
-
-#[test]
-fn so_do_those_of_a_committee_that_once_held_the_roster() {
-    needs("core.former_roots_need_no_read", STUCK, || {
-        let mut stage = Stage::with(Plan::calm(9, &[&FORMER]))?;
-        stage.open_roster(A)?;
-        let own = Prefix::whole(stage.network());
-        stage.carve(root(), own)?;
-        stage.move_to(own, &[G, H, I])?;
-        stage.run_for(ms(30_000))?;
-        [G, H].into_iter().for_each(|node| stage.cut_power(node));
-        stage.move_to(root(), &[A, B, D])?;
-        stage.end()
-    });
-}
-
-#[test]
-fn a_second_repair_that_leaves_one_of_the_recorded_members_waits_for_the_roster() {
-    needs("core.stayers_sat_throughout", REVIVED, || {
-        let (mut stage, child, images) = repair_without_the_roster()?;
-        try_move(&mut stage, child, &[A, D, E])?;
-        if awaited(&stage, child) == Some(Awaited::Record) {
-            return stage.end();
-        }
-        stage.isolate_instead(&[D, E, F]);
-        put_back(&mut stage, &FORMER, &images);
-        stay_down(&mut stage, &FORMER)
-    });
-}
-
-#[test]
-fn so_does_one_that_a_member_which_stays_has_missed() {
-    needs("core.stayers_hold_the_charter", REVIVED, || {
+    needs("core.posts_go_by_the_rosters_time", "the end of the move", || {
         let (mut stage, child) = apart_from_the_roster(&FORMER)?;
-        let images = images(&mut stage)?;
-        stage.isolate(&[G, H, I]);
-        stage.kill(B);
-        try_move(&mut stage, child, &[A, B, D])?;
-        if awaited(&stage, child) == Some(Awaited::Record) {
-            return stage.end();
+        for node in [A, B, C, D] {
+            stage.hosts[node].clock_ms = 3_600_000;
+            stage.restart(node);
         }
-        stage.isolate_instead(&[D, E, F]);
-        put_back(&mut stage, &[A, C], &images);
-        stage.start(B);
-        stay_down(&mut stage, &FORMER)
-    });
-}
-
-#[test]
-fn images_of_most_present_members_undo_an_unrecorded_repair_whether_or_not_it_has_ended() {
-    let script = |has_ended: bool| {
-        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
-        let images = images(&mut stage)?;
-        stage.isolate(&[G, H, I]);
-        stage.cut_power(C);
         try_move(&mut stage, child, &[A, B, D])?;
-        let seq = stage.bid(D, "which the images lack")?;
-        expect(has_moved(&stage, child) == has_ended, "the rule decides whether it ends")?;
-        stage.isolate_instead(&[D, E, F]);
-        put_back(&mut stage, &[A, B], &images);
-        stage.start(C);
-        expect(stage.try_bid(A, "on the images")? == Outcome::Saved(seq), "the number is given again")
-    };
-    holds(|| script(true));
-    holds(|| keelway_marks::without_rule("core.stayers_stand_in_for_the_roster", || script(false)));
-}
-
-#[test]
-fn any_later_leader_posts_such_a_repair_as_soon_as_the_roster_is_back() {
-    needs("core.ended_moves_are_posted_at_once", REVIVED, || {
-        let (mut stage, child, images) = repair_without_the_roster()?;
-        [A, B, D].into_iter().for_each(|node| stage.restart(node));
-        stage.make_leader(child, D)?;
-        stage.run_for(ms(300_000))?;
-        stage.isolate_instead(&[]);
-        stage.run_for(ms(8_000))?;
-        stage.isolate_instead(&[D, E, F]);
-        put_back(&mut stage, &FORMER, &images);
-        stay_down(&mut stage, &FORMER)
-    });
-}
-
-#[test]
-fn the_member_that_has_left_keeps_its_copy_until_then() {
-    needs("core.former_members_await_the_record", "C keeps its copy", || {
-        let (mut stage, child, _) = repair_without_the_roster()?;
-        let ns = stage.app.ns;
-        let has_copy = |world: &World| {
-            keelway_store::read_runs(&world.hosts[C].memory.disk(), ns, 1, 3, 1 << 20)
-                .is_ok_and(|runs| !runs.is_empty())
-        };
-        stage.run_for(ms(120_000))?;
-        expect(stage.replica(C, child).is_none() && has_copy(&stage), "C keeps its copy")?;
-        stage.isolate_instead(&[]);
-        expect(stage.run_until(ms(600_000), |world| !has_copy(world))?, "it forgets it in the end")
+        stage.insist("the end of the move", |world| has_moved(world, child))
     });
 }
 

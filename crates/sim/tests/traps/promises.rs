@@ -81,18 +81,24 @@ fn everything_else_goes_on_while_the_rosters_committee_is_down() {
         let rosters = usize::from(!Prefix::nth(0, 1).covers(stage.network()));
         let (committee, up) = (Prefix::nth(1 - rosters as u32, 1), seats[1 - rosters]);
         stage.open_roster(G)?;
-        stage.run_for(ms(15_000))?;
         seats[rosters].iter().for_each(|node| stage.cut_power(*node));
-        stage.tell("the other committee creates, loses its leader, carves out and moves");
+        stage.tell("the other committee creates, loses its leader, carves out and begins a move");
         let apps = [stage.app_under(committee), stage.app.clone()];
         let (app, child, user) = (&apps[0], Prefix::whole(apps[0].ns), stage.via(G));
         stage.create(G, app)?;
         stage.restart(up[0]);
         stage.carve(committee, child)?;
-        crate::cold_starts::try_move(&mut stage, child, &[up[1], up[2], G])?;
-        stage.insist("the end of the move", |world| crate::cold_starts::has_moved(world, child))?;
-        up[..2].iter().for_each(|node| stage.kill(*node));
+        let nodes = [up[1], up[2], G].map(|node| stage.key_of(node)).to_vec();
+        let command = keelway_core::Command::Move { committee: child, nodes };
+        stage.insist("the start of a move", |world| world.command_leader(child, command.clone()))?;
+        let is_joint =
+            |world: &keelway_sim::World| world.replica(G, child).is_some_and(|one| !one.outgoing.is_empty());
+        stage.insist("a joint charter", |world| is_joint(world))?;
+        stage.run_for(ms(20_000))?;
         expect(stage.save(user, app.ns, &app.owner, Action::data("goes on"))? == 2, "it takes writes")?;
+        expect(is_joint(&stage), "the move waits for the roster")?;
+        stage.heal();
+        stage.insist("the end of the move", |world| !is_joint(world))?;
         stage.judge(&apps).map(drop)
     });
 }

@@ -164,7 +164,7 @@ fn retired_nodes_stay_peers_while_a_committee_needs_them() {
 }
 
 #[test]
-fn with_the_rosters_committee_down_the_others_create_fail_over_and_repair() {
+fn with_the_rosters_committee_down_the_others_create_fail_over_and_begin_a_repair() {
     holds(|| {
         let mut stage = stage(Plan::calm(11, &[&[A, B, C], &[D, E, F]]))?;
         let halves = [(Prefix::nth(0, 1), [A, B, C]), (Prefix::nth(1, 1), [D, E, F])];
@@ -190,9 +190,10 @@ fn with_the_rosters_committee_down_the_others_create_fail_over_and_repair() {
             &app.owner,
             Action::data("during a repair that the roster has not heard of"),
         )?;
+        halves[down].1[..2].iter().for_each(|node| stage.start(*node));
         stage.await_members(committee, |members| members.len() == 3 && !members.contains(&first))?;
         stage.kill(second);
-        stage.save(user, app.ns, &app.owner, Action::data("after a second death"))?;
+        stage.save(user, app.ns, &app.owner, Action::data("after it"))?;
         let apps = [app, stage.app.clone()];
         stage.judge(&apps).map(drop)
     });

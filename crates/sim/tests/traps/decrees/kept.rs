@@ -6,23 +6,18 @@ use keelway_roster::Record;
 
 #[test]
 fn a_kept_child_with_a_long_ancestry_ends_its_moves() {
-    needs_beside(
-        "core.stayers_stand_in_for_the_roster",
-        "core.posts_count_in_each_era",
-        "no progress",
-        || {
-            let mut stage = staged(two_committees(9), right())?;
-            (0..18).try_for_each(|turn| stage.move_to(left(), &[A, B, [G, C][turn % 2]]))?;
-            stage.carve_auction()?;
-            stage.move_auction(&[G, H, I])?;
-            stage.lose(&[A, B])?;
-            let plan = stage.recover()?;
-            let mut heirs = stage.heirs(&plan, left());
-            heirs[0] = (C..=I).find(|node| !heirs.contains(node)).expect("some node has no seat");
-            stage.move_to(left(), &heirs)?;
-            stage.move_auction(&[C, H, I])
-        },
-    );
+    needs("core.posts_count_in_each_era", "no progress", || {
+        let mut stage = staged(two_committees(9), right())?;
+        (0..18).try_for_each(|turn| stage.move_to(left(), &[A, B, [G, C][turn % 2]]))?;
+        stage.carve_auction()?;
+        stage.move_auction(&[G, H, I])?;
+        stage.lose(&[A, B])?;
+        let plan = stage.recover()?;
+        let mut heirs = stage.heirs(&plan, left());
+        heirs[0] = (C..=I).find(|node| !heirs.contains(node)).expect("some node has no seat");
+        stage.move_to(left(), &heirs)?;
+        stage.move_auction(&[C, H, I])
+    });
 }
 
 #[test]
