@@ -46,7 +46,7 @@ It holds no data, so the node refuses it, and names `--arrive` and `--new-disk`.
 
 - While the roster's committee is down, a committee whose majority reboots waits for it or for a vouch. Running committees go on.
 - Moves stay joint for longer, and a joint committee needs a majority of both halves. A test that killed a second founder as soon as `status` showed no committee lacking a member stopped one for good: it had an outgoing member dead, which `status` did not count. It does now.
-  With the roster down, a repair no longer lets a committee of three lose a second member.
+  With the roster down, a repair no longer lets a committee of three lose a second member. [Other rules](bugs/repair-waits-for-roster.md) were tried, and can lose writes.
 - A dead node that is not retired counts as a silent outsider.
 - A network with no outsiders still only listens for 3 s, while leaders call their former members. The minute's wait for `join` nodes is gone, since it proved nothing either.
 

@@ -35,6 +35,8 @@ pub enum Rule {
     OutsidersAreNoRecord,
     /// Nor can all the nodes that sit on neither committee, though each cold start hears one of them too.
     WitnessesAreNoRecord,
+    /// Nor can the members that stay, though they hold the joint charter and are most of both halves.
+    StayersAreNoRecord,
     /// A log that holds the roster is cleared by its outsiders.
     RollCall,
     /// By more than half of them.

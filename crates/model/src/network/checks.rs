@@ -22,6 +22,11 @@ pub const NEEDS: &[(Rule, &str)] = &[
     (OnlyRostersCallTheRoll, "nodes=6 founded=A,B aims=1C victims=B moves=1 images=1"),
     (OnlyRootsTell, "nodes=6 founded=A,B aims=1C victims=DEF moves=1 deaths=3 heals=1"),
     (OutsidersAreNoRecord, "nodes=4 founded=A,B aims=1C victims=B moves=1 images=1"),
+    (StayersAreNoRecord, "nodes=5 founded=E,ABC aims=1ABD victims=AB moves=1 images=2"),
+    (
+        StayersAreNoRecord,
+        "nodes=6 founded=F,ABC aims=1ABD heirs=1E victims=A moves=1 images=1 recoveries=1 unheard=2",
+    ),
     (WitnessesAreNoRecord, "nodes=4 founded=A,B aims=1C victims=BD moves=1 images=2"),
     (
         OnlyLoggedDecreesCount,
@@ -149,7 +154,7 @@ pub const WIDE: &[&str] = &[
     "nodes=5 founded=E,A heirs=1B,1C aims=1D victims=ABD moves=1 images=2 recoveries=2 unheard=1",
     "nodes=4 founded=A heirs=0B,0C writes=2 images=3 recoveries=2 unheard=1",
     // Nodes that another committee's decree has named lost.
-    "nodes=6 founded=A,B aims=0C,0E heirs=1D victims=AC moves=2 images=2 recoveries=1 unheard=3",
+    "nodes=6 founded=A,B aims=0C,0E heirs=1D victims=A moves=2 images=1 recoveries=1 unheard=3",
     // Retired nodes that run on.
     "nodes=6 founded=A aims=0B victims=ACDE moves=1 retires=2 images=2",
     // Faults, moves and repeats between the steps of a recovery.

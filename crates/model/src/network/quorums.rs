@@ -48,6 +48,7 @@ impl Bounds {
             || !self.has(Rule::RecordBeforeLeave)
             || !self.has(Rule::OutsidersAreNoRecord)
             || !self.has(Rule::WitnessesAreNoRecord)
+            || !self.has(Rule::StayersAreNoRecord) && group.is_kept_by_stayers(len)
             || self.read_back(state, record).any(|(_, facts)| {
                 !self.contradicts(state, &facts, g, len) || !self.has(Rule::RecordIsReadBack)
             })

@@ -223,6 +223,13 @@ impl Group {
         self.last_joint(self.last(self.len, |entry| *entry == Entry::Leave))
     }
 
+    /// Whether most of each half sits on both, and holds the joint charter.
+    pub fn is_kept_by_stayers(&self, len: u8) -> bool {
+        let (members, outgoing) = self.charter(len);
+        let stayers = members & outgoing & self.holders(|held| held >= self.last_joint(len));
+        stayers.is_most_of(members) && stayers.is_most_of(outgoing)
+    }
+
     /// Whether the ID was its own at its birth.
     pub fn covers(&self, id: u8) -> bool {
         (self.prefix..self.end).contains(&id)

@@ -59,3 +59,17 @@ fn lost_nodes_that_are_seated_again_count_again() {
         stay_down(&mut stage, &[D, E, F])
     });
 }
+
+#[test]
+fn a_move_names_the_lost_nodes_that_it_waits_for_and_ends_once_they_are_retired() -> Verdict {
+    let mut stage = staged(two_committees(7), right())?;
+    let backups = stage.backups(&[A])?;
+    stage.lose(&[A, B, C])?;
+    stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+    try_move(&mut stage, right(), &[D, E, G])?;
+    let mut among = [A, B, C].map(|node| stage.key_of(node)).to_vec();
+    among.sort();
+    expect(awaited(&stage, right()) == Some(Awaited::Keepers { among }), "the status names them")?;
+    super::returns::retire_the_gone(&mut stage)?;
+    stage.insist("the end of the move", |world| has_moved(world, right()))
+}

@@ -28,7 +28,7 @@ impl Stage {
     }
 }
 
-fn retire_the_gone(stage: &mut Stage) -> Verdict {
+pub fn retire_the_gone(stage: &mut Stage) -> Verdict {
     for node in GONE {
         let (user, roster, key) = (stage.via(D), stage.roster.ns, stage.operator_keys[node].clone());
         let record = Record::Standing(stage.key_of(node), Standing::Retired);
