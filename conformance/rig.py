@@ -111,14 +111,14 @@ class Network:
                 return backup
             time.sleep(0.1)
 
-    def recover(self, backup: Path) -> None:
-        """Loses every disk, and begins the next era from the backup."""
+    def recover(self, backup: Path, *others: Path) -> None:
+        """Loses every disk, and begins the next era from the backups."""
         self.cli("dev", "stop")
         for node in self.nodes():
             self.cli("dev", "start", node["name"], "--new-disk")
         copy(self.home / "dev/keys/steward.key", self.home / "keys")
         plan = str(backup.with_name("plan"))
-        self.cli("recover", "plan", str(backup), "--out", plan, timeout="10s")
+        self.cli("recover", "plan", *map(str, (backup, *others)), "--out", plan, timeout="10s")
         self.cli("sign", plan, "--key", "steward")
         self.cli("recover", "apply", plan)
 

@@ -6,13 +6,13 @@ import subprocess
 import threading
 from http.client import HTTPConnection, HTTPResponse
 from pathlib import Path
-from shutil import copytree, ignore_patterns
+from shutil import copy, copytree, ignore_patterns
 from urllib.parse import urlsplit
 
 import pytest
 
 from gateways import Liar
-from rig import ALICE, BINARY, OWNER, Client, Connect, Json, Network, fate, numbered
+from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Json, Network, fate, numbered
 
 
 def payloads(taken: Json) -> list[bytes]:
@@ -132,6 +132,45 @@ def test_a_floor_and_a_start_past_the_resume_are_places_in_their_eras(
     backup.with_name("plan.seed").unlink()
     network.recover(backup)
     assert (client.call("open", ns, resume=cursor) or client.take(ns, 1))["cursor"].startswith(f"{ns}:2:")
+
+
+def test_resuming_repeats_the_changes_of_rights_in_a_copy_that_is_left_out(
+    network: Network, connect: Connect
+) -> None:
+    def recover(*backups: Path) -> None:
+        network.recover(*backups)
+        for name in "plan", "plan.seed":
+            backups[0].with_name(name).unlink()
+
+    def revoked(ns: str) -> bool:
+        return any(entry["kind"] == "revoke" for entry in network.cli("read", ns))
+
+    client, stranger = connect(), network.cli("key", "new", "stranger")[0]["key"]
+    spaces = banned, felled, sold = [client.create(name) for name in ("banned", "felled", "sold")]
+    network.cli("grant", felled, BOB.public, "--role", "admin")
+    early = network.back_up(*spaces)
+    network.cli("grant", banned, BOB.public, "--role", "admin")
+    assert fate(client.call("revoke", banned, BOB, keys=[ALICE.public])) == 3
+    write_all(client, felled, numbered(0, 9))
+    network.cli("revoke", felled, BOB.public, "--grants", "after", "9")
+    network.cli("ns", "rotate", sold, BOB.public)
+    assert fate(client.call("revoke", sold, BOB, keys=[ALICE.public])) == 3
+    assert fate(client.call("grant", sold, BOB, keys=[OWNER.public], roles=["reader"])) == 4
+    copy(network.home / "dev/keys/steward.key", network.home / "keys")
+    network.cli("revoke", network.id, stranger, "--ungranted", "--key", "steward")
+    late = network.back_up(*spaces)
+    recover(early)
+    assert [resume(client, ns) for ns in spaces] == [2, 3, 2]
+    assert fate(client.call("grant", felled, BOB, keys=[ALICE.public])) == 4
+    assert not revoked(network.id)
+
+    recover(network.back_up(*spaces), late)
+    assert [resume(client, ns) for ns in spaces] == [5, 7, "not_yet: frozen"]
+    assert fate(client.call("resume", sold, BOB, open=True)) == 6
+    told = [fate(client.write(ns, b"bid", ALICE)) for ns in spaces]
+    assert told == ["refused: revoked", "not_yet: not_writer", "refused: revoked"]
+    if not revoked(network.id):
+        pytest.xfail("open: passed-over-copy-loses-revocation")
 
 
 def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Connect) -> None:
@@ -315,6 +354,9 @@ def test_a_former_stewards_old_decree_counts_and_a_new_one_does_not(
         pass
     network.recover(backup)
     assert client.read(ns) == "timeout"
-    command = [str(BINARY), "read", ns, "--home", str(network.home), "--timeout", "2s"]
+    network.cli("profile", "add", "one", "--network", network.id, "--node", network.urls[0], "--key", "dev")
+    command = [str(BINARY), "read", ns, "--home", str(network.home), "--timeout", "2s", "--profile", "one"]
     assert subprocess.run(command, check=False).returncode == 4
+    # Two of a profile's nodes list the decree.
+    assert len(network.cli("read", ns, "--profile", "dev")) == 2
     assert len(connect().read(ns)) == 2

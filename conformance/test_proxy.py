@@ -258,7 +258,8 @@ def test_one_callers_read_does_not_renew_anothers_number(network: Network) -> No
         assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"
         assert proxy.fate("write", ns, body=b"late", expect_seq=4) == "not_yet: other_era"
         assert proxy.fate("trim", ns, body={"below": 4}, era=1) == 4
-        assert proxy.fate("delete", ns) == 5
+        assert proxy.fate("delete", ns) == "not_yet: other_era"
+        assert proxy.fate("delete", ns, era=1) == 5
 
 
 def test_a_restarted_proxy_keeps_the_era_of_a_repeat(network: Network) -> None:

@@ -1,7 +1,7 @@
 # The grants that a lost revocation felled stand after `ns resume`
 
 Scripts: `lost-fall-is-not-repeated`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/guarantees.md promises that opening a namespace repeats the revocations in any copy that a plan left out.
 
@@ -12,4 +12,6 @@ A first recovery loses the revocation of a leaked admin key, and a second is giv
 
 ## Cause
 
-`lacking_revocations` in crates/client/src/lost.rs takes [a revocation](passed-over-copy-loses-revocation.md) for done once its keys are revoked, whatever became of their grants. It also repeats `FallAfter` with a number of the lost history, signed for the present era. That number could be lowered to the last entry that both histories share.
+`lacking_revocations` in crates/client/src/lost.rs takes [a revocation](passed-over-copy-loses-revocation.md) for done once its keys are revoked, whatever became of their grants. It also repeats `FallAfter` with a number of the lost history, signed for the present era.
+
+A revocation is now repeated if it takes more from a key than the log has taken. Its number is lowered to the last entry that the log shares with its era. If that era is lost whole, all the key's grants fall. The test is `test_resuming_repeats_the_changes_of_rights_in_a_copy_that_is_left_out`.

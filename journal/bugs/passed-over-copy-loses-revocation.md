@@ -13,6 +13,8 @@ A plan keeps the copy that was resumed last, and took no change of rights from a
 | Beside the namespace, on its members | Every catch-up, backup and later seed would have to carry them |
 | **In the roster, before the decree** | Chosen |
 
-A resumption that opens a namespace now reads the roster, and first repeats those whose signers have the right. The roster is public, so each is encrypted under the hash of the namespace's signed creation. The test is `a_revocation_in_a_copy_that_is_left_out_is_repeated_before_the_namespace_opens`. The cost is that opening needs the roster's committee.
+A resumption that opens a namespace now reads the roster, and first repeats them. The roster is public, so each is encrypted under the hash of the namespace's signed creation. The test is `a_revocation_in_a_copy_that_is_left_out_is_repeated_before_the_namespace_opens`. Opening needs the roster's committee only if the roster holds any, which the decree says by its deadline.
 
-That mends the command line, the proxy, Rust and Python, and the script passes. **TypeScript's `resume` does not repeat them yet.** Nor does a plan carry the roster's own revocations, or a lost change of owners.
+Every client does that. A change of owners is carried and repeated too, and the namespace then stays shut until the new owners resume it. Nothing makes a former owner use such a client, and a lost takeover is for its heirs to repeat. The test is `test_resuming_repeats_the_changes_of_rights_in_a_copy_that_is_left_out`.
+
+A plan does not carry the roster's own revocations.

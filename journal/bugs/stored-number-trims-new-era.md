@@ -7,7 +7,7 @@ A model that listed the known faults found it. An archiver stores the last numbe
 
 A client [remembered one era for each namespace](repeated-trim-command-drops-new-era.md), and took every number for that era's.
 
-It now remembers which numbers it has given in each era: those of entries, receipts and heads, in up to 256 runs. The home folder does the same. Any other number is signed for era 0, in which it reaches no later era's entries. A read from a bare number gives none, since its reader may have missed the entries before it. The proxy's callers do not know of each other, so it signs every trim and fall of grants for era 0 unless they name another.
+It now remembers which numbers it has given in each era: those of entries, receipts and heads, in up to 256 runs. The home folder does the same. Any other number is signed for era 0, in which it reaches no later era's entries. A read from a bare number gives none, since its reader may have missed the entries before it. The proxy's callers do not know of each other, so it signs every trim, deletion and fall of grants for era 0 unless they name another.
 
 It costs a head before a new client's first number in a recovered namespace, and a small write to the home for each page read there. A program that works a number out, such as the last less 100, must now pass its era there.
 

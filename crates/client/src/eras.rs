@@ -16,7 +16,8 @@ impl Client {
 
     /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
     /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
-    /// Before it opens, this repeats the revocations that a recovery found and had to leave out.
+    /// Before it opens, this repeats the revocations that a recovery found and had to leave out. It repeats such a
+    /// change of owners first, and then ends as `frozen` unless this key is still an owner.
     ///
     /// It is safe to repeat: nothing is written, and None is returned, if the namespace is already as asked.
     pub async fn resume(
@@ -25,11 +26,18 @@ impl Client {
         owner: &SecretKey,
         open: bool,
     ) -> Result<Option<Written>, ReadError> {
-        let (_, steps) = self.resumption(ns, owner.into(), open).await?;
+        let (era, steps) = self.resumption(ns, owner.into(), open).await?;
         Ok(match &steps[..] {
             [] => None,
             [only] => Some(self.change(ns, owner, only.clone()).await),
-            _ => Some(self.change_all(ns, &owner.clone().into(), &crate::Changes::new(steps)).await),
+            _ => Some(
+                self.change_all(
+                    ns,
+                    &owner.clone().into(),
+                    &crate::Changes::new(steps).numbering(Some(era).into()),
+                )
+                .await,
+            ),
         })
     }
 

@@ -1,12 +1,11 @@
-//! The revocations that recoveries have left out, which the stewards have put in the roster.
+//! The revocations and changes of owners that recoveries have left out, which the stewards have put in the roster.
 
 use crate::client::Client;
-use keelway_format::{Author, Change, Entry, Era, Hash, Hashed, LostRevocation, check_writes, decode};
-use keelway_log::Policy;
-use keelway_protocol::{Read, ReadError, Start};
+use keelway_format::{Author, Change, Decree, DecreeProof, Entry, Era, Hash, LostRevocation, decode};
+use keelway_protocol::{Doubt, Read, ReadError, Start};
 use keelway_roster::Record;
 use std::collections::BTreeMap;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::timeout};
 
 type ByLabel = BTreeMap<Hash, Vec<LostRevocation>>;
 
@@ -15,55 +14,42 @@ type ByLabel = BTreeMap<Hash, Vec<LostRevocation>>;
 pub(crate) struct LostRevocations(Mutex<(Era, ByLabel)>);
 
 impl Client {
-    /// Those that a namespace in `era` with these policy entries lacks, and whose signers have the right there.
+    /// What a namespace in `era` with these policy entries must repeat of them.
     pub(crate) async fn lacking_revocations(
         &self,
         era: Era,
         entries: &[Entry],
     ) -> Result<Vec<Change>, ReadError> {
-        let mut known = self.lost_revocations.0.lock().await;
-        if known.0 < era {
-            *known = (era, self.read_lost_revocations().await?);
-        }
-        // A shut namespace would entitle only its owners.
-        let (mut policy, rights) = (
-            None,
-            entries
-                .iter()
-                .filter(|entry| !matches!(entry.write.body.action.changes(), [Change::Resume { .. }])),
-        );
-        rights.for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq));
-        let (Some(policy), [Entry { write: creation, .. }, ..]) = (policy, entries) else {
+        let deadline =
+            self.trust().directory().and_then(|all| Some(all.decree(era)?.proof.write.body.id.deadline()));
+        let (Some(DecreeProof::AFTER_LOSSES), [Entry { write: creation, .. }, ..]) = (deadline, entries)
+        else {
             return Ok(Vec::new());
         };
-        let repeat = |lost: &LostRevocation| {
-            let lost = Hashed::new(lost.open(creation)?);
-            let [change @ Change::Revoke { keys, .. }] = lost.write.body.action.changes() else {
-                return None;
-            };
-            let is_due = lost.write.body.ns == creation.body.ns
-                && keys.iter().any(|key| policy.revoked_at(key).is_none())
-                && policy.entitles(&lost.write)
-                && check_writes([&lost].into_iter()) == [Ok(())];
-            is_due.then(|| change.clone())
-        };
-        Ok(known
-            .1
-            .get(&LostRevocation::label_of(creation))
-            .into_iter()
-            .flatten()
-            .filter_map(repeat)
-            .collect())
+        let mut known = self.lost_revocations.0.lock().await;
+        if known.0 < era {
+            *known = (era, self.read_lost_revocations(era).await?);
+        }
+        let sealed = known.1.get(&LostRevocation::label_of(creation)).into_iter().flatten();
+        Ok(keelway_log::repeats(&Vec::from_iter(sealed.filter_map(|lost| lost.open(creation))), entries))
     }
 
-    async fn read_lost_revocations(&self) -> Result<ByLabel, ReadError> {
+    /// They come before the decree of `era`, which an interrupted recovery may have yet to record.
+    async fn read_lost_revocations(&self, era: Era) -> Result<ByLabel, ReadError> {
         let (mut reader, mut all) =
-            (self.read(Read::new(self.network()).start(Start::Earliest)).await?, ByLabel::new());
-        while let Some(batch) = reader.next_batch().await {
+            (self.read(Read::new(self.network()).start(Start::Earliest).follow()).await?, ByLabel::new());
+        loop {
+            let batch = timeout(self.timeout, reader.next_batch()).await;
+            let batch =
+                batch.map_err(|_| ReadError::Timeout(Doubt::NoAnswer))?.ok_or(ReadError::Stopped)??;
             for Entry { write, .. } in
-                batch?.entries.iter().filter(|entry| entry.write.author() == Author::Owners)
+                batch.entries.iter().filter(|entry| entry.write.author() == Author::Owners)
             {
-                if let Some(Ok(Record::Revocations(lost))) = write.payload().map(|payload| decode(payload)) {
+                if Decree::of(write).is_some_and(|decree| decree.era >= era) {
+                    return Ok(all);
+                } else if let Some(Ok(Record::Revocations(lost))) =
+                    write.payload().map(|payload| decode(payload))
+                {
                     for one in lost {
                         let same = all.entry(one.label).or_default();
                         same.extend((!same.contains(&one)).then_some(one));
@@ -71,6 +57,5 @@ impl Client {
                 }
             }
         }
-        Ok(all)
     }
 }

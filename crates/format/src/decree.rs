@@ -5,7 +5,7 @@
 
 use crate::certificate::ProofError;
 use crate::codec::{decode, encode};
-use crate::ids::{Hash, NsId, PublicKey};
+use crate::ids::{Hash, NsId, PublicKey, Time};
 use crate::limits;
 use crate::network::{Charter, Member};
 use crate::policy::{Change, FirstPolicy, Owners};
@@ -110,7 +110,7 @@ pub struct DecreeProof {
     /// The roster's entries for which [`DecreeProof::is_rotation`] holds, oldest first.
     #[borsh(deserialize_with = "crate::codec::write_list")]
     pub rotations: Vec<Write>,
-    /// The stewards' write of [`Decree::action`]. Its deadline does not matter.
+    /// The stewards' write of [`Decree::action`]. It does not expire.
     pub write: Write,
 }
 
@@ -141,6 +141,10 @@ impl ProvenDecree {
 }
 
 impl DecreeProof {
+    /// The deadline of a decree before which the roster holds [lost revocations](crate::LostRevocation). A field of the
+    /// decree could not be read by earlier clients.
+    pub const AFTER_LOSSES: Time = Time(253_402_300_798_000);
+
     /// Whether a roster entry changes who the stewards are, or who may become them.
     pub fn is_rotation(write: &Write) -> bool {
         changes(write).iter().any(|change| {

@@ -59,7 +59,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// Answered by [`Reply::Stewards`], if they have ever changed. A node that does not know it passes it over.
+    /// Answered by [`Reply::Stewards`], if they have ever changed or decreed. A node that does not know it passes it over.
     pub const STEWARDS: Self = Self::Cancel { tag: (1 << 53) - 1 };
 }
 

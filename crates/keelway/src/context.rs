@@ -22,6 +22,7 @@ pub struct Context {
     pub profile: Option<(Label, Profile)>,
     /// Whether the command is one of those that run a network.
     is_operating: bool,
+    serves_others: OnceLock<()>,
     client: OnceLock<Client>,
     certified: OnceLock<CertifiedPlaces>,
     /// Whether the network's first policy was on disk when the client started.
@@ -51,6 +52,7 @@ impl Context {
             global,
             profile,
             is_operating,
+            serves_others: OnceLock::new(),
             client: OnceLock::new(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -64,6 +66,7 @@ impl Context {
             global: Global { key: Some(key), ..self.global.clone() },
             profile: self.profile.clone(),
             is_operating: self.is_operating,
+            serves_others: self.serves_others.clone(),
             client: self.client()?.clone().into(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -125,6 +128,15 @@ impl Context {
         })
     }
 
+    /// What the client reads is for others, so its numbers do not count as given to this home's user.
+    pub fn serve_others(&self) {
+        _ = self.serves_others.set(());
+    }
+
+    pub fn serves_others(&self) -> bool {
+        self.serves_others.get().is_some()
+    }
+
     /// Connects in the background. Requests wait for that, up to their time-out.
     pub fn client(&self) -> Result<&Client> {
         self.client_with(Tuning::default())
@@ -152,6 +164,7 @@ impl Context {
         if !self.is_operating {
             self.home.stewards(network).into_iter().for_each(|kept| drop(trust.learn_stewards(None, kept)));
         }
+        let marks = crate::numbers::Marks::new(Home::new(self.global.home.clone())?, trust.clone());
         let client = Client::start(Options {
             accept_era: self.accept_era(),
             timeout: self.global.timeout,
@@ -160,10 +173,7 @@ impl Context {
                 .certified
                 .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
                 .clone(),
-            sightings: Some(Arc::new(crate::numbers::Marks::new(
-                Home::new(self.global.home.clone())?,
-                trust.clone(),
-            ))),
+            sightings: (!self.serves_others()).then_some(Arc::new(marks)),
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;
@@ -208,6 +218,19 @@ impl Context {
             seconds = if trouble.is_some() { seconds.saturating_add(1) } else { 0 };
             if let Some(trouble) = trouble.filter(|_| seconds == LASTING_S) {
                 crate::print::note(format_args!("not connected, and still trying: {trouble}"));
+            }
+        }
+    }
+
+    /// Keeps new stewards and certified places as they are met, since a follow may never end well.
+    pub async fn keep_trust_meanwhile(self: Arc<Self>) {
+        let mut kept = (0, 0);
+        loop {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            let rotations = self.client.get().map_or(0, |client| client.trust().stewards().rotations.len());
+            let known = (rotations, self.certified.get().into_iter().flat_map(CertifiedPlaces::all).count());
+            if std::mem::replace(&mut kept, known) != known {
+                self.keep_trust();
             }
         }
     }

@@ -72,6 +72,7 @@ fn with_context(
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.spawn(context.clone().tell_of_outages());
+    runtime.spawn(context.clone().keep_trust_meanwhile());
     let result = runtime.block_on(work(&context, &mut out));
     let _ = runtime.block_on(numbers::keep_seen(&context, matches!(result, Ok(Exit::Done))));
     if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown

@@ -34,8 +34,7 @@ pub async fn send<F: Future<Output = Result<Written>>>(
     let (ns, call) = (draft.ns, draft.id.as_ref().map(|id| draft.call(id)));
     let numbering = match (draft.numbering, call.and_then(|call| signed_era(context, ns, call))) {
         (Numbering::Era(era), _) | (_, Some(era)) => Numbering::Era(era),
-        (Numbering::LastSeen, None) => remembered_era(context, ns, &draft.action, draft.expect_seq).into(),
-        (Numbering::FirstSeen(_), None) => Numbering::FirstSeen(seen_era(context, ns)),
+        (_, None) => remembered_era(context, ns, &draft.action, draft.expect_seq).into(),
     };
     let keep = |call: Option<Hash>, era| drop(call.map(|call| keep_signed(context, ns, call, era)));
     if let Numbering::Era(era) = numbering {
@@ -138,7 +137,7 @@ fn seen_era(context: &Context, ns: NsId) -> Option<Era> {
 
 /// Notes what the command has seen. Unless it has succeeded, its user may not have been shown a later era's entries.
 pub async fn keep_seen(context: &Context, has_succeeded: bool) -> Result<()> {
-    let Some(client) = context.started_client() else { return Ok(()) };
+    let Some(client) = context.started_client().filter(|_| !context.serves_others()) else { return Ok(()) };
     let (eras, folder) = (client.eras_seen().await, folder(context)?);
     context.keep_trust();
     for (ns, era, shown) in eras {

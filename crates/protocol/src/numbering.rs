@@ -18,9 +18,8 @@ pub enum Numbering {
     #[default]
     LastSeen,
     /// The same, but no later than the first era in which the client saw the log reach that number. It is for a client
-    /// whose callers do not know of each other, where one may have seen a recovery that another has missed. If it has
-    /// never seen the namespace, the era given here stands in for that.
-    FirstSeen(Option<Era>),
+    /// whose callers do not know of each other, where one may have seen a recovery that another has missed.
+    FirstSeen,
     Era(Era),
 }
 

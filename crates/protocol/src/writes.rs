@@ -121,7 +121,7 @@ impl Writes {
             // A takeover is for the present era, which its signers may have no right to read.
             _ if draft.last_named() == 0 => return None,
             Numbering::LastSeen => view.era(ns),
-            Numbering::FirstSeen(before) => view.first_era(ns, draft.last_named()).or(before),
+            Numbering::FirstSeen => view.first_era(ns, draft.last_named()),
         };
         self.signed_eras.of(draft).or(seen.map(|era| as_shown(view, draft, era)))
     }

@@ -23,6 +23,7 @@ import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
 import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
+import { lackingChanges } from "./lost.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import { fetchPolicy, type Policy, resumesOf } from "./policy.js";
 import type { Access } from "./queries.js";
@@ -199,6 +200,7 @@ export class Client {
   /**
    * As its owners, lets a recovered namespace go on, though its last entries may be lost. Unless it is `open`,
    * it admits only its owners. It writes nothing, and gives `undefined`, if the namespace is already as asked.
+   * Before it opens, this repeats the change of owners and the revocations that a recovery found and had to leave out.
    */
   async resume(
     ns: string,
@@ -208,6 +210,15 @@ export class Client {
     const policy = await this.wholePolicy(ns, { ...options, key: [this.signer(options)].flat()[0] });
     const [{ era }, last] = [policy, resumesOf(policy).at(-1)];
     if (era === 0 || (last?.era === era && last.open === open)) return undefined;
+    const steps = open
+      ? await lackingChanges(this, this.session.link.directory, policy, this.timeout(options))
+      : [];
+    if (steps.length > 0 && last?.era !== era) steps.unshift({ kind: "resume", era, open: false });
+    for (const step of steps) {
+      const written = await this.change(ns, step, { ...options, era });
+      // Its bytes would pass for those of the whole.
+      if (written.outcome !== "saved") return { ...written, write: undefined };
+    }
     return this.change(ns, { kind: "resume", era, open }, options);
   }
 

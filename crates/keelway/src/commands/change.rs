@@ -52,6 +52,12 @@ impl Delivery {
         self.proposing.now(context, ns).await
     }
 
+    /// For changes whose numbers the command has worked out in `era`.
+    pub fn in_era(mut self, era: keelway_format::Era) -> Self {
+        self.numbers.era.get_or_insert(era);
+        self
+    }
+
     pub fn is_proposal(&self) -> bool {
         self.proposing.propose.is_some()
     }

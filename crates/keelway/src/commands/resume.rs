@@ -37,7 +37,9 @@ impl Args {
             return unknown_if_unheard(resume_app(context, out, ns, &self.ns, open).await);
         }
         match context.client()?.resumption(ns, context.access()?, open).await? {
-            (_, steps) if !steps.is_empty() => self.delivery.send(context, out, ns, steps).await,
+            (era, steps) if !steps.is_empty() => {
+                self.delivery.in_era(era).send(context, out, ns, steps).await
+            }
             (era, _) => {
                 let why = if era == 0 { "it was never recovered" } else { "it is resumed already" };
                 out.result(&json!({"outcome": "unchanged", "era": era}), format_args!("unchanged: {why}"))?;
@@ -49,13 +51,14 @@ impl Args {
 
 async fn resume_app(context: &Context, out: &mut Out, catalog: NsId, name: &str, open: bool) -> Result<Exit> {
     let (signer, client, mut tally) = (&context.signer()?, context.client()?, Tally::default());
-    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
-    let swept = &app.sweep(&nothing_new).await.map_err(unread)?;
     let listed = listings(context, kept(catalog)).await?;
     let itself =
         client.resume(catalog, &signer.key, open).await.map_err(|error| AppError::Read(catalog, error));
     let itself = itself.map(|written| written.map_or(Swept::Settled, Swept::from));
     tally.say(out, Said::of(itself, catalog, name, &signer.name))?;
+    // The catalog's resumption may have repeated a ban.
+    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
+    let swept = &app.sweep(&nothing_new).await.map_err(unread)?;
     let results = sweep::in_order(
         listed,
         POLICIES_IN_FLIGHT,

@@ -464,7 +464,7 @@ fn a_shared_client_holds_back_only_the_numbers_that_it_has_shown_twice() {
     let held = Outcome::NotYet(NotYet::OtherEra);
     for (floor, expected) in [(6, Outcome::Saved(13)), (7, held), (10, held), (11, Outcome::Saved(13))] {
         let (mut world, ()) = renumbered(|_| ());
-        let trim = trim(&world, floor).numbering(Numbering::FirstSeen(None));
+        let trim = trim(&world, floor).numbering(Numbering::FirstSeen);
         assert_eq!(draft(&mut world, trim).outcome, expected, "below {floor}");
     }
 }

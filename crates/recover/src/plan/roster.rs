@@ -1,8 +1,8 @@
 //! What a copy of the roster tells a plan, and what the stewards must add to it.
 
 use keelway_format::{
-    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, LostRevocation, Owners,
-    Prefix, PublicKey, Time, Write, WriteId, limits,
+    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, LostRevocation, Order,
+    Owners, Prefix, PublicKey, Time, Write, WriteId, decode, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::{Record, Recoveries, Roster};
@@ -23,6 +23,8 @@ pub(crate) struct RosterCopy {
     /// The decrees and handovers in its entries, in order. They are not checked yet.
     pub decrees: Vec<Arc<DecreeProof>>,
     pub handovers: Vec<Handover>,
+    /// Whether it holds any namespace's lost revocations.
+    holds_losses: bool,
 }
 
 impl RosterCopy {
@@ -36,7 +38,9 @@ impl RosterCopy {
         }
         let stewards = fold.admissions.stewards().unwrap_or(&directory.founding().owners).clone();
         let Recoveries { rotations, resumed, .. } = fold.admissions.recoveries.clone();
-        Self { fold, rotations, stewards, resumed, decrees, handovers }
+        let mut records = entries.iter().filter_map(|entry| decode(entry.write.payload()?).ok());
+        let holds_losses = records.any(|record| matches!(record, Record::Revocations(_)));
+        Self { fold, rotations, stewards, resumed, decrees, handovers, holds_losses }
     }
 
     /// The decrees that it holds. The first for an era is the one that counts.
@@ -84,10 +88,18 @@ impl RosterCopy {
         let body = |at: usize, action| Body::new(directory.network(), id(decree.courier, at), action);
         let create = (self.fold.size == 0)
             .then(|| body(0, Action::Create(Box::new((**directory.founding()).clone()))));
-        let chained = (1..).zip(actions).map(|(at, action)| Body {
-            order: (at > 1).then(|| id(decree.courier, at - 1)).into(),
-            ..body(at, action)
-        });
+        let mut chained = Vec::from_iter((1..).zip(actions).map(|(at, action): (usize, Action)| {
+            let after = (at > 1).then(|| id(decree.courier, at - 1));
+            Body {
+                order: Order::in_era(if action.needs_era(None) { era } else { 0 }, after),
+                ..body(at, action)
+            }
+        }));
+        if let Some(Body { id: WriteId::Named { deadline, .. }, .. }) = chained.last_mut()
+            && (self.holds_losses || !revocations.is_empty())
+        {
+            *deadline = DecreeProof::AFTER_LOSSES;
+        }
         create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()
     }
 }

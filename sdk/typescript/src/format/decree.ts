@@ -9,7 +9,7 @@ import { Domain, hashing, toHex } from "./hash.js";
 import { flaw, namespaceId, payloadOf } from "./write.js";
 
 /** The first byte of a roster entry that holds a decree. */
-const RECORD = 5;
+export const RECORD = 5;
 
 /** An era is the top half of a generation. */
 export const eraOf = ({ generation }: { generation: number }): number => Math.floor(generation / 2 ** 32);
@@ -93,7 +93,7 @@ export class ProvenDecree {
   }
 }
 
-function decreeIn({ action }: Write): Decree {
+export function decreeIn({ action }: Write): Decree {
   const payload = payloadOf(action);
   try {
     if (payload?.[0] === RECORD) return decode(Decree, payload.subarray(1));

@@ -99,6 +99,11 @@ export class Directory {
     return this.decrees.get(era)?.decree;
   }
 
+  /** The stewards' signed write of that decree. */
+  decreeWrite(era: number): Uint8Array | undefined {
+    return this.decrees.get(era)?.proof.write;
+  }
+
   /** The longest known committee that covers `ns`. */
   committee(ns: string): string {
     return this.reach(ns).committee;

@@ -21,6 +21,9 @@ export enum Domain {
   Recovery,
   Name,
   AppInvitation = 26,
+  LostLabel = 60,
+  LostCheck,
+  LostStream,
 }
 
 /** Inputs up to this length have a view that is made once. */

@@ -101,8 +101,9 @@ impl Desk {
 
     pub fn show_stewards(session: Session, host: &mut Host) {
         let rotations = host.control.folded.roster.admissions.recoveries.rotations.clone();
-        if !rotations.is_empty() {
-            let decrees = host.directory.decrees().map(|known| known.proof.name()).collect();
+        let decrees = Vec::from_iter(host.directory.decrees().map(|known| known.proof.name()));
+        // A recovery may have lost every rotation that the client knows of.
+        if !(rotations.is_empty() && decrees.is_empty()) {
             host.out.reply(session, Reply::Stewards(Stewardship { rotations, decrees }.into()));
         }
     }

@@ -115,28 +115,27 @@ pub struct Changing {
     /// The change takes this number or none.
     expect_seq: Option<u64>,
     /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them,
-    /// and 0 for a trim or a fall of grants.
+    /// and 0 for a trim, a deletion or a fall of grants.
     era: Option<u32>,
 }
 
 impl Call<Changing> {
     pub async fn change(&self, ns: NsId, changes: Changes) -> Answer<Report> {
+        // These cannot be undone, and another caller may be the one who has seen a later era.
+        let drops = |change: &Change| keelway_format::Action::change(change.clone()).last_named(None) > 0;
+        let era = self.query.era.or(changes.list().iter().any(drops).then_some(0));
+        self.change_in(era, ns, changes).await
+    }
+
+    async fn change_in(&self, era: Option<u32>, ns: NsId, changes: Changes) -> Answer<Report> {
         self.proxy.need_admin()?;
         spare_roster(&self.proxy.context, ns, changes.list()).map_err(usage)?;
         let id = self.id(self.query.id.clone())?;
         if id.as_deref() == Some("") {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
-        // A trim or a fall of grants cannot be undone, and another caller may be the one who was given its number.
-        let has_number =
-            |change: &Change| keelway_format::Action::change(change.clone()).numbers(None).count() > 0;
-        let era = self.query.era.or(changes.list().iter().any(has_number).then_some(0));
         let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(era));
-        let (last, changes) = (changes.last_draft(ns, self.signer.key.clone()), &changes);
-        let send = |numbering| async move {
-            Ok(self.client.change_all(ns, &self.signer.key, &changes.clone().numbering(numbering)).await)
-        };
-        let written = crate::numbers::send(&self.proxy.context, &last, send).await?;
+        let written = self.client.change_all(ns, &self.signer.key, &changes).await;
         Ok(Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list()))
     }
 }
@@ -205,7 +204,12 @@ pub async fn resume(
     let open = shut != Some(true);
     let (asked, (_, steps)) =
         (Change::Resume { era, open }, call.client.resumption(ns, (&*call.signer.key).into(), open).await?);
-    call.change(ns, Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] })).await
+    call.change_in(
+        Some(era),
+        ns,
+        Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] }),
+    )
+    .await
 }
 
 /// The owners and settings, as `keelway ns policy --json` prints them.

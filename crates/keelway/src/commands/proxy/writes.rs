@@ -34,7 +34,7 @@ pub struct Writing {
 
 /// A caller may have missed a recovery that another has shown to the proxy.
 pub fn numbering(era: Option<u32>) -> Numbering {
-    era.map_or(Numbering::FirstSeen(None), Numbering::Era)
+    era.map_or(Numbering::FirstSeen, Numbering::Era)
 }
 
 fn draft<Q>(
@@ -61,10 +61,8 @@ pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     }
     let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
-    let (draft, client) =
-        (&Draft { expect_seq: *expect_seq, numbering: numbering(*era), ..draft }, &call.client);
-    let send = |numbering| async move { Ok(client.send(draft.clone().numbering(numbering)).await) };
-    let written = crate::numbers::send(&call.proxy.context, draft, send).await?;
+    let written =
+        call.client.send(Draft { expect_seq: *expect_seq, numbering: numbering(*era), ..draft }).await;
     let mut report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
     if *receipt == Some(true) {
         let file = call.client.dated_receipt(&written, Access::Key(call.signer.key.clone())).await;

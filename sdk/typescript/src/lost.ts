@@ -1,0 +1,127 @@
+/** The revocations and changes of owners that recoveries have left out, which the stewards have put in the roster. */
+
+import type { Client } from "./client.js";
+import { settledBy } from "./clock.js";
+import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
+import { decreeIn, RECORD as DECREE_RECORD, same } from "./format/decree.js";
+import type { Directory } from "./format/directory.js";
+import { Domain, hashing } from "./format/hash.js";
+import type { Entry } from "./format/page.js";
+import { type Change, type Grants, type Owners, Write } from "./format/types.js";
+import { namedEra, signedAs } from "./format/write.js";
+import { sharedEntries } from "./lineage.js";
+import { ReadError } from "./outcome.js";
+import { lineageOf, type Policy } from "./policy.js";
+
+/** The deadline of a decree before which the roster holds any. */
+const AFTER_LOSSES = 253_402_300_798_000;
+/** The first byte of a roster entry that holds some. */
+const RECORD = 7;
+
+const Sealed = struct({ label: hash, check: hash, text: bytes });
+type Sealed = Value<typeof Sealed>;
+
+/** What a namespace must repeat before it opens: at most one change of owners, and then revocations. */
+export async function lackingChanges(
+  client: Client,
+  directory: Directory,
+  { era, entries }: Policy,
+  timeoutMs: number,
+): Promise<Change[]> {
+  if (decode(Write, directory.decreeWrite(era)!).id.deadline !== AFTER_LOSSES) return [];
+  const key = signedAs(encode(Write, entries[0]!.write)).hash;
+  const own = await readSealed(client, era, hashing(Domain.LostLabel).hash(key).digest(), timeoutMs);
+  return repeats(
+    own.flatMap((sealed) => open(sealed, key) ?? []),
+    entries,
+  );
+}
+
+/** They come before the decree of `era`, which an interrupted recovery may have yet to record. */
+async function readSealed(client: Client, era: number, label: Hash, timeoutMs: number): Promise<Sealed[]> {
+  const reader = await client.read(client.network, { from: "earliest", follow: true, timeoutMs });
+  const [batches, all] = [reader.batches(), new Map<Hash, Sealed>()];
+  try {
+    for (;;) {
+      const next = await settledBy(batches.next(), performance.now() + timeoutMs);
+      if (!next || next.done) throw new ReadError("timeout", client.network);
+      for (const { write, data } of next.value) {
+        if (write.signers.kind !== "owners") continue;
+        if (data[0] === DECREE_RECORD && decreeIn(write).era >= era) return [...all.values()];
+        for (const one of data[0] === RECORD ? decode(list(Sealed), data.subarray(1)) : [])
+          if (one.label === label) all.set(one.check, one);
+      }
+    }
+  } finally {
+    reader.close();
+  }
+}
+
+function open({ check, text }: Sealed, key: Hash): Write | undefined {
+  let mask = "";
+  const plain = Uint8Array.from(text, (byte, at) => {
+    if (at % 32 === 0)
+      mask = hashing(Domain.LostStream)
+        .hash(key)
+        .hash(check)
+        .put(u32, at / 32)
+        .digest();
+    return byte ^ mask.charCodeAt(at % 32);
+  });
+  return hashing(Domain.LostCheck).hash(key).put(bytes, plain).digest() === check
+    ? decode(Write, plain)
+    : undefined;
+}
+
+function areSigners({ threshold, keys }: Owners, { signers }: Write): boolean {
+  const shares = signers.kind === "key" ? [signers] : signers.shares;
+  return shares.length >= threshold && shares.every(({ key }) => keys.includes(key));
+}
+
+const changeOf = ({ action }: Write): Change | undefined =>
+  action.kind === "change" ? action.change : undefined;
+
+/** A recovery's plan has checked `lost` against the history that saved them. */
+function repeats(lost: Write[], entries: Entry[]): Change[] {
+  const [allOwners, revoked] = [[] as Owners[], new Map<string, number>()];
+  /** Notes up to which number a revoked key's grants stand, and returns whether that takes anything more from it. */
+  const tighten = (key: string, grants: Grants) => {
+    const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
+    const isTighter = !revoked.has(key) || trusted < revoked.get(key)!;
+    if (isTighter) revoked.set(key, trusted);
+    return isTighter;
+  };
+  for (const { write } of entries) {
+    const change = changeOf(write);
+    if (write.action.kind === "create") allOwners.push(write.action.policy.owners);
+    if (change && "owners" in change) allOwners.push(change.owners);
+    if (change?.kind === "revoke") for (const key of change.keys) tighten(key, change.grants);
+  }
+  let owners = allOwners.at(-1)!;
+  for (const write of lost) {
+    const change = changeOf(write);
+    if (
+      change?.kind === "set_owners" &&
+      areSigners(owners, write) &&
+      !change.owners.keys.some((key) => revoked.has(key))
+    )
+      owners = change.owners;
+  }
+  // Owners whom the log has had and replaced are not brought back.
+  const isNew = !allOwners.some((former) => same(former, owners));
+  if (!isNew) owners = allOwners.at(-1)!;
+  const changes: Change[] = isNew ? [{ kind: "set_owners", owners }] : [];
+  const lineage = lineageOf({ entries });
+  for (const write of lost) {
+    const change = changeOf(write);
+    if (change?.kind !== "revoke") continue;
+    let { grants } = change;
+    if (grants.kind === "fall_after") {
+      const seq = Math.min(grants.seq, sharedEntries(lineage, namedEra(write.order)));
+      grants = seq > 0 ? { kind: "fall_after", seq } : { kind: "fall" };
+    }
+    const keys = change.keys.filter((key) => !owners.keys.includes(key) && tighten(key, grants));
+    if (keys.length > 0) changes.push({ kind: "revoke", keys, grants });
+  }
+  return changes;
+}
