@@ -14,7 +14,11 @@ for node in node1 node2 node3; do run $node; done
 firsts
 # Each member is away in turn, so no one disk gives all the answers.
 for node in node1 node2 node3; do
-    until keelway node ok-to-stop $node >&2; do sleep 0.2; done
+    for tries in $(seq 600 -1 0); do
+        keelway node ok-to-stop $node --config home/dev/$node/node.toml >&2 && break
+        ((tries)) || exit 1
+        sleep 0.2
+    done
     kill "${pids[$node]}"
     wait "${pids[$node]}"
     firsts

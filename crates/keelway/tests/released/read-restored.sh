@@ -29,7 +29,7 @@ check
 keelway verify export && keelway verify receipt
 keelway write auction upgraded
 lose_disk node3
-eventually keelway node ok-to-stop node1
+eventually keelway node ok-to-stop node1 --config home/dev/node1/node.toml
 eventually is_healthy
 
 lose_disk node1
