@@ -58,6 +58,7 @@ pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Surve
     let unbooked = unbooked.into_iter().filter_map(listed).collect();
     nodes.extend(visit(http, unbooked).await);
     find_moved(http, &mut nodes, urls).await;
+    nodes.extend(find_unlisted(client, http, &nodes, urls).await);
     // The gateway's copy of the roster may be older.
     for node in &mut nodes {
         let listing = roster.as_ref().and_then(|roster| roster.nodes.get(&node.key));
@@ -68,6 +69,32 @@ pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Surve
     drop(directory);
     add_children(http, &mut survey).await;
     Ok(survey)
+}
+
+/// The nodes at `urls` that a verified charter seats, and that nobody lists, as after `recover plan --seat`.
+async fn find_unlisted(client: &Client, http: &Http, known: &[Node], urls: &[String]) -> Vec<Node> {
+    let directory = client.trust().directory();
+    let members = directory.iter().flat_map(|all| all.charters()).flat_map(|charter| charter.everyone());
+    let mut sought = BTreeSet::from_iter(members.map(|member| member.node));
+    known.iter().for_each(|node| _ = sought.remove(&node.key));
+    if sought.is_empty() {
+        return Vec::new();
+    }
+    let answers = futures::future::join_all(urls.iter().map(|url| seats(http, url))).await;
+    let found = urls.iter().cloned().zip(answers).filter_map(|(url, answer)| {
+        let seats = answer.ok().filter(|seats| sought.remove(&seats.node))?;
+        let (key, site) = (seats.node, String::new());
+        Some(Node {
+            name: key.printed().to_string(),
+            key,
+            operator: key,
+            site,
+            url,
+            retired: false,
+            seats: Some(seats),
+        })
+    });
+    found.collect()
 }
 
 async fn find_moved(http: &Http, nodes: &mut [Node], urls: &[String]) {
