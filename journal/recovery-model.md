@@ -64,7 +64,7 @@ No search below breaks a promise outside the four limits. `keelway-model THREADS
 | | 2.1 million random walks of up to 60 steps, in 13 wider bounds | |
 
 The wide searches and 1.6 million of the walks ran before the last change to the judge, which only excuses more. One search of the original, with three images
-and two recoveries, took 87 million states, and now has two images so that it fits in 12 GB.
+and two recoveries, was cut to two images for a time. It has three again, and takes 55,570,019 states.
 
 The tests remove each of the committee's 30 rules and the network's 44, and demand a counterexample, and they search the same bounds with the rule in place.
 They also show each limit. They took 51 s on two cores of a busy machine, of which the network's took 4.
