@@ -207,10 +207,12 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> 
                 None => trim(step, ns, floor, budget, cleaner.notes_refunds)?,
                 Some(&held) => {
                     let summary: Summary = rows::get(&*view, Key::summary(ns))?.unwrap_or_default();
-                    if summary.trimmed.size() < held.saturating_sub(1).min(summary.tree.size()) {
-                        trim(step, ns, held, budget, cleaner.notes_refunds)?;
-                        step.put(Key::trim(ns), &floor);
+                    if summary.trimmed.size() >= held.saturating_sub(1).min(summary.tree.size()) {
+                        // Every step meets it again, so it must leave the budget to the work behind it.
+                        return Ok(go_on_if(true));
                     }
+                    trim(step, ns, held, budget, cleaner.notes_refunds)?;
+                    step.put(Key::trim(ns), &floor);
                 }
             }
             Ok(budget.spend(0))

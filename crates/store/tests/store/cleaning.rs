@@ -236,3 +236,14 @@ fn segments_that_were_ended_early_do_not_pile_up() {
     assert!(usage(&store.memory.disk()).unwrap().segments.len() < 50);
     store.kept[0].check(&store.memory.disk(), 7);
 }
+
+#[test]
+fn trims_that_are_held_take_no_step_from_a_walk() {
+    let (mut store, mut cleaner) = (sparse(), Cleaner::default());
+    let used_bytes = store.memory.used_bytes();
+    cleaner.held_at = store.kept.iter().map(|one| (one.ns, 1)).collect();
+    let removals = store.kept.iter().map(|one| Removal::Trim { ns: one.ns, floor: 2 }).collect();
+    store.update(Update { removals, sync: true, ..Update::default() });
+    assert!((0..20_000).any(|_| !store.step(&mut cleaner).unwrap()), "the cleaner comes to rest");
+    assert!(store.memory.used_bytes() < used_bytes / 2);
+}
