@@ -169,8 +169,7 @@ def test_resuming_repeats_the_changes_of_rights_in_a_copy_that_is_left_out(
     assert fate(client.call("resume", sold, BOB, open=True)) == 6
     told = [fate(client.write(ns, b"bid", ALICE)) for ns in spaces]
     assert told == ["refused: revoked", "not_yet: not_writer", "refused: revoked"]
-    if not revoked(network.id):
-        pytest.xfail("open: passed-over-copy-loses-revocation")
+    assert revoked(network.id)
 
 
 def test_a_recovered_namespace_waits_for_its_owner(network: Network, connect: Connect) -> None:

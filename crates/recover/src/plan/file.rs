@@ -49,6 +49,7 @@ impl Plan {
             Action::Create(first) => **first == *head.founding,
             Action::Change(change) => {
                 matches!(**change, Change::Resume { era, open: true } if era <= decree.era)
+                    || matches!(**change, Change::Revoke { .. })
             }
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
@@ -67,6 +68,14 @@ impl Plan {
             && SecretKey::from_seed(head.courier).public() == decree.courier
             && members.all(|(member, _)| head.nodes.iter().any(|node| node.key == member.node));
         fits.then_some(Self { head, writes, decree })
+    }
+
+    /// The keys that it revokes in the roster, since its backups show that they were revoked before.
+    pub fn revoked(&self) -> impl Iterator<Item = &PublicKey> {
+        self.writes.iter().flat_map(|write| match write.body.action.changes() {
+            [Change::Revoke { keys, .. }] => &keys[..],
+            _ => &[],
+        })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FileError> {

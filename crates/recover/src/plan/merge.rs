@@ -18,8 +18,8 @@ use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use keelway_format::{
-    Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket, Time,
-    encode,
+    Change, Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket,
+    Time, encode,
 };
 use keelway_marks::{mark, rule};
 use std::cmp::Reverse;
@@ -153,6 +153,36 @@ impl<R: Read + Seek> Backups<R> {
         })?;
         checker.finish().map_err(|fault| explain(&self.names, fault))?;
         Ok(entries)
+    }
+
+    /// The revocations that `saved`, the best copy of the roster, lacks of its other copies.
+    pub fn rosters_revocations(&mut self, saved: &[Entry]) -> Result<Vec<Change>, Error> {
+        let (mut best, mut others) = (Revocations::default(), Revocations::default());
+        best.extend(saved);
+        for (at, copy) in self.ahead.get(&self.network).cloned().unwrap_or_default() {
+            self.read_rights(at, &copy, &mut others)?;
+        }
+        for note in self.notes() {
+            if let Note::Doubted(write) = note {
+                others.add(write);
+            }
+        }
+        let mut lost = others.lost(&best);
+        // A lost change of stewards goes into the seed.
+        lost.retain(|write| matches!(write.body.action.changes(), [Change::Revoke { .. }]));
+        Ok(keelway_log::repeats(&lost, saved))
+    }
+
+    fn read_rights(&mut self, at: usize, copy: &Copy, into: &mut Revocations) -> Result<(), Error> {
+        let mut unread = copy.clone();
+        for _ in 0..=copy.gaps.len() {
+            let take = |data| {
+                into.take(&data);
+                Ok(())
+            };
+            self.readers[at].read_on(&mut unread, |why| blame(&self.names[at], why), take)?;
+        }
+        Ok(())
     }
 
     /// Gives the best of these copies to `checker` and to `take`, and returns it.
@@ -324,16 +354,9 @@ impl<R: Read + Seek> Backups<R> {
                 }
                 let kept = taken.note(committee, &copies, best, directory);
                 for ((at, copy), _) in
-                    copies.iter().zip(&kept).filter(|(_, is_kept)| !**is_kept && ns != self.network)
+                    copies.iter().zip(&kept).filter(|(_, is_kept)| !**is_kept && ns != directory.network())
                 {
-                    let mut unread = copy.clone();
-                    for _ in 0..=copy.gaps.len() {
-                        let take = |data| {
-                            left_out.take(&data);
-                            Ok(())
-                        };
-                        self.readers[*at].read_on(&mut unread, |why| blame(&self.names[*at], why), take)?;
-                    }
+                    self.read_rights(*at, copy, &mut left_out)?;
                 }
                 taken.revocations.extend(left_out.lacking_from(&seeded));
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {

@@ -136,7 +136,9 @@ pub fn plan(
         let own = options.stewards.into_iter().map(|told| Account { creation: None, told });
         let accounts = Vec::from_iter(backups.accounts().chain(own));
         let rotations = succession::lacking(&saved_entries, &accounts, &inquest, &directory);
-        (RosterCopy::new(&[&saved_entries[..], &rotations].concat(), &directory), rotations)
+        let entries = [&saved_entries[..], &rotations].concat();
+        let revocations = backups.rosters_revocations(&entries)?;
+        (RosterCopy::new(&entries, &directory).with_repeats(revocations, &directory), rotations)
     } else {
         (live.ok_or(Error::RosterSilent)?, Vec::new())
     };

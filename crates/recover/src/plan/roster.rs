@@ -25,6 +25,8 @@ pub(crate) struct RosterCopy {
     pub handovers: Vec<Handover>,
     /// Whether it holds any namespace's lost revocations.
     holds_losses: bool,
+    /// Its own lost revocations, which the stewards repeat.
+    repeats: Vec<Change>,
 }
 
 impl RosterCopy {
@@ -40,7 +42,21 @@ impl RosterCopy {
         let Recoveries { rotations, resumed, .. } = fold.admissions.recoveries.clone();
         let mut records = entries.iter().filter_map(|entry| decode(entry.write.payload()?).ok());
         let holds_losses = records.any(|record| matches!(record, Record::Revocations(_)));
-        Self { fold, rotations, stewards, resumed, decrees, handovers, holds_losses }
+        Self { fold, rotations, stewards, resumed, decrees, handovers, holds_losses, repeats: Vec::new() }
+    }
+
+    /// Folds them in ahead of their time, so that no node which they retire is seated.
+    pub fn with_repeats(mut self, repeats: Vec<Change>, directory: &Directory) -> Self {
+        for (at, change) in repeats.iter().enumerate() {
+            let body =
+                Body::new(directory.network(), id(PublicKey::default(), at), Action::change(change.clone()));
+            self.fold.fold(&Entry {
+                seq: self.fold.size + 1,
+                time: Time(0),
+                write: body.with_shares(Vec::new()),
+            });
+        }
+        Self { repeats, ..self }
     }
 
     /// The decrees that it holds. The first for an era is the one that counts.
@@ -67,6 +83,7 @@ impl RosterCopy {
         let is_recovered = self.resumed < era || (era > 0 && !held.contains(&era));
         let mut actions = Vec::new();
         actions.extend((self.resumed < era).then(|| Action::change(Change::Resume { era, open: true })));
+        actions.extend(self.repeats.iter().cloned().map(Action::change));
         let lacking = directory.decrees().filter(|known| !held.contains(&known.decree.era));
         let (own, others): (Vec<_>, Vec<_>) = lacking.partition(|known| known.decree.era == era);
         let record =

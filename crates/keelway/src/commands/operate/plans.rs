@@ -99,6 +99,7 @@ pub fn describe(plan: &Plan) -> Value {
     });
     json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
            "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
+           "revoked": Vec::from_iter(plan.revoked()),
            "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.needed()})
 }
 
@@ -116,6 +117,7 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
         new.members.iter().try_for_each(|(member, _)| out.text(format_args!("  {}", node(&member.node))))?;
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
+    plan.revoked().try_for_each(|key| out.text(format_args!("Revoked again: {}", key.printed())))?;
     plan.signers().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
     out.text(format_args!(
         "It has {} of the {} signatures that it needs",
