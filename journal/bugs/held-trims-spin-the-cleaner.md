@@ -3,7 +3,7 @@
 Scripts: none
 State: fixed
 
-The simulator found it, in storm 470000615 on `3c1003e8`: a node ran 20,000 jobs on its index with no progress.
+The simulator found it, in storm 470000615 on `f82f8d99`: a node ran 20,000 jobs on its index with no progress.
 
 It came with [the hold on trims](steady-trims-stall-catch-up.md). Each held trim took a row's share of every step's budget, and changed nothing. Once they took all of it, later trims were never reached, and a walk began each step with nothing left, until the hold ended.
 

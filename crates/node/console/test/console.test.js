@@ -56,7 +56,11 @@ test("bursts are plotted with the idle seconds between them, and a sleeping name
     return hottest.filter(({ id }) => bursty.startsWith(id)).map(({ name }) => name);
   };
   // It is private until its second entry, which may fall in a later second than its first.
-  while (!(await listedNames()).includes("bursty")) keelway(["write", bursty, "bid"]);
+  for (let writes = 0; !(await listedNames()).includes("bursty"); writes++) {
+    assert.ok(writes < 100, "it is listed by name");
+    keelway(["write", bursty, "bid"]);
+    await sleep(100);
+  }
   /** @type {(string | null)[]} */
   const names = [];
   // The bursts fall in different parts of their seconds, and after an early one the namespace is asleep when reported.
