@@ -2,7 +2,8 @@
 //!
 //! It depends only on the entries and their times, so every worker gets the same answer. `Record` has the rules.
 
-use super::{Claim, Shares, record::Record};
+use super::record::{Record, Snapshot};
+use super::{Claim, Shares};
 use crate::app_reader::{ANY_SIZE, Catalog, Resumed};
 use keelway_format::{Era, NsId, Seq, Time};
 use keelway_protocol::Cursor;
@@ -140,7 +141,7 @@ impl Ledger {
                 self.starts.extend(places.iter().map(|start| (start.ns, *start)));
                 self.set_places(places);
             }
-            Some(Record::Snapshot { .. }) | None => {}
+            Some(Record::Snapshot(_)) | None => {}
         }
     }
 
@@ -262,7 +263,7 @@ impl Ledger {
             let places = Vec::from_iter(places.by_ref().take(PLACES_PER_PART));
             let starts = places.iter().filter_map(|place| self.starts.get(&place.ns).copied()).collect();
             let Self { seq: at, era, doubts_until, last_join, has_own_places: own_places, .. } = *self;
-            Record::Snapshot {
+            Record::Snapshot(Snapshot {
                 at,
                 part,
                 parts,
@@ -274,7 +275,7 @@ impl Ledger {
                 own_places,
                 places,
                 starts,
-            }
+            })
         };
         (0..parts).map(part).collect()
     }
@@ -283,30 +284,17 @@ impl Ledger {
     pub fn restore<'a>(seq: Seq, records: impl Iterator<Item = &'a Record>) -> Option<Self> {
         let (mut ledger, mut found) = (Self { seq, ..Self::default() }, std::collections::BTreeSet::new());
         for record in records {
-            let Record::Snapshot {
-                at,
-                part,
-                parts,
-                workers,
-                done_at,
-                era,
-                doubts_until,
-                last_join,
-                own_places,
-                places,
-                starts,
-            } = record
-            else {
-                continue;
-            };
-            if *at == seq && found.insert(*part) {
+            if let Record::Snapshot(one) = record
+                && one.at == seq
+                && found.insert(one.part)
+            {
                 (ledger.workers, ledger.done_at, ledger.era) =
-                    (workers.clone(), done_at[..].try_into().ok()?, *era);
+                    (one.workers.clone(), one.done_at[..].try_into().ok()?, one.era);
                 (ledger.doubts_until, ledger.last_join, ledger.has_own_places) =
-                    (*doubts_until, *last_join, *own_places);
-                ledger.set_places(places.iter().copied());
-                ledger.starts.extend(starts.iter().map(|start| (start.ns, *start)));
-                if found.len() == *parts {
+                    (one.doubts_until, one.last_join, one.own_places);
+                ledger.set_places(one.places.iter().copied());
+                ledger.starts.extend(one.starts.iter().map(|start| (start.ns, *start)));
+                if found.len() == one.parts {
                     return Some(ledger);
                 }
             }

@@ -84,7 +84,7 @@ impl Log {
         for entry in entries {
             let record = record_of(entry);
             self.bytes_since_snapshot = match record {
-                Some(Record::Snapshot { .. }) => 0,
+                Some(Record::Snapshot(_)) => 0,
                 _ => {
                     self.bytes_since_snapshot
                         + ENTRY_BYTES

@@ -56,24 +56,27 @@ pub(super) enum Record {
     },
     /// One of the `parts` that together are the ledger after entry `at`. A worker writes them when the log has grown
     /// long, and then trims up to there.
-    Snapshot {
-        at: Seq,
-        part: usize,
-        parts: usize,
-        workers: BTreeMap<String, Member>,
-        done_at: Vec<Seq>,
-        era: Era,
-        #[serde(default)]
-        doubts_until: u64,
-        #[serde(default)]
-        last_join: Seq,
-        #[serde(default)]
-        own_places: bool,
-        #[serde(deserialize_with = "printed_places")]
-        places: Vec<Cursor>,
-        #[serde(default, deserialize_with = "printed_places")]
-        starts: Vec<Cursor>,
-    },
+    Snapshot(Snapshot),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    pub at: Seq,
+    pub part: usize,
+    pub parts: usize,
+    pub workers: BTreeMap<String, Member>,
+    pub done_at: Vec<Seq>,
+    pub era: Era,
+    #[serde(default)]
+    pub doubts_until: u64,
+    #[serde(default)]
+    pub last_join: Seq,
+    #[serde(default)]
+    pub own_places: bool,
+    #[serde(deserialize_with = "printed_places")]
+    pub places: Vec<Cursor>,
+    #[serde(default, deserialize_with = "printed_places")]
+    pub starts: Vec<Cursor>,
 }
 
 impl Record {
