@@ -66,6 +66,31 @@ def test_a_listing_from_before_a_creation_is_judged_after_its_trim(
     assert run() == ([f"{vase}:1", f"{vase}:2"], [])
 
 
+@EITHER
+def test_a_lot_whose_lister_is_revoked_is_reported_even_once_its_listing_is_trimmed(
+    network: Network, connect: Connect, in_group: bool
+) -> None:
+    client = connect()
+    house, read, unread = market(client), client.create("read"), client.create("unread")
+    run = job(client, house, in_group)
+    for ns in read, unread:
+        client.call("grant", ns, keys=[ALICE.public], roles=["admin"])
+    client.write(house, listing(read), ALICE)
+    assert run() == ([f"{read}:1", f"{read}:2"], [])
+    client.write(house, listing(unread), ALICE)
+    for ns in read, unread:
+        bid(client, ns)
+        network.cli("revoke", ns, ALICE.public)
+    assert run() == ([], sorted([read, unread]))
+    trim_all(network, house)
+    assert run() == ([], sorted([read, unread]))
+    if in_group:
+        assert sorted(client.call("lag", house, group="g")["failed"]) == sorted([read, unread])
+        assert client.call("seek", house, group="g", places=[f"{unread}:4"]) == {}
+    client.write(house, listing(read))
+    assert run() == ([f"{read}:3", f"{read}:4"], [] if in_group else [unread])
+
+
 def test_a_follow_stops_where_the_lister_may_no_longer_read(network: Network, connect: Connect) -> None:
     [lot], client = create_lots(network, 1), connect()
     house, news = market(client), client.create("news")

@@ -156,7 +156,7 @@ pub enum ReadError {
     /// Only a reader of an app gets this.
     #[error(
         "the namespace is private, and the key that listed it may not read it: if it is the app's, repeat its \
-         `ns create --app` as its owner"
+         `ns create --app` as its owner. If not, trim its listing and seek to its end"
     )]
     Foreign,
     #[error("the token has expired or lasts over an hour: get a new one")]

@@ -116,7 +116,7 @@ export class Catalog {
 
   /** Whether a namespace that has failed so is no longer the app's. */
   hasLeft({ code, ns }: ReadError): boolean {
-    return code === "deleted" || (["not_reader", "foreign"].includes(code) && !this.lists(ns));
+    return code === "deleted" || (code === "not_reader" && !this.lists(ns));
   }
 
   /** An error if a trim may have taken listings that a consumer never saw, which holds this place under `id`. */

@@ -46,6 +46,9 @@ export class History {
   /** The app whose invitations count here. It is undefined until an entry says. */
   app: string | null | undefined;
   isDeleted = false;
+  /** Whether its owners have ever had to sign together. */
+  wasJoint = false;
+  private wasOpen = false;
   private isPublic = false;
   /** Tells the last revocation that made grants fall from any other. */
   lastFall = "";
@@ -69,6 +72,11 @@ export class History {
 
   isOwner(key: string): boolean {
     return this.owners.keys.includes(key);
+  }
+
+  /** Whether nobody but its first owner can ever have written to it. */
+  hasHadOneKey(): boolean {
+    return !this.wasOpen && new Set([...this.governors, ...this.recorded.keys()]).size === 1;
   }
 
   /** That of a key which signs alone. */
@@ -149,14 +157,28 @@ export class History {
    * Returns whether that is for good, as an owner's listing is.
    */
   letsReadersIn(catalog: string, listedAt: (key: string) => number | undefined): boolean | undefined {
-    const known = [...this.governors, ...this.recorded.keys()].filter((key) => listedAt(key) !== undefined);
+    const known = this.listers(listedAt);
     // All the listers that the policy does not name have the same say.
     const ranks = [...known, ""].map(
       (signer) => this.voucher(catalog, { signer, time: listedAt(signer) ?? 0 }) ?? 0,
     );
-    const reads = (key: string) => this.rights(key).some(({ role }) => role !== "writer");
-    const counts = ranks.some((rank) => rank > 0) || this.isPublic || known.some(reads);
+    const counts = ranks.some((rank) => rank > 0) || this.isPublic || known.some((key) => this.reads(key));
     return counts ? ranks.includes(RANK.owner) : undefined;
+  }
+
+  /** Whether a listing let them in at entry `seq`, or at any later one. */
+  hasLetReadersIn(catalog: string, listedAt: (key: string) => number | undefined, seq: number): boolean {
+    const [listers, then] = [this.listers(listedAt), new History([])];
+    const counts = () =>
+      then.isPublic ||
+      (then.app === catalog && then.appGiven.size === 0) ||
+      then.overseers(catalog).some((key) => !then.revoked.has(key)) ||
+      listers.some((key) => then.reads(key));
+    return this.entries.some((entry) => {
+      const counted = entry.seq > seq && counts();
+      then.fold(entry.seq, entry.time, entry.write);
+      return counted;
+    });
   }
 
   rights(key: string): Given[] {
@@ -165,6 +187,14 @@ export class History {
       .of(key)
       .filter((given) => this.lasts(given))
       .concat(this.appointment(key) ?? []);
+  }
+
+  private listers(listedAt: (key: string) => number | undefined): string[] {
+    return [...this.governors, ...this.recorded.keys()].filter((key) => listedAt(key) !== undefined);
+  }
+
+  private reads(key: string): boolean {
+    return this.isOwner(key) || this.rights(key).some(({ role }) => role !== "writer");
   }
 
   private lasts({ seq, issuer, rank, role, appointment }: Given): boolean {
@@ -230,13 +260,15 @@ export class History {
         }
       }
     }
-    const { app = this.app, public: isPublic = this.isPublic } = settingsOf(change);
+    const { app = this.app, public: isPublic = this.isPublic, open = false } = settingsOf(change);
+    this.wasOpen ||= open;
     [this.app, this.isPublic] = [app, isPublic];
     this.isDeleted ||= change.kind === "delete";
   }
 
   private rotate(owners: History["owners"]): void {
     this.owners = owners;
+    this.wasJoint ||= owners.threshold > 1;
     for (const key of owners.keys) for (const all of [this.governors, this.everOwners]) all.add(key);
   }
 

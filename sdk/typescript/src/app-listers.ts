@@ -20,9 +20,25 @@ const POLICIES_IN_FLIGHT = 256;
 /** A note's ID is a stem, and then the second half of the lister's key. */
 const HALF = 32;
 
-/** Whether none of these entries can have changed what `admit` found at that size. */
-export const isAdmitted = (size: number, entries: Entry[]): boolean =>
-  size > 0 && entries.every((entry) => entry.seq <= size || entry.kind === "data" || entry.kind === "grant");
+/** Where a namespace's listing was found to count. The size is 0 while there is no such namespace. */
+export interface Admitted {
+  size: number;
+  era: number;
+}
+export const ABSENT: Admitted = { size: 0, era: 0 };
+export const FOR_GOOD: Admitted = { size: Infinity, era: Infinity };
+
+/** The era that an entry resumes, or 0. */
+const resumes = ({ write: { action } }: Entry): number =>
+  action.kind === "change" && action.change.kind === "resume" ? action.change.era : 0;
+
+/** Whether none of these entries can have changed that. A recovery gives the numbers that were judged to other entries. */
+export const isAdmitted = ({ size, era }: Admitted, entries: Entry[]): boolean =>
+  size > 0 &&
+  entries.every(
+    (entry) =>
+      entry.kind === "data" || entry.kind === "grant" || (entry.seq <= size && resumes(entry) <= era),
+  );
 
 export class Listers {
   /** By the two halves of the note's ID, the time of each key's first listing of each namespace. */
@@ -48,21 +64,28 @@ export class Listers {
 
   /**
    * Throws unless some listing of `ns` counts. A place from before there were notes has none left to judge.
-   * Returns the size at which it counts: infinity if that is for good, and 0 while there is no such namespace.
+   * One that is no longer listed, and of which the consumer was owed nothing, fails as a private one does.
    */
-  async admit({ session, access, timeoutMs }: Looks, ns: string): Promise<number> {
+  async admit(
+    { session, access, timeoutMs }: Looks,
+    ns: string,
+    place: Place,
+    isListed: boolean,
+  ): Promise<Admitted> {
     const times = this.times.get(listerStem(this.catalog, ns));
     const listedAt = (key: string) => times?.get(key.slice(HALF));
     const lendsNoRight = !access.token && (!access.key || listedAt(access.key.public) !== undefined);
-    if (lendsNoRight || !times) return Infinity;
+    if (lendsNoRight || !times) return FOR_GOOD;
     return this.inTurn(async () => {
       const { entries, size } = await fetchPolicy(session.queries, ns, access, timeoutMs);
-      if (size === 0) return 0;
+      if (size === 0) return ABSENT;
       const lot = new History(entries);
       if (lot.isDeleted) throw new ReadError("deleted", ns, { at: size });
       const lasts = lot.letsReadersIn(this.catalog, listedAt);
-      if (lasts === undefined) throw new ReadError("foreign", ns);
-      return lasts ? Infinity : size;
+      if (lasts !== undefined)
+        return lasts ? FOR_GOOD : { size, era: entries.map(resumes).findLast(Boolean) ?? 0 };
+      const wasOwed = isListed || place.root || lot.hasLetReadersIn(this.catalog, listedAt, place.seq);
+      throw new ReadError(wasOwed ? "foreign" : "not_reader", ns);
     });
   }
 

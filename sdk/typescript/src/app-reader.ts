@@ -5,7 +5,7 @@
  */
 
 import type { Catalog } from "./app-catalog.js";
-import { isAdmitted } from "./app-listers.js";
+import { ABSENT, type Admitted, FOR_GOOD, isAdmitted } from "./app-listers.js";
 import { leewayIn, markId, memberId, memberNote } from "./app-notes.js";
 import {
   after,
@@ -53,8 +53,7 @@ interface Part {
   hasStarted?: boolean;
   timer?: ReturnType<typeof setTimeout>;
   failures: number;
-  /** The size at which its listing was found to count. */
-  admitted: number;
+  admitted: Admitted;
   leeway: Leeway | undefined;
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
@@ -300,7 +299,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (this.parts.has(ns)) return;
     const part = {
       failures: 0,
-      admitted: 0,
+      admitted: ABSENT,
       leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns),
     };
     this.leeways.delete(ns);
@@ -312,7 +311,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [{ looks, plan }, { leeway }, place] = [this, part, this.places.get(ns)!];
     this.running.add(part);
     try {
-      if (part.admitted < Infinity) part.admitted = await this.catalog.listers.admit(looks, ns);
+      if (part.admitted !== FOR_GOOD)
+        part.admitted = await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
       let start = after(place);
       if (leeway?.asOf !== undefined)
         start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };

@@ -10,7 +10,7 @@ import pLimit from "p-limit";
 import { COPY, History, RANK } from "./app-history.js";
 import { listedBy } from "./app-reader.js";
 import { type Asked, Rights, shiftsRanks } from "./app-rights.js";
-import { isError } from "./app-starts.js";
+import { IN_FLIGHT, Succession, trimmedOf } from "./app-succession.js";
 import type { Client } from "./client.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
@@ -21,8 +21,6 @@ import { checkPublic, invite, type Terms } from "./key.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import type { Reader } from "./reader.js";
 
-/** One policy may be tens of megabytes. */
-const IN_FLIGHT = 64;
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
 type Listing = Pick<Entry, "ns" | "signer" | "time"> & { isOwn: boolean };
@@ -31,9 +29,6 @@ function keysOf(given: string | string[]): Set<string> {
   checkPublic([given].flat());
   return new Set([given].flat().map(parseKey));
 }
-
-/** The last entry that has been trimmed, or 0, for a reader that has just begun at the earliest. */
-const trimmedOf = (reader: Reader): number => parseInt(reader.cursor().split(":")[1]!);
 
 /** One key's handle on an app. Each call is safe to repeat, and throws the first `WriteError` or `ReadError`. */
 export class App {
@@ -93,30 +88,14 @@ export class App {
   }
 
   /**
-   * Hands the catalog to other owners, and with it the oversight of other keys' namespaces.
-   * It can be repeated while the key may read the catalog.
+   * Hands the catalog to other owners, and with it the oversight of other keys' namespaces. If a former owner may
+   * still oversee one, it does the rest and then throws. It can be repeated while the key may read the catalog.
    */
   async rotate(keys: string | string[], { threshold = 1 }: { threshold?: number } = {}): Promise<void> {
-    const [owners, me] = [{ threshold, keys: [...keysOf(keys)].sort() }, this.as.key.public];
-    const [catalog, lots, inTurn] = [
-      await this.history(this.catalog),
-      new Set<string | undefined>(),
-      pLimit(IN_FLIGHT),
-    ];
-    for await (const entry of await this.kept(this.catalog)) lots.add(listedBy(entry));
-    if (threshold !== catalog.owners.threshold || String(owners.keys) !== String(catalog.owners.keys))
-      saved(await this.client.change(this.catalog, { kind: "set_owners", owners }, this.as));
-    const overseers = catalog.overseersUnder(owners);
-    const handOn = async (ns: string) => {
-      const lot = await this.history(ns);
-      const oversees = lot.overseers(this.catalog).some((key) => key === me || lot.isOwner(me));
-      if (!oversees || lot.isDeleted || lot.rank(me) < RANK.overseer) return;
-      for (const change of lot.lacksOverseers(this.catalog, overseers))
-        saved(await this.client.change(ns, change, this.as));
-    };
-    for (const result of await Promise.allSettled([...lots].flatMap((ns) => (ns ? inTurn(handOn, ns) : []))))
-      if (result.status === "rejected" && !isError(result.reason, "no_namespace", "not_reader", "deleted"))
-        throw result.reason;
+    await new Succession(this.client, this.catalog, this.as, {
+      threshold,
+      keys: [...keysOf(keys)].sort(),
+    }).run();
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */

@@ -101,6 +101,25 @@ test("a rotation hands on a seller's lot, where the new owner bans the old one a
   assert.deepEqual(await bids(), ["refused", "refused", "saved"]);
 });
 
+test("a rotation fails while a former owner may oversee a seller's lot", async (t) => {
+  const [seller, ann, ben] = await keys(3);
+  const bus = await client(t, ticketFor(seller!));
+  const market = async (name: string) => {
+    const app = bus.app(await bus.create(`${name} market`));
+    saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
+    await bus.app(app.catalog, { key: seller }).create(name);
+    return app;
+  };
+  const [joint, trimmed, begun] = [await market("joint"), await market("trimmed"), await market("begun")];
+  await assert.rejects(joint.rotate([ann!.public, ben!.public], { threshold: 2 }), { name: "WriteError" });
+  saved(await bus.change(trimmed.catalog, { kind: "trim", floor: 4 }));
+  await assert.rejects(trimmed.rotate(ann!.public), { code: "trimmed" });
+  saved(
+    await bus.change(begun.catalog, { kind: "set_owners", owners: { threshold: 1, keys: [ann!.public] } }),
+  );
+  await assert.rejects(bus.app(begun.catalog, { key: ann }).rotate(ann!.public), { code: "not_reader" });
+});
+
 test("a grant skips a stranger's namespace, and a ban fails there", async (t) => {
   const [warn, key] = [t.mock.method(console, "warn", () => {}), await Key.generate()];
   const bus = await client(t, ticketFor(key));

@@ -68,6 +68,8 @@ pub(crate) struct History {
     pub governors: HashSet<PublicKey>,
     /// Those of them that have been owners.
     pub ever_owners: HashSet<PublicKey>,
+    /// Whether its owners have ever had to sign together.
+    pub was_joint: bool,
     /// Every app that has had overseers here.
     pub overseen_by: HashSet<NsId>,
     /// Whether an entry has said which app's invitations count here, if any.
@@ -82,7 +84,7 @@ impl History {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let (mut policy, mut names_app, mut last_fall) = (None::<Box<Policy>>, false, None);
-        let (mut ever_owners, mut overseen_by) = (HashSet::new(), HashSet::new());
+        let (mut ever_owners, mut overseen_by, mut was_joint) = (HashSet::new(), HashSet::new(), false);
         for &Entry { seq, time, ref write } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -127,6 +129,7 @@ impl History {
             }
             Policy::fold(&mut policy, write, seq);
             ever_owners.extend(&policy.as_ref()?.owners().keys);
+            was_joint |= policy.as_ref()?.owners().threshold > 1;
         }
         governors.extend(&ever_owners);
         Some(Self {
@@ -137,6 +140,7 @@ impl History {
             revoked,
             governors,
             ever_owners,
+            was_joint,
             overseen_by,
             names_app,
             last_fall,
@@ -149,6 +153,19 @@ impl History {
 
     pub fn rank(&self, key: &PublicKey) -> Rank {
         Rank::of(&self.policy, key)
+    }
+
+    /// Whether nobody but its first owner can ever have written to it.
+    pub fn has_had_one_key(&self) -> bool {
+        let mut changes = self.entries.iter().flat_map(|entry| entry.write.body.action.changes());
+        self.governors.len() == 1
+            && self.policy.keys().all(|key| self.governors.contains(key))
+            && !changes.any(|change| change.settings().contains(&Setting::Open(true)))
+    }
+
+    pub fn has_given_sellers_roles(&self) -> bool {
+        let has = |key, role| self.given(key, role).next().is_some();
+        self.given.keys().any(|key| has(key, Role::Writer) && has(key, Role::Reader))
     }
 
     /// If this is a catalog with these owners, the keys that carry its bans into other keys' namespaces. Owners who must
@@ -240,13 +257,37 @@ impl History {
         catalog: NsId,
         listed_at: impl Fn(&PublicKey) -> Option<Time>,
     ) -> Option<bool> {
-        let known =
-            self.governors.iter().chain(self.policy.keys()).filter_map(|key| Some((*key, listed_at(key)?)));
-        // All the listers that the policy does not name have the same say.
-        let listers = Vec::from_iter(known.chain([(PublicKey::default(), Time(0))]));
+        let listers = self.listers(listed_at);
         let rank = listers.iter().filter_map(|(key, time)| self.voucher(catalog, key, *time)).max();
         let counts =
             rank > Some(Rank::None) || listers.iter().any(|(key, _)| self.policy.may_read(Some(key)));
         counts.then_some(rank == Some(Rank::Owner))
+    }
+
+    /// Whether a listing let them in at entry `seq`, or at any later one.
+    pub fn has_let_readers_in(
+        &self,
+        catalog: NsId,
+        listed_at: impl Fn(&PublicKey) -> Option<Time>,
+        seq: Seq,
+    ) -> bool {
+        let (listers, mut then) = (self.listers(listed_at), None::<Box<Policy>>);
+        let counts = |then: &Policy| {
+            then.app() == Some(catalog)
+                || then.overseers(catalog).any(|key| then.revoked_at(key).is_none())
+                || listers.iter().any(|(key, _)| then.may_read(Some(key)))
+        };
+        self.entries.iter().any(|entry| {
+            let counted = entry.seq > seq && then.as_deref().is_some_and(counts);
+            Policy::fold(&mut then, &entry.write, entry.seq);
+            counted
+        })
+    }
+
+    /// All those that the policy does not name have the same say, so one key stands for them.
+    fn listers(&self, listed_at: impl Fn(&PublicKey) -> Option<Time>) -> Vec<(PublicKey, Time)> {
+        let known =
+            self.governors.iter().chain(self.policy.keys()).filter_map(|key| Some((*key, listed_at(key)?)));
+        known.chain([(PublicKey::default(), Time(0))]).collect()
     }
 }

@@ -17,6 +17,7 @@ mod tests;
 pub(crate) use history::{History, Rank};
 pub use listing::{Listed, Listing};
 pub use rights::AppChange;
+pub use succession::Succession;
 pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;

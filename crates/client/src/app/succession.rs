@@ -1,90 +1,152 @@
 //! Handing an app to new owners. No node reads a catalog, so the outgoing key tells each namespace that it oversees.
 
-use super::{App, AppError, Listing, POLICIES_IN_FLIGHT, saved};
+use super::{App, AppChange, AppError, Listed, Listing, POLICIES_IN_FLIGHT, Rank, saved};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_format::{Change, NsId, Owners, PublicKey};
-use keelway_protocol::ReadError;
+use keelway_format::{Change, NotYet, NsId, Owners, PublicKey, Seq};
+use keelway_protocol::{Outcome, ReadError, Written};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// A namespace that begins with more data than this, and lists nothing there, is taken for no catalog.
+/// A namespace that begins with more data than this, and shows no sign of a catalog, is taken for none.
 const PREAMBLE_BYTES: usize = 1 << 20;
 /// About what an entry takes beside its payload.
 const ENTRY_BYTES: usize = 200;
 
-/// What is left to do after a catalog's rotation. It is read before that, since a former owner may not read.
-#[derive(Debug)]
-pub struct Succession<'a> {
-    app: &'a App,
+/// What is left to do after a catalog's rotation. A former owner may not read the catalog, so this is read before the
+/// rotation, and can be stored for a retry.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Succession {
+    #[serde(with = "OwnersFields")]
+    owners: Owners,
+    is_rotated: bool,
+    /// The catalog's last policy entry.
+    policy_to: Seq,
     lots: BTreeSet<NsId>,
     overseers: BTreeSet<PublicKey>,
-    /// Whether the catalog has those owners already.
-    pub is_rotated: bool,
+    /// The other keys that may have been overseers.
+    former: BTreeSet<PublicKey>,
+    /// The last trimmed entry, if unknown listings may be among those.
+    trimmed: Option<Seq>,
+    /// The last entry that was read, if listings may follow it.
+    read_to: Option<Seq>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Owners")]
+struct OwnersFields {
+    threshold: u8,
+    keys: Vec<PublicKey>,
+}
+
+impl Succession {
+    pub fn owners(&self) -> &Owners {
+        &self.owners
+    }
+
+    /// Whether this is a catalog that had those owners already.
+    pub fn is_rotated(&self) -> bool {
+        self.is_rotated && !self.lots.is_empty()
+    }
 }
 
 impl App {
-    /// Hands the catalog to other owners, and with it the oversight of other keys' namespaces.
-    /// It can be repeated while the key may read the catalog.
+    /// Hands the catalog to other owners, and with it the oversight of other keys' namespaces. If a former owner may
+    /// still oversee one, it does the rest and then fails. It can be repeated while the key may read the catalog.
     pub async fn rotate(&self, owners: Owners) -> Result<(), AppError> {
-        let succession = self.succession(&owners).await?;
-        if !succession.is_rotated {
-            saved(self.catalog, self.client.send(self.draft(self.catalog, Change::SetOwners(owners))).await)?;
+        let (mut rest, mut at) = (self.succession(&owners, Vec::new()).await?, 0);
+        if !rest.is_rotated {
+            let rotation = self.draft(self.catalog, Change::SetOwners(owners));
+            at = saved(self.catalog, self.client.send(rotation).await)?;
         }
-        succession.finish().await.into_iter().next().map_or(Ok(()), Err)
+        self.hand_on(&mut rest, at).await.into_iter().next().map_or(Ok(()), Err)
     }
 
-    /// The first step of [`App::rotate`].
-    pub async fn succession(&self, owners: &Owners) -> Result<Succession<'_>, AppError> {
-        let lots = async { self.lots().await.map_err(|error| AppError::Read(self.catalog, error)) };
-        let (rights, lots) = futures::try_join!(self.rights(), lots)?;
-        let is_rotated = rights.catalog.policy.owners() == owners;
-        Ok(Succession { app: self, lots, overseers: rights.catalog.overseers_under(owners), is_rotated })
-    }
-
-    async fn lots(&self) -> Result<BTreeSet<NsId>, ReadError> {
-        let (mut entries, mut lots, mut bytes) =
-            (self.client.read(self.kept(self.catalog)).await?, BTreeSet::new(), 0);
-        while (bytes < PREAMBLE_BYTES || !lots.is_empty())
-            && let Some(entry) = entries.try_next().await?
+    /// The first step of [`App::rotate`]. The `known` listings stand in for those that are trimmed.
+    pub async fn succession(&self, owners: &Owners, known: Vec<Listed>) -> Result<Succession, AppError> {
+        let (asked, unread) = (AppChange::default(), |error| AppError::Read(self.catalog, error));
+        let sweep = self.sweep(&asked).await?;
+        let mut entries = self.client.read(self.kept(self.catalog)).await.map_err(unread)?;
+        let (catalog, trimmed) = (&sweep.rights.catalog, entries.cursor().seq);
+        let mut is_catalog = !known.is_empty() || !catalog.app_given.is_empty();
+        let (recalled, is_whole) = sweep.recall(trimmed, known);
+        let mut lots = BTreeSet::from_iter(recalled.iter().map(|listing| listing.ns));
+        let (mut bytes, mut read_to) = (0, trimmed);
+        while (bytes < PREAMBLE_BYTES || is_catalog)
+            && let Some(entry) = entries.try_next().await.map_err(unread)?
         {
             lots.extend(Listing::of(&entry).map(|listing| listing.ns));
+            is_catalog |= !lots.is_empty();
             bytes += entry.write.payload().map_or(0, |payload| ENTRY_BYTES + payload.len());
+            read_to = entry.seq;
         }
-        Ok(lots)
+        let may_have_sellers =
+            (is_catalog || (bytes == 0 && catalog.has_given_sellers_roles())) && !catalog.has_had_one_key();
+        let overseers = catalog.overseers_under(owners);
+        let ever = if catalog.was_joint { &catalog.governors } else { &catalog.ever_owners };
+        Ok(Succession {
+            owners: owners.clone(),
+            is_rotated: catalog.policy.owners() == owners,
+            policy_to: catalog.entry(Seq::MAX).map_or(0, |entry| entry.seq),
+            lots,
+            former: ever.iter().copied().filter(|key| !overseers.contains(key)).collect(),
+            overseers,
+            trimmed: (may_have_sellers && !is_whole).then_some(trimmed),
+            read_to: may_have_sellers.then_some(read_to),
+        })
     }
-}
 
-impl Succession<'_> {
-    pub fn is_empty(&self) -> bool {
-        self.lots.is_empty()
+    /// The last step. `at` is the rotation's number, or 0 if that came before the first step.
+    /// Returns the failures, each of which holds up no other namespace, and leaves only those in `rest`.
+    pub async fn hand_on(&self, rest: &mut Succession, at: Seq) -> Vec<AppError> {
+        let mut failures = Vec::new();
+        // This is a retry of a rotation that a later one has replaced.
+        if !rest.is_rotated && (1..=rest.policy_to).contains(&at) {
+            return failures;
+        }
+        if rest.read_to.is_some_and(|last| last + 1 < at) {
+            match self.succession(&rest.owners, Vec::new()).await {
+                Ok(Succession { mut lots, overseers, former, .. }) => {
+                    rest.lots.append(&mut lots);
+                    (rest.overseers, rest.former, rest.read_to) = (overseers, former, None);
+                }
+                Err(error) => failures.push(error),
+            }
+        }
+        let due = &*rest;
+        let each =
+            stream::iter(due.lots.clone()).map(|ns| async move { (ns, self.hand_on_one(ns, due).await) });
+        for (ns, result) in each.buffer_unordered(POLICIES_IN_FLIGHT).collect::<Vec<_>>().await {
+            match result {
+                Ok(()) => drop(rest.lots.remove(&ns)),
+                Err(error) => failures.push(error),
+            }
+        }
+        let trimmed = |last| AppError::Read(self.catalog, ReadError::Trimmed { floor: last + 1 });
+        failures.extend(rest.trimmed.map(trimmed));
+        failures
     }
 
-    /// The last step. Returns the failures, each of which holds up no other namespace.
-    pub async fn finish(&self) -> Vec<AppError> {
-        let results = stream::iter(self.lots.iter().copied())
-            .map(|ns| self.hand_on(ns))
-            .buffer_unordered(POLICIES_IN_FLIGHT);
-        results.filter_map(|result| std::future::ready(result.err())).collect().await
-    }
-
-    async fn hand_on(&self, ns: NsId) -> Result<(), AppError> {
-        let (app, me) = (self.app, self.app.key.public());
-        let lot = match app.history(ns).await {
-            Err(AppError::Read(
-                _,
-                ReadError::NotFound | ReadError::NotReader | ReadError::Deleted { .. },
-            )) => return Ok(()),
+    async fn hand_on_one(&self, ns: NsId, due: &Succession) -> Result<(), AppError> {
+        let me = self.key.public();
+        let lot = match self.history(ns).await {
+            Err(AppError::Read(_, ReadError::NotFound | ReadError::Deleted { .. })) => return Ok(()),
+            // An overseer may read, so that clears this key, but no other.
+            Err(AppError::Read(_, ReadError::NotReader)) if due.former.iter().all(|key| *key == me) => {
+                return Ok(());
+            }
             read => read?.0,
         };
-        let oversees = lot.policy.overseers(app.catalog).any(|key| *key == me || lot.policy.is_owner(&me));
-        match lot.lacks_overseers(app.catalog, &self.overseers) {
-            Some(change)
-                if oversees
-                    && lot.policy.deleted_at().is_none()
-                    && lot.rank(&me) >= super::Rank::Overseer =>
-            {
-                saved(ns, app.client.send(app.draft(ns, change)).await).map(drop)
+        let may = lot.rank(&me) >= Rank::Overseer
+            && lot.policy.overseers(self.catalog).any(|key| *key == me || lot.policy.is_owner(&me));
+        let remains = |key| due.former.contains(key) && lot.rank(key) == Rank::Overseer;
+        let written = match lot.lacks_overseers(self.catalog, &due.overseers) {
+            _ if lot.policy.deleted_at().is_some() => return Ok(()),
+            Some(change) if may => self.client.send(self.draft(ns, change)).await,
+            _ if lot.policy.overseers(self.catalog).any(remains) => {
+                Written::bare(Outcome::NotYet(NotYet::NotEntitled))
             }
-            _ => Ok(()),
-        }
+            _ => return Ok(()),
+        };
+        saved(ns, written).map(drop)
     }
 }

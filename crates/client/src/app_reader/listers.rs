@@ -7,7 +7,7 @@
 use super::notes;
 use crate::app::{History, Listing};
 use crate::client::Client;
-use keelway_format::{Change, Entry, NsId, PublicKey, Seq, Time};
+use keelway_format::{Change, Entry, Era, NsId, PublicKey, Seq, Time};
 use keelway_protocol::{Access, Cursor, ReadError};
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
@@ -23,20 +23,22 @@ pub(crate) struct Listers {
     policies: Semaphore,
 }
 
-/// The size of a namespace when its listing was found to count. It is 0 while there is no such namespace.
+/// The size and era of a namespace when its listing was found to count. The size is 0 while there is no such namespace.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct Admitted(Seq);
+pub(crate) struct Admitted(Seq, Era);
 
 impl Admitted {
-    pub const FOR_GOOD: Self = Self(Seq::MAX);
+    pub const FOR_GOOD: Self = Self(Seq::MAX, Era::MAX);
 
     /// Whether none of these entries can have changed that.
     pub fn covers(self, entries: &[Entry]) -> bool {
         let only_grants = |changes: &[Change]| changes.iter().all(|change| !change.roles().is_empty());
-        self.0 > 0
-            && entries
-                .iter()
-                .all(|entry| entry.seq <= self.0 || only_grants(entry.write.body.action.changes()))
+        let is_covered = |entry: &Entry| match entry.write.body.action.changes() {
+            // A recovery gives the numbers that were judged to other entries.
+            [Change::Resume { era, .. }] if *era > self.1 => false,
+            changes => entry.seq <= self.0 || only_grants(changes),
+        };
+        self.0 > 0 && entries.iter().all(is_covered)
     }
 }
 
@@ -73,9 +75,16 @@ impl Listers {
         self.times().range(first..=last).map(|(id, time)| (*id, *time)).collect()
     }
 
-    /// Fails unless some listing of `ns` counts. A place from before there were notes has none left to judge.
-    pub async fn admit(&self, client: &Client, ns: NsId, access: &Access) -> Result<Admitted, ReadError> {
-        let listers = self.of(ns);
+    /// Fails unless some listing of the place's namespace counts. A place from before there were notes has none left to
+    /// judge. One that is no longer listed, and of which the consumer was owed nothing, fails as a private one does.
+    pub async fn admit(
+        &self,
+        client: &Client,
+        place: Cursor,
+        is_listed: bool,
+        access: &Access,
+    ) -> Result<Admitted, ReadError> {
+        let (ns, listers) = (place.ns, self.of(place.ns));
         let listed_at =
             |key: &PublicKey| listers.iter().find(|(id, _)| notes::names(*id, key)).map(|(_, time)| *time);
         let lends_no_right = match access {
@@ -89,14 +98,34 @@ impl Listers {
         let _turn = self.policies.acquire().await;
         let policy = match client.policy(ns, access.clone()).await {
             // Only the read can tell whether it is yet to come, or has been lost.
-            Err(ReadError::NotFound) => return Ok(Admitted(0)),
+            Err(ReadError::NotFound) => return Ok(Admitted::default()),
             policy => policy?,
         };
         let lot = History::new(policy.entries).ok_or(ReadError::NotFound)?;
         if let Some(at) = lot.policy.deleted_at() {
             return Err(ReadError::Deleted { at });
         }
-        let lasts = lot.lets_readers_in(self.catalog, listed_at).ok_or(ReadError::Foreign)?;
-        Ok(if lasts { Admitted::FOR_GOOD } else { Admitted(policy.head.item.size) })
+        let was_owed = || place.root.is_some() || lot.has_let_readers_in(self.catalog, listed_at, place.seq);
+        match lot.lets_readers_in(self.catalog, listed_at) {
+            Some(true) => Ok(Admitted::FOR_GOOD),
+            Some(false) => Ok(Admitted(policy.head.item.size, lot.policy.era())),
+            None if is_listed || was_owed() => Err(ReadError::Foreign),
+            None => Err(ReadError::NotReader),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, Signature, Signers, Write, WriteId};
+
+    #[test]
+    fn a_listing_is_judged_again_after_a_recovery_that_shortens_the_log() {
+        let resume = Action::change(Change::Resume { era: 1, open: true });
+        let body = Body::new(NsId::default(), WriteId::from_text("", Time(0)), resume);
+        let write = Write { body, signers: Signers::Key(PublicKey::default(), Signature([0; 64])) };
+        let entries = [Entry { seq: 5, time: Time(0), write }];
+        assert_eq!([0, 1].map(|era| Admitted(9, era).covers(&entries)), [false, true]);
     }
 }

@@ -47,10 +47,7 @@ pub(crate) fn can_pass(error: &ReadError) -> bool {
 
 /// Whether a namespace that has failed so is no longer the app's.
 pub(crate) fn has_left(error: &ReadError, is_listed: bool) -> bool {
-    matches!(
-        (error, is_listed),
-        (ReadError::Deleted { .. }, _) | (ReadError::NotReader | ReadError::Foreign, false)
-    )
+    matches!((error, is_listed), (ReadError::Deleted { .. }, _) | (ReadError::NotReader, false))
 }
 
 pub(super) struct Part {
@@ -164,7 +161,8 @@ impl Part {
 
     async fn admit(&mut self) -> Result<(), ReadError> {
         if self.admitted != Admitted::FOR_GOOD {
-            self.admitted = self.listers.admit(&self.client, self.read.ns, &self.read.access).await?;
+            self.admitted =
+                self.listers.admit(&self.client, self.place, self.is_listed, &self.read.access).await?;
         }
         Ok(())
     }

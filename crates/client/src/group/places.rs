@@ -58,7 +58,7 @@ impl Client {
         let has_start = ledger.place(ns).or(ledger.place(group.source)).is_some();
         let older = if has_start { ledger.older().get(&ns).copied().unwrap_or(0) } else { ANY_SIZE };
         let looked = async {
-            catalog.listers.admit(self, ns, &read.access).await?;
+            catalog.listers.admit(self, place, catalog.lists(ns), &read.access).await?;
             self.check_not_rewound(&read, place, ledger.doubted()).await?;
             self.look(&read, Start::After(place)).await
         };

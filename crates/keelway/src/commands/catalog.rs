@@ -39,11 +39,16 @@ pub fn remember(context: &Context, catalog: NsId, listed: &Listed) -> Result<()>
     Ok(file.write_all((serde_json::to_string(listed)? + "\n").as_bytes())?)
 }
 
+/// The listings that this home has made.
+pub fn remembered(context: &Context, catalog: NsId) -> impl Iterator<Item = Listed> {
+    let file = made_here(context, catalog).and_then(|path| files::open(&path));
+    let lines = file.into_iter().flat_map(|file| file.split(b'\n').map_while(Result::ok));
+    lines.filter_map(|line| serde_json::from_slice(&line).ok())
+}
+
 /// The trimmed listings that this home has made, and whether no other has been trimmed.
 pub fn recall(context: &Context, catalog: NsId, sweep: &Sweep, trimmed: Seq) -> (Vec<Listing>, bool) {
-    let file = (trimmed > 0).then(|| files::open(&made_here(context, catalog)?));
-    let lines = file.into_iter().flatten().flat_map(|file| file.split(b'\n').map_while(Result::ok));
-    sweep.recall(trimmed, lines.filter_map(|line| serde_json::from_slice(&line).ok()))
+    sweep.recall(trimmed, remembered(context, catalog).take_while(|_| trimmed > 0))
 }
 
 pub fn kept(catalog: NsId) -> Read {

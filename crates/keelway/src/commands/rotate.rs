@@ -1,13 +1,30 @@
 //! `keelway ns rotate`. If the namespace is a catalog, the oversight of its sellers' namespaces goes with it.
 
-use super::change::Delivery;
+use super::{catalog, change::Delivery};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
-use keelway_client::{AppError, ReadError};
-use keelway_format::{Change, NsId, Owners};
+use keelway_client::{Changes, Succession};
+use keelway_format::{Change, NsId, Owners, SecretKey};
+use std::{fs, path::PathBuf, sync::Arc};
 
-const CURE: &str =
-    "Let this key read the catalog and repeat the command, or have each seller repeat its `ns create --app`";
+const UNFINISHED: &str = "the rotation is saved, but if this is a catalog, a former owner may still oversee some of its \
+    namespaces. Repeat the command with the same --id, or once this key may read the catalog. Owners who sign together \
+    must first give the catalog an admin. Where that does not help, each seller must repeat its `ns create --app`";
+
+/// Where the home keeps what is left of a rotation, for a retry by a key that may no longer read the namespace.
+/// Without it, that retry fails.
+struct Kept(Option<PathBuf>);
+
+impl Kept {
+    fn load(&self, owners: &Owners) -> Option<Succession> {
+        let rest: Succession = serde_json::from_slice(&fs::read(self.0.as_ref()?).ok()?).ok()?;
+        (rest.owners() == owners).then_some(rest)
+    }
+
+    fn store(&self, rest: &Succession) -> Option<()> {
+        fs::write(self.0.as_ref()?, serde_json::to_vec(rest).ok()?).ok()
+    }
+}
 
 pub async fn run(
     context: &Context,
@@ -16,31 +33,39 @@ pub async fn run(
     owners: Owners,
     delivery: Delivery,
 ) -> Result<Exit> {
-    let app = context.client()?.app(ns, &context.signer()?.key);
+    let rotation = vec![Change::SetOwners(owners.clone())];
+    let (client, key) = (context.client()?, &context.signer()?.key);
+    if ns == client.network() {
+        return delivery.send(context, out, ns, rotation).await;
+    }
+    let (app, name) = (client.app(ns, key), format!("{ns}-{}", key.public()));
+    let kept = Kept(context.home.folder("rotations").ok().map(|folder| folder.join(name)));
     // No failure here may hold up the rotation of a key that has leaked.
-    let succession = app.succession(&owners).await;
-    if !succession.as_ref().is_ok_and(|rest| rest.is_rotated && !rest.is_empty()) {
-        let exit = delivery.send(context, out, ns, vec![Change::SetOwners(owners)]).await?;
+    let read = app.succession(&owners, catalog::remembered(context, ns).collect()).await;
+    let mut at = 0;
+    if let Ok(rest) = &read {
+        kept.store(rest);
+    }
+    if !read.as_ref().is_ok_and(Succession::is_rotated) {
+        let send = async |key: &Arc<SecretKey>, changes: Changes| {
+            let written = client.change_all(ns, key, &changes).await;
+            at = written.saved().unwrap_or(0);
+            Ok(written)
+        };
+        let exit = delivery.send_by(context, out, ns, rotation, send).await?;
         if exit != Exit::Done {
             return Ok(exit);
         }
     }
-    match succession {
-        Ok(rest) => {
-            let failures = rest.finish().await;
-            failures.iter().for_each(print::note);
-            let left = format!(
-                "the catalog is rotated, but {} of its namespaces may keep their overseers. {CURE}",
-                failures.len()
-            );
-            ensure!(failures.is_empty(), Exit::NotYet.because(left));
+    let failures = match read.or_else(|error| kept.load(&owners).ok_or(error)) {
+        Ok(mut rest) => {
+            let failures = app.hand_on(&mut rest, at).await;
+            kept.store(&rest);
+            failures
         }
-        Err(AppError::Read(_, ReadError::Timeout(_))) => {
-            print::note(format_args!(
-                "If this is a catalog, its namespaces keep their overseers, since it could not be read. {CURE}."
-            ));
-        }
-        Err(_) => {}
-    }
+        Err(error) => vec![error],
+    };
+    failures.iter().for_each(print::note);
+    ensure!(failures.is_empty(), Exit::NotYet.because(UNFINISHED));
     Ok(Exit::Done)
 }

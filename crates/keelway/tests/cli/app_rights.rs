@@ -349,6 +349,57 @@ fn a_former_owner_that_may_read_the_catalog_can_finish_its_rotation() {
     assert!(!writes(&shell, "vase", "new"), "handing on does not outrun the seller");
 }
 
+/// A house in which a seller has listed `vase`.
+fn market(keys: &str) -> Shell {
+    let shell = house(&format!("seller {keys}"));
+    shell.ok(
+        "keelway grant house seller --role writer,reader; keelway ns create vase --app house --key seller",
+    );
+    shell
+}
+
+fn assert_unfinished(shell: &Shell, rotation: &str) {
+    assert!(shell.exits(5, rotation).stderr.contains("a former owner may still oversee"));
+}
+
+#[test]
+fn a_rotation_fails_while_a_former_owner_oversees_a_lot() {
+    let shell = market("ann ben");
+    shell.ok("keelway ns rotate house ann --propose it; keelway sign it; keelway submit it");
+    assert_unfinished(&shell, "keelway ns rotate house ann --key ann");
+    assert_unfinished(&shell, "keelway ns rotate house ben --key ann");
+    assert_unfinished(&market("ann ben"), "keelway ns rotate house ann ben --threshold 2");
+}
+
+#[test]
+fn a_rotation_succeeds_only_if_it_knows_every_trimmed_listing() {
+    let shell = market("new");
+    shell.ok("keelway ns trim house --below 1000; keelway ns rotate house new");
+    assert_eq!(["dev", "new"].map(|key| writes(&shell, "vase", key)), [false, true]);
+    shell.ok(r#"rm -r "${KEELWAY_HOME:?}/listings""#);
+    assert_unfinished(&shell, "keelway ns rotate house dev --key new");
+}
+
+#[test]
+fn a_retried_rotation_succeeds_only_if_it_knows_that_nothing_is_left() {
+    let shell = market("new");
+    let rotate = "keelway ns rotate house new --id handover";
+    shell.ok(&format!("{rotate} && {rotate}"));
+    shell.ok(r#"rm -rf "${KEELWAY_HOME:?}/rotations""#);
+    assert_unfinished(&shell, rotate);
+    shell.ok(&format!("keelway ns rotate house dev --key new && {rotate}"));
+    assert_eq!(["dev", "new"].map(|key| writes(&shell, "vase", key)), [true, false]);
+}
+
+#[test]
+#[ignore = "open: rotation-misses-unmarked-catalog"]
+fn a_rotation_knows_a_catalog_that_keeps_only_other_data() {
+    let shell = market("new");
+    shell.ok(r#"keelway ns trim house --below 1000; rm -r "${KEELWAY_HOME:?}/listings""#);
+    shell.ok("keelway write house notice");
+    assert!(shell.run("keelway ns rotate house new").code != 0 || !writes(&shell, "vase", "dev"));
+}
+
 #[test]
 #[ignore = "open: takeover-leaves-overseers"]
 fn a_takeover_of_a_catalog_reaches_its_sellers_lots() {

@@ -63,7 +63,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
     const older = hasStart ? (ledger.older.get(ns) ?? 0) : Infinity;
     let [seq, size] = [place.seq, 0];
     try {
-      await catalog.listers.admit(looks, ns);
+      await catalog.listers.admit(looks, ns, place, catalog.lists(ns));
       const { head } = await looks.page(ns);
       size = head.size;
       await looks.checkNotRewound(ns, place, ledger.doubted);

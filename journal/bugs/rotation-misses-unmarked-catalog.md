@@ -1,0 +1,12 @@
+# A rotation takes a catalog with no sign of one for a plain namespace
+
+Scripts: none
+State: open
+
+A model that fixed [rotations](rotation-skips-trimmed-lots.md) found it. `ns rotate` then exits 0, and the former key still oversees sellers' lots.
+
+Sellers cannot mark a catalog's policy. The command knows one by an `app grant`, by a listing in its first 1 MiB or in the home, or by a key with a seller's roles while no data is kept. A catalog whose listings are all trimmed can lack each of those.
+
+Failing for every namespace that keeps no data was tried, and failed the rotation of a plain lot in `inviter-locks-out-owner`. Any `app grant` avoids it.
+
+The ignored test is `a_rotation_knows_a_catalog_that_keeps_only_other_data`.
