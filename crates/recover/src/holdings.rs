@@ -59,6 +59,8 @@ pub(crate) struct Local {
     /// How many of the entries the index holds, and the rest of them.
     pub indexed: Seq,
     pub later: VecDeque<Entries>,
+    /// Those behind a batch that the journal has lost. The log does not count them.
+    pub overhang: Vec<Entries>,
     /// The longest of its heads that is in the journal.
     pub unfiled_head: Option<Certified<Head>>,
 }
@@ -74,25 +76,31 @@ impl Local {
         };
         // The network matters only to a log that judges writes.
         let mut log = Log::restore(NsId::default(), ns, stored.tree, stored.policy);
-        let (indexed, mut later) = (log.size(), VecDeque::new());
+        let (indexed, mut later, mut overhang) = (log.size(), VecDeque::new(), Vec::new());
         let mut unfiled_head = unapplied.heads.longest_within(ns, indexed);
         for Committed { first, run, old_through, .. } in unapplied.within(ns..=ns) {
-            let next = log.size() + 1;
+            let end = overhang.last().map_or(log.size(), Entries::last) + 1;
+            let next = if unapplied.has_gaps { end.max(*first) } else { end };
             let Some(held) = next.checked_sub(*first).filter(|held| *held < run.count.into()) else {
                 continue;
             };
-            let (run, mut last_old_use) = (store::skip_entries(run.clone(), held)?, None);
+            let run = store::skip_entries(run.clone(), held)?;
+            let writes = run.decode()?;
+            let old_uses = (next..=*old_through).zip(&writes).filter(|(_, write)| write.is_old_use());
+            let (time, last_old_use) = (run.time, old_uses.last().map(|(seq, _)| seq));
+            let entries = Entries { first: next, runs: vec![run], old_through: last_old_use };
+            if next > log.size() + 1 {
+                overhang.push(entries);
+                continue;
+            }
             log.set_old_through(*old_through);
-            for write in Hashed::all(run.decode()?) {
-                let seq = log.append(&write, run.time, |_, _| ());
-                if seq <= *old_through && write.is_old_use() {
-                    last_old_use = Some(seq);
-                }
+            for write in Hashed::all(writes) {
+                log.append(&write, time, |_, _| ());
             }
             unfiled_head = unapplied.heads.of(ns, log.tree()).or(unfiled_head);
-            later.push_back(Entries { first: next, runs: vec![run], old_through: last_old_use });
+            later.push_back(entries);
         }
-        Ok(Self { log, is_damaged, indexed, later, unfiled_head: unfiled_head.cloned() })
+        Ok(Self { log, is_damaged, indexed, later, overhang, unfiled_head: unfiled_head.cloned() })
     }
 
     pub fn holding(&self) -> Holding {

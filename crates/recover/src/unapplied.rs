@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Certified, Frontier, Head, NsId, Run, Seq};
 use keelway_store::Disk;
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 
 /// Consecutive entries of one namespace, from one batch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ pub struct Committed {
 pub struct Unapplied {
     entries: BTreeMap<NsId, BTreeMap<Seq, Committed>>,
     pub heads: UnfiledHeads,
+    /// Whether the journal is damaged, so that batches may be missing between these.
+    pub has_gaps: bool,
     /// The floors that the log has agreed for retentions.
     pub(crate) floors: BTreeMap<NsId, Seq>,
     pub tickets: Vec<keelway_format::Ticket>,
@@ -101,6 +103,14 @@ impl UnfiledHeads {
     }
 
     pub(crate) fn longest_within(&self, ns: NsId, size: Seq) -> Option<&Certified<Head>> {
-        self.0.range((ns, 0)..=(ns, size)).next_back().map(|(_, head)| head)
+        self.within(ns, 0..=size).next_back()
+    }
+
+    pub(crate) fn within(
+        &self,
+        ns: NsId,
+        sizes: RangeInclusive<Seq>,
+    ) -> impl DoubleEndedIterator<Item = &Certified<Head>> {
+        self.0.range((ns, *sizes.start())..=(ns, *sizes.end())).map(|(_, head)| head)
     }
 }

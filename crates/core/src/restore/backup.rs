@@ -147,6 +147,7 @@ fn salvage(disk: &Disk, mut rows: Rows, directory: &mut Directory) -> Result<Log
     let mut unapplied = recover(disk, u64::MAX, &rows, Vec::new(), directory, &mut folded)?.decrees.unapplied;
     let logs;
     (logs, unapplied.heads) = salvage.finish();
+    unapplied.has_gaps = true;
     Ok((logs, unapplied))
 }
 

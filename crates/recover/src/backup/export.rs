@@ -33,6 +33,10 @@ pub enum ExportError {
         "no certificate in it covers that namespace's last trim, which an export needs: back up this or another member again"
     )]
     UncertifiedTrim,
+    #[error(
+        "its node could not read entry {0} of that namespace, and no certificate in it proves the others without that one: try another member's backup, or an earlier one"
+    )]
+    Gap(Seq),
     #[error("the export cannot be written: {0}")]
     Io(#[from] io::Error),
 }
@@ -47,13 +51,16 @@ pub fn export(
     let (mut reader, directory) = Reader::open_alone(file, network)?;
     let copy = loop {
         match reader.next_copy().map_err(BackupError::from)? {
-            Some(copy) if copy.claim.ns == ns && copy.claim.is_usable && copy.gaps.is_empty() => break copy,
+            Some(copy) if copy.claim.ns == ns && copy.claim.is_usable => break copy,
             Some(_) => {}
             None => return Err(ExportError::Absent),
         }
     };
     let head = copy.claim.certified(&directory).ok_or(ExportError::Uncertified)?;
     let last = head.item.size;
+    if let Some(gap) = copy.gaps.first().filter(|gap| gap.first <= last) {
+        return Err(ExportError::Gap(gap.first));
+    }
     let Survey { trimmed: mut tree, policy, changes, hashes } = Survey::take(&mut reader, &copy, last)?;
     let first = tree.size().min(last) + 1;
     let trimmed = policy.iter().filter(|entry| entry.seq < first).cloned();
@@ -76,7 +83,7 @@ pub fn export(
         Ok(())
     })?;
     export.finish()?;
-    Ok(Exported { first, last, uncertified: copy.claim.size - last })
+    Ok(Exported { first, last, uncertified: copy.last() - last })
 }
 
 /// What must be known before the first page is written.

@@ -1,22 +1,42 @@
 //! What is left of a copy that has gaps.
 
 use super::read::{BackupError, Copy, Data, Reader};
-use super::{Claim, Entries, Gap};
-use keelway_format::{Entry, Frontier, Hashed, Run, Seq, Write};
+use super::{Claim, Drops, Entries, Gap};
+use keelway_format::{Action, Entry, Frontier, Hash, Hashed, Run, Seq, Write};
 use keelway_log::Log;
+use std::collections::BTreeSet;
 use std::io::{Read, Seek};
 
 /// Works out the claim of the first part of a copy, from that part's data.
 pub(crate) struct Shortened<'a> {
     pub whole: &'a Claim,
     trimmed: (Frontier, Vec<Entry>),
-    floor: Seq,
+    /// The first entry that the data has.
+    first: Seq,
     log: Option<Log>,
+    roots: Option<&'a BTreeSet<(Seq, Hash)>>,
+    /// The greatest size at which it had one of those roots.
+    pub proved: Seq,
 }
 
 impl<'a> Shortened<'a> {
     pub fn new(whole: &'a Claim) -> Self {
-        Self { whole, trimmed: Default::default(), floor: whole.floor, log: None }
+        Self { whole, trimmed: Default::default(), first: 1, log: None, roots: None, proved: 0 }
+    }
+
+    pub fn seeking(self, roots: &'a BTreeSet<(Seq, Hash)>) -> Self {
+        Self { roots: Some(roots), ..self }
+    }
+
+    fn compare_root(&mut self) {
+        let (Some(roots), log) = (self.roots, &*self.log()) else { return };
+        let size = log.size();
+        if roots
+            .range((size, Hash::default())..(size + 1, Hash::default()))
+            .any(|(_, root)| *root == log.tree().root())
+        {
+            self.proved = size;
+        }
     }
 
     pub fn log(&mut self) -> &mut Log {
@@ -29,8 +49,8 @@ impl<'a> Shortened<'a> {
     /// It believes the data, which a [`Checker`](super::check::Checker) must then hold against the claim.
     pub fn take(&mut self, data: Data) {
         match data {
-            Data::Remains(part) if part.tree.size() <= self.whole.size => {
-                self.floor = self.floor.max(part.tree.size() + 1);
+            Data::Remains(part) if part.tree.size() < Seq::MAX / 2 => {
+                self.first = part.tree.size() + 1;
                 self.trimmed.0 = part.tree;
                 self.trimmed.1.extend(part.policy);
             }
@@ -38,17 +58,25 @@ impl<'a> Shortened<'a> {
             Data::Entries(entries) => {
                 for Entry { write, time, .. } in entries.open().unwrap_or_default() {
                     self.log().append(&Hashed::new(write), time, |_, _| ());
+                    self.compare_root();
                 }
             }
         }
     }
 
-    /// None if the part is empty, or lacks the trim that allows its floor.
-    pub fn claim(mut self) -> Option<Claim> {
-        let (whole, floor, log) = (self.whole, self.floor, &*self.log());
-        let (size, floor) = (log.size(), floor.min(log.size() + 1));
-        let policy =
-            log.policy().filter(|policy| policy.may_start_at(floor) || whole.has_leave_for(floor))?;
+    /// None if the part is empty, or if neither its own entries nor one of the `leaves` lets it start where it does.
+    pub fn claim<'l>(mut self, leaves: impl Iterator<Item = &'l [Entry]>) -> Option<Claim> {
+        let (whole, first, log) = (self.whole, self.first, &*self.log());
+        let (size, policy, leaves) = (log.size(), log.policy()?, Vec::from_iter(leaves));
+        let with_leave = |floor| match policy.may_start_at(floor) {
+            true => Some((floor, Vec::new())),
+            false => Some((
+                floor,
+                leaves.iter().find(|leave| crate::leave::allows(whole.ns, leave, floor))?.to_vec(),
+            )),
+        };
+        let (floor, leave) =
+            with_leave(whole.floor.max(first).min(size + 1)).or_else(|| with_leave(first))?;
         Some(Claim {
             size,
             root: log.tree().root(),
@@ -56,7 +84,8 @@ impl<'a> Shortened<'a> {
             floor,
             is_retained: policy.floor() < floor,
             head: whole.head.clone().filter(|head| head.item.size <= size),
-            drops: whole.drops.clone(),
+            is_usable: true,
+            drops: Drops { leave, ..whole.drops },
             ..*whole
         })
     }
@@ -77,31 +106,29 @@ impl<R: Read + Seek> Reader<R> {
                 Ok(())
             },
         )?;
-        Ok(shortened.claim())
-    }
-}
-
-impl Copy {
-    /// Whether it has all the entries of another copy's gap, or their remains if that gap comes first.
-    pub fn fills(&self, gap: Gap) -> bool {
-        self.claim.is_usable
-            && self.claim.floor <= if gap.first == 1 { gap.last + 1 } else { gap.first }
-            && gap.last <= self.claim.size
-            && self.gaps.iter().all(|own| own.last < gap.first || gap.last < own.first)
+        Ok(shortened.claim([&self.stock(copy)?.leave[..]].into_iter()))
     }
 }
 
 impl Entries {
+    pub fn last(&self) -> Seq {
+        self.first + self.runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>() - 1
+    }
+
     /// Those of them that are in `gap`, if any are.
     pub fn within(&self, gap: Gap) -> Option<Self> {
-        let count: Seq = self.runs.iter().map(|run| Seq::from(run.count)).sum();
-        let overlaps = self.first <= gap.last && gap.first < self.first.saturating_add(count);
-        let mut opened = overlaps.then(|| self.open())?.ok()?;
+        let mut opened = self.open().ok()?;
         opened.retain(|entry| (gap.first..=gap.last).contains(&entry.seq));
         let is_old = |entry: &&Entry| Some(entry.seq) <= self.old_through && entry.write.is_old_use();
         let old_through = opened.iter().rfind(is_old).map(|entry| entry.seq);
         Some(Self { first: opened.first()?.seq, runs: runs(&opened), old_through })
     }
+}
+
+/// Those of the policy entries that are kept as they were written. An invitation's use is not.
+pub(crate) fn whole_entries(mut policy: Vec<Entry>) -> Vec<Entry> {
+    policy.retain(|entry| !matches!(entry.write.body.action, Action::Data { .. }));
+    policy
 }
 
 pub(crate) fn runs(entries: &[Entry]) -> Vec<Run> {

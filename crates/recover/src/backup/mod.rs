@@ -11,6 +11,7 @@ pub(crate) mod expiry;
 mod export;
 pub(crate) mod gaps;
 pub(crate) mod read;
+pub(crate) mod stock;
 mod supersede;
 mod write;
 
@@ -54,6 +55,10 @@ pub(crate) enum Record {
     Stopped(Ending),
     /// In the preface.
     Note(Box<Note>),
+    /// Gaps and entries past the claim's size follow.
+    Overhang(Overhang),
+    /// The namespace's root at this size, by which a plan can tell whether another copy's entries fit a gap.
+    Root(Seq, Hash),
 }
 
 /// What a node knows beside its namespaces, and a plan needs if that node is lost.
@@ -106,6 +111,14 @@ pub(crate) struct Entries {
 pub(crate) struct Gap {
     pub first: Seq,
     pub last: Seq,
+}
+
+/// Committed entries that lie behind a damaged batch in the journal, so that the node cannot work out their root.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Overhang {
+    pub last: Seq,
+    /// Whether the node knows of a later era than the claim's, whose `Resume` may be among them or in a gap.
+    pub may_be_resumed: bool,
 }
 
 /// What a backup says of its copy of a namespace. Copies are ranked by their claims, and the best is then checked.

@@ -1,9 +1,9 @@
 //! Reads a backup: its preface, and then one namespace after another.
 
 use super::check::{Checker, Spread};
-use super::{BACKUP, Claim, Entries, Gap, Note, Origin, Record, place};
+use super::{BACKUP, Claim, Entries, Gap, Note, Origin, Overhang, Record, place};
 use crate::frames::{FileError, FrameReader};
-use keelway_format::{Directory, FirstPolicy, Hash, NsId, ProofError, Seq, Ticket};
+use keelway_format::{Directory, Era, FirstPolicy, Hash, NsId, ProofError, Seq, Ticket};
 use keelway_log::audit::CopyError;
 use keelway_store::Remains;
 use std::io::{Read, Seek};
@@ -40,13 +40,33 @@ pub(crate) struct Copy {
     pub claim: Claim,
     /// In order.
     pub gaps: Vec<Gap>,
+    pub overhang: Option<Overhang>,
+    pub roots: Vec<(Seq, Hash)>,
     /// The offsets of its frames of data.
-    data: Range<u64>,
+    pub(super) data: Range<u64>,
     /// Those of the earlier tries whose remains it goes on from.
-    earlier: Range<u64>,
+    pub(super) earlier: Range<u64>,
 }
 
 impl Copy {
+    /// The number of its last entry.
+    pub fn last(&self) -> Seq {
+        self.overhang.map_or(self.claim.size, |overhang| overhang.last)
+    }
+
+    /// The era that names its history. A damaged policy hides that, and a lone creation may have been made anew.
+    pub fn era(&self) -> Option<Era> {
+        let Claim { size, resumed, is_usable, .. } = self.claim;
+        let is_known = size > 1 && (is_usable || resumed > 0 || self.lacks_its_trim())
+            || self.overhang.is_some_and(|overhang| !overhang.may_be_resumed);
+        is_known.then_some(resumed)
+    }
+
+    /// Its entries past this number may be of a later era.
+    pub fn sure_through(&self) -> Seq {
+        if self.overhang.is_some_and(|overhang| overhang.may_be_resumed) { self.claim.size } else { Seq::MAX }
+    }
+
     pub fn is_damaged(&self) -> bool {
         !(self.gaps.is_empty() && (self.claim.is_usable || self.data.is_empty()) || self.lacks_its_trim())
     }
@@ -63,7 +83,7 @@ pub(crate) enum Data {
 }
 
 pub(crate) struct Reader<R> {
-    frames: FrameReader<R>,
+    pub(super) frames: FrameReader<R>,
     network: NsId,
     pub origin: Origin,
     pub tickets: Vec<Ticket>,
@@ -131,28 +151,33 @@ impl<R: Read + Seek> Reader<R> {
         while let Some((claim, from)) = self.ahead.take() {
             let earlier = began.take().unwrap_or(from)..from;
             self.frames.go_to(from)?;
-            let mut gaps = Vec::<Gap>::new();
+            let (mut gaps, mut overhang, mut roots) = (Vec::<Gap>::new(), None::<Overhang>, Vec::new());
             let after = loop {
                 while Record::is_data(self.frames.advance()?) {}
-                let open = gaps.last().map_or(0, |gap| gap.last) + 1..=claim.size;
+                let last = overhang.map_or(claim.size, |overhang| overhang.last);
+                let open = gaps.last().map_or(0, |gap| gap.last) + 1..=last;
                 match self.frames.decode()? {
                     Record::Gap(gap)
-                        if open.contains(&gap.first) && (gap.first..=claim.size).contains(&gap.last) =>
+                        if open.contains(&gap.first) && (gap.first..=last).contains(&gap.last) =>
                     {
                         gaps.push(gap)
                     }
+                    Record::Overhang(more) if (last + 1..Seq::MAX / 2).contains(&more.last) => {
+                        overhang = Some(more)
+                    }
+                    Record::Root(size, root) => roots.push((size, root)),
                     Record::Overtaken => began = Some(earlier.start),
                     other => break other,
                 }
             };
-            let copy = Copy { claim: *claim, gaps, data: from..self.frames.at, earlier };
+            let copy = Copy { claim: *claim, gaps, overhang, roots, data: from..self.frames.at, earlier };
             self.look_ahead(after)?;
             let next = self.ahead.as_ref().map(|(next, _)| place(next.ns, self.network));
             match next.map(|next| next.cmp(&place(copy.claim.ns, self.network))) {
                 Some(std::cmp::Ordering::Less) => return Err(self.frames.damaged()),
                 Some(std::cmp::Ordering::Equal) => {}
                 _ if began.is_some() => return Err(self.frames.damaged()),
-                _ if copy.claim.size == 0 => {}
+                _ if copy.last() == 0 => {}
                 _ => return Ok(Some(copy)),
             }
         }
@@ -196,6 +221,7 @@ impl<R: Read + Seek> Reader<R> {
                 Record::Remains(part) => take(Data::Remains(part))?,
                 Record::Entries(entries) => take(Data::Entries(entries))?,
                 Record::Gap(_) => break,
+                Record::Overhang(_) | Record::Root(..) => {}
                 _ => return Err(blame(self.frames.damaged())),
             }
         }

@@ -43,7 +43,7 @@ fn extends(
     let (size, root, kept) =
         (earlier.claim.size, earlier.claim.root, earlier.claim.floor..=earlier.claim.size);
     // No export takes a copy that has a gap, and a plan may need a trim that lies past it.
-    if !(later.claim.is_usable && later.gaps.is_empty()) {
+    if !(later.claim.is_usable && later.gaps.is_empty()) || earlier.overhang.is_some() {
         return Ok(false);
     } else if (later.claim.size, later.claim.root) == (size, root) {
         return Ok(true);

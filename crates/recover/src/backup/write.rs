@@ -2,11 +2,12 @@
 //!
 //! Damage costs only what is damaged, since this may be the last copy of all the rest.
 
-use super::{BACKUP, Claim, Drops, Entries, Gap, Note, Origin, Record};
+use super::gaps::{runs, whole_entries};
+use super::{BACKUP, Claim, Drops, Entries, Gap, Note, Origin, Overhang, Record};
 use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
-use keelway_format::{Directory, NsId, PublicKey, Seq, Ticket, Time, limits};
+use keelway_format::{Directory, NsId, Prefix, PublicKey, Seq, Ticket, Time, limits};
 use keelway_marks::mark;
 use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ pub struct Source {
 pub struct Backup {
     file: FrameWriter,
     network: NsId,
+    directory: Directory,
     range: Range,
     unapplied: Unapplied,
     /// The records that come before the namespaces.
@@ -36,9 +38,9 @@ pub struct Backup {
     list_from: Option<NsId>,
     /// How far the first of the listed namespaces is written.
     stage: Stage,
-    /// How many of its entries the index holds, and the rest of them.
+    /// How many of its entries the index holds, and the records of the rest.
     indexed: Seq,
-    later: VecDeque<Entries>,
+    later: VecDeque<Record>,
     /// How many of its entries the remains in the file stand for.
     trimmed: Seq,
     tries: u32,
@@ -76,6 +78,7 @@ impl Backup {
         Self {
             file: FrameWriter::new(BACKUP),
             network,
+            directory,
             range,
             unapplied,
             preface: preface.into(),
@@ -156,8 +159,8 @@ impl Backup {
                 next => next.map(Stage::Entries),
             },
             Stage::Runs(next) if next <= self.indexed => self.put_run(disk, ns, next),
-            stage @ (Stage::Entries(_) | Stage::Runs(_)) if let Some(entries) = self.later.pop_front() => {
-                self.file.put(&Record::Entries(entries));
+            stage @ (Stage::Entries(_) | Stage::Runs(_)) if let Some(record) = self.later.pop_front() => {
+                self.file.put(&record);
                 Ok(stage)
             }
             _ => {
@@ -208,12 +211,19 @@ impl Backup {
         let heads = head.into_iter().chain(local.unfiled_head).filter(|head| head.item.size <= size);
         let head = heads.max_by_key(|head| head.item.size);
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable, drops };
-        let has_data = policy.is_some() || is_damaged;
+        let has_data = policy.is_some() || is_damaged || !local.overhang.is_empty();
         if self.trimmed > 0 && has_data {
             self.file.put(&Record::Overtaken);
         }
         self.file.put(&Record::claiming(claim));
-        (self.indexed, self.later) = (local.indexed, local.later);
+        (self.indexed, self.later) = (local.indexed, local.later.into_iter().map(Record::Entries).collect());
+        if let Some(last) = local.overhang.last().map(Entries::last) {
+            let may_be_resumed = resumed != self.directory.era_at(&Prefix::whole(ns));
+            self.later.push_back(Record::Overhang(Overhang { last, may_be_resumed }));
+            let heads = self.unapplied.heads.within(ns, size + 1..=last).filter(|_| may_be_resumed);
+            self.later.extend(heads.map(|head| Record::Root(head.item.size, head.item.root)));
+            self.later.extend(with_gaps(local.overhang, Gap { first: size + 1, last }));
+        }
         if first > 1 && !has_remains {
             self.file.put(&Record::Gap(Gap { first: 1, last: first - 1 }));
         }
@@ -265,12 +275,37 @@ impl Backup {
         match self.put_page(disk, ns, first, last) {
             Err(StoreError::Damaged(_)) => {
                 mark("recover.entries_are_unreadable");
-                self.file.put(&Record::Gap(Gap { first, last }));
+                // The index has only the larger subtrees, and the others may need the damaged entries.
+                let mut sizes = (0..=first.ilog2()).map(|level| (first - 1) >> level << level);
+                if let Some(tree) = sizes.find_map(|size| store::tree_at(disk, ns, size).ok()) {
+                    self.file.put(&Record::Root(tree.size(), tree.root()));
+                }
+                // The index has a copy of each change.
+                let changes = whole_entries(store::read_policy(disk, ns, first, last).unwrap_or_default().0);
+                let changes = changes.chunks(1).map(|one| Entries {
+                    first: one[0].seq,
+                    runs: runs(one),
+                    old_through: None,
+                });
+                with_gaps(changes, Gap { first, last }).iter().for_each(|record| self.file.put(record));
                 Ok(Stage::Entries(last + 1))
             }
             next => next.map(Stage::Runs),
         }
     }
+}
+
+/// The records of the entries in `all`, of which only the `found` ones can be read.
+fn with_gaps(found: impl IntoIterator<Item = Entries>, all: Gap) -> Vec<Record> {
+    let gap = |first, last| (first <= last).then_some(Record::Gap(Gap { first, last }));
+    let (mut records, mut next) = (Vec::new(), all.first);
+    for entries in found {
+        records.extend(gap(next, entries.first - 1));
+        next = entries.last() + 1;
+        records.push(Record::Entries(entries));
+    }
+    records.extend(gap(next, all.last));
+    records
 }
 
 fn unless_damaged<T>(read: Result<Option<T>, StoreError>) -> Result<Option<T>, StoreError> {

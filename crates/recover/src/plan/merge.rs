@@ -2,17 +2,15 @@
 //!
 //! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
 //! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
-//!
-//! A copy's gaps are filled from the others, and it ends at the first one that none fills. A copy that lacks
-//! the trim for its floor can only add to another, as far as it has the entries that come next.
+
+mod splice;
 
 use super::revocations::Revocations;
 use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
-use crate::backup::gaps::{Shortened, runs};
 use crate::backup::read::{Copy, Data, Reader};
-use crate::backup::{BackupError, Claim, Entries, Gap, Note, Origin, Spread};
+use crate::backup::{BackupError, Claim, Entries, Note, Origin, Spread};
 use crate::error::Error;
 use crate::holdings::Holding;
 use crate::seed::Piece;
@@ -22,8 +20,9 @@ use keelway_format::{
     Time, encode,
 };
 use keelway_marks::{mark, rule};
+use splice::Offer;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Read, Seek};
 
 /// What the backups give one new committee.
@@ -70,20 +69,6 @@ pub(super) struct Backups<R> {
     now: Time,
     /// Each backup's next copy, and its copy of the roster until the merge reaches that.
     ahead: BTreeMap<NsId, Vec<(usize, Copy)>>,
-}
-
-/// A usable copy, as far as it can be read.
-#[derive(Clone)]
-struct Offer<'c> {
-    /// The backup that its last entries come from.
-    at: usize,
-    /// The copy that it begins with, unless that is one of `sequels`.
-    base: Option<(usize, &'c Copy)>,
-    /// Its first gaps, each with the copy that fills it.
-    patches: Vec<(Gap, &'c (usize, Copy))>,
-    /// The unfinished copies that go on from it, each with its first entry that is taken.
-    sequels: Vec<(Seq, &'c (usize, Copy))>,
-    claim: Claim,
 }
 
 impl Claim {
@@ -192,22 +177,15 @@ impl<R: Read + Seek> Backups<R> {
         checker: &mut Checker,
         mut take: impl FnMut(&Data) -> Result<(), Error>,
     ) -> Result<Option<(usize, Claim)>, Error> {
-        let mut offers = Vec::new();
-        for (at, copy) in copies {
-            offers.extend(self.offer((*at, copy), copies)?);
-        }
-        let mut unfinished = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.lacks_its_trim()));
-        unfinished.sort_by_key(|(_, copy)| copy.claim.size);
-        for sequel in unfinished.into_iter().filter(|_| rule("recover.unfinished_copies_are_joined")) {
-            for base in Vec::from_iter(offers.iter().cloned().map(Some).chain([None])) {
-                offers.extend(self.join(base, sequel, &offers)?);
-            }
-        }
-        let merit = |one: &Offer| (one.claim.rank(), Reverse((one.patches.len(), one.claim.floor, one.at)));
+        let mut offers = splice::offers((&self.names, &mut self.readers), copies)?;
+        let merit = |one: &Offer| (one.claim.rank(), Reverse((one.is_spliced(), one.claim.floor, one.at)));
         offers.sort_by_key(merit);
         let Some(fullest) = offers.pop() else { return Ok(None) };
         let best = self.without_expired(fullest, offers)?;
-        let others = copies.iter().filter(|(at, _)| *at != best.at).map(|(at, copy)| (*at, &copy.claim));
+        let others = copies
+            .iter()
+            .filter(|(at, _)| *at != best.at || best.is_spliced())
+            .map(|(at, copy)| (*at, &copy.claim));
         let prefixes = Vec::from_iter(others.filter(|(_, claim)| claim.is_meant_as_prefix_of(&best.claim)));
         checker.begin((best.at, &best.claim), &prefixes);
         let Self { names, readers, .. } = self;
@@ -239,67 +217,6 @@ impl<R: Read + Seek> Backups<R> {
         })?;
         let floor = expiry.highest_at(self.now);
         Ok(others.into_iter().rfind(|other| Some(other.claim.floor) == floor).unwrap_or(fullest))
-    }
-
-    /// `base` with the entries of `sequel` that follow it, if that is none of the `known` offers.
-    fn join<'c>(
-        &mut self,
-        base: Option<Offer<'c>>,
-        sequel @ (at, Copy { claim: whole, .. }): &'c (usize, Copy),
-        known: &[Offer],
-    ) -> Result<Option<Offer<'c>>, Error> {
-        let mut offer =
-            base.unwrap_or_else(|| Offer::new(*at, None, Claim { size: 0, floor: 1, ..whole.clone() }));
-        let Claim { size, floor, resumed, .. } = offer.claim;
-        if size >= whole.size {
-            return Ok(None);
-        }
-        offer.sequels.push((size + 1, sequel));
-        let lowered = Claim { floor, ..whole.clone() };
-        let mut shortened = Shortened::new(&lowered);
-        offer.read((&self.names, &mut self.readers), |data| {
-            shortened.take(data);
-            Ok(())
-        })?;
-        let is_of_one_history = resumed == whole.resumed && size != 1;
-        let fits = |claim: &Claim| {
-            (is_of_one_history || claim.root == whole.root)
-                && known.iter().all(|one| one.claim.root != claim.root)
-        };
-        Ok(shortened.claim().filter(fits).map(|claim| Offer { at: *at, claim, ..offer }))
-    }
-
-    fn offer<'c>(
-        &mut self,
-        (at, copy): (usize, &'c Copy),
-        copies: &'c [(usize, Copy)],
-    ) -> Result<Option<Offer<'c>>, Error> {
-        let whole = Offer::new(at, Some(copy), copy.claim.clone());
-        if !copy.is_damaged() {
-            return Ok(copy.claim.is_usable.then_some(whole));
-        }
-        let mut patched = |donors: &[&'c (usize, Copy)]| {
-            let patch = |gap: &Gap| Some((*gap, *donors.iter().find(|(_, other)| other.fills(*gap))?));
-            let offer = Offer { patches: copy.gaps.iter().map_while(patch).collect(), ..whole.clone() };
-            let mut shortened = Shortened::new(&copy.claim);
-            offer.read((&self.names, &mut self.readers), |data| {
-                shortened.take(data);
-                Ok(())
-            })?;
-            Ok(shortened.claim().map(|claim| Offer { claim, ..offer }))
-        };
-        // A copy of another era may have other entries there. Only the root can tell, and only if no gap is left.
-        let mut donors = Vec::from_iter(copies);
-        for era in BTreeSet::from_iter(copies.iter().map(|(_, other)| other.claim.resumed)).into_iter().rev()
-        {
-            donors.sort_by_key(|(_, other)| other.claim.resumed.abs_diff(era));
-            if let Some(offer) = patched(&donors)?.filter(|offer: &Offer| offer.claim.root == copy.claim.root)
-            {
-                return Ok(Some(offer));
-            }
-        }
-        donors.retain(|(_, other)| copy.claim.is_usable && other.claim.resumed == copy.claim.resumed);
-        patched(&donors)
     }
 
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
@@ -362,7 +279,10 @@ impl<R: Read + Seek> Backups<R> {
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
                     let (digest, coverage) =
                         held.entry((committee, *at)).or_insert((Hash::default(), Coverage::All));
-                    Holding { ns, size: claim.size, root: claim.root, resumed: claim.resumed }.add_to(digest);
+                    if claim.size > 0 {
+                        Holding { ns, size: claim.size, root: claim.root, resumed: claim.resumed }
+                            .add_to(digest);
+                    }
                     *coverage = if is_kept { *coverage } else { Coverage::Some };
                 }
             }
@@ -409,65 +329,6 @@ impl<R: Read + Seek> Backups<R> {
     }
 }
 
-impl<'c> Offer<'c> {
-    fn new(at: usize, copy: Option<&'c Copy>, claim: Claim) -> Self {
-        Self { at, base: copy.map(|copy| (at, copy)), patches: Vec::new(), sequels: Vec::new(), claim }
-    }
-
-    fn read(
-        &self,
-        (names, readers): (&[String], &mut [Reader<impl Read + Seek>]),
-        mut take: impl FnMut(Data) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        self.base.map_or(Ok(()), |base| self.read_patched(base, (names, readers), &mut take))?;
-        for &(mut next, (at, copy)) in &self.sequels {
-            let take_next = |data| {
-                let (mut entries, old_through) = match data {
-                    Data::Remains(part) => (part.policy, Some(Seq::MAX)),
-                    Data::Entries(more) => (more.open().unwrap_or_default(), more.old_through),
-                };
-                let first = next;
-                entries.retain(|entry| {
-                    let is_next = entry.seq == next;
-                    next += Seq::from(is_next);
-                    is_next
-                });
-                let entries = Entries { first, runs: runs(&entries), old_through };
-                entries.within(Gap { first, last: next - 1 }).map(Data::Entries).map_or(Ok(()), &mut take)
-            };
-            readers[*at].read(copy, |why| blame(&names[*at], why), take_next)?;
-        }
-        Ok(())
-    }
-
-    fn read_patched(
-        &self,
-        (base, copy): (usize, &Copy),
-        (names, readers): (&[String], &mut [Reader<impl Read + Seek>]),
-        mut take: impl FnMut(Data) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let (mut rest, own) = (copy.clone(), |why| blame(&names[base], why));
-        for (gap, (at, other)) in &self.patches {
-            readers[base].read_on(&mut rest, own, &mut take)?;
-            let mut unread = other.clone();
-            for _ in 0..=other.gaps.len() {
-                readers[*at].read_on(
-                    &mut unread,
-                    |why| blame(&names[*at], why),
-                    |data| match data {
-                        Data::Entries(all) if let Some(entries) = all.within(*gap) => {
-                            take(Data::Entries(entries))
-                        }
-                        Data::Remains(_) if gap.first == 1 => take(data),
-                        _ => Ok(()),
-                    },
-                )?;
-            }
-        }
-        readers[base].read(&rest, own, take)
-    }
-}
-
 impl Taken {
     /// Returns whether the seed holds all of each copy.
     fn note(
@@ -478,22 +339,30 @@ impl Taken {
         directory: &Directory,
     ) -> Vec<bool> {
         let (mut kept, mut certified) = (Vec::new(), 0);
-        for (backup, Copy { claim, .. }) in copies {
+        for (backup, copy @ Copy { claim, .. }) in copies {
             let is_prefix = best.is_some_and(|(_, best)| claim.is_meant_as_prefix_of(best));
-            let is_creation = best.is_some() && claim.size == 1;
+            let has_overhang = |(at, best): (usize, &Claim)| {
+                let is_of_its_era = copy.last() <= copy.sure_through() && claim.resumed == best.resumed;
+                copy.last() <= best.size && (at == *backup || is_of_its_era)
+            };
+            let is_kept = match copy.overhang {
+                Some(_) => best.is_some_and(has_overhang),
+                None => is_prefix || best.is_some() && claim.size == 1,
+            };
             if is_prefix {
                 certified = certified.max(claim.certified(directory).map_or(0, |head| head.item.size));
-            } else if !is_creation {
+            }
+            if !is_kept {
                 mark("recover.copy_passed_over");
                 let resumed_in = best.map(|(_, best)| best.resumed).filter(|era| *era > claim.resumed);
                 self.passed_over.push(PassedOver {
                     ns: claim.ns,
-                    size: claim.size,
+                    size: copy.last(),
                     backup: *backup,
                     resumed_in,
                 });
             }
-            kept.push(is_prefix || is_creation);
+            kept.push(is_kept);
         }
         if let Some((backup, &Claim { ns, size, floor, .. })) = best {
             let totals = self.totals.entry(committee).or_default();
@@ -529,7 +398,7 @@ fn piece(ns: NsId, data: &Data) -> Piece {
     }
 }
 
-fn blame(name: &str, why: BackupError) -> Error {
+pub(super) fn blame(name: &str, why: BackupError) -> Error {
     Error::Backup { name: name.into(), why: Box::new(why) }
 }
 

@@ -3,5 +3,6 @@
 mod backups;
 mod paper;
 mod plans;
+mod splices;
 #[path = "../../../format/tests/support/mod.rs"]
 mod support;

@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "the fuzz targets use a part")]
 
-use crate::support::{Quorum, directory, key, node_key};
+use crate::support::{Quorum, decree, decreed, directory, key, node_key};
 use keelway_format::recovery::{Answer, Call, Seat, SignedAnswer, Step, Survey};
 use keelway_format::wire::Reply;
 use keelway_format::*;
@@ -56,6 +56,10 @@ impl History {
         self
     }
 
+    pub fn certified(&self) -> Certified<Head> {
+        certify(self.heads.last().unwrap())
+    }
+
     pub fn changed(self, change: Change) -> Self {
         self.with(OWNER, Action::change(change))
     }
@@ -65,11 +69,16 @@ impl History {
     }
 }
 
+fn certify(head: &Head) -> Certified<Head> {
+    Quorum::new(directory().network(), 0, &[0, 1]).certify(head.size, *head)
+}
+
 pub struct Holder {
     pub memory: Memory,
     pub disk: Disk,
     pub unapplied: Unapplied,
     pub tickets: Vec<Ticket>,
+    directory: Directory,
     journal: Journal,
     epoch: u64,
 }
@@ -85,6 +94,7 @@ impl Holder {
             disk,
             unapplied: Unapplied::default(),
             tickets: Vec::default(),
+            directory: directory(),
             epoch: 0,
         }
     }
@@ -103,7 +113,6 @@ impl Holder {
         for (growth, entry) in growths.iter_mut().zip(&history.entries[held..]) {
             growth.extent.at = self.journal.append(b"", encode(&entry.write).into());
         }
-        let certify = |head: &Head| Quorum::new(directory().network(), 0, &[0, 1]).certify(head.size, *head);
         let heads = history.heads.iter().filter(|head| head.size == certified).map(certify).collect();
         self.update(Update { growths, heads, ..Update::default() });
     }
@@ -114,6 +123,11 @@ impl Holder {
             let run = Run { time: *time, count: 1, writes: encode(write).into() };
             self.unapplied.add(Committed { ns: history.ns(), first: *seq, run, old_through: 0 });
         }
+    }
+
+    pub fn learn_decree(&mut self) {
+        let proof = decree(directory().network(), 1, vec![decreed(Prefix::default(), &[], &[0, 1, 2])]);
+        self.directory.learn_decree(&proof).unwrap();
     }
 
     /// Changes the first byte of the first entry that has this payload.
@@ -157,7 +171,7 @@ impl Holder {
                 notes: Vec::new(),
                 node,
                 time,
-                directory: directory(),
+                directory: self.directory.clone(),
                 tickets: self.tickets.clone(),
                 unapplied: self.unapplied.clone(),
             },

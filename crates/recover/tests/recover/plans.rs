@@ -94,7 +94,7 @@ fn an_unfinished_copy_adds_all_that_follows_another_copy_or_begins_the_log() {
     assert_eq!(plan(&History::created("lot").changed(revoke).written(5, b"bid"), 5, &[]), (2, 1));
     let resumed = lot().changed(Change::Resume { era: 1, open: true }).written(9, b"new era");
     assert_eq!(plan(&resumed, 6, &[&lot()]).0, 14);
-    assert_eq!(plan(&resumed, 6, &[&lot().written(2, b"lost")]), (6, 1));
+    assert_eq!(plan(&resumed, 6, &[&lot().written(2, b"lost")]), (14, 1));
     assert_eq!(without_rule("recover.unfinished_copies_are_joined", || plan(&longer, 4, &[&lot()])), (4, 1));
 }
 

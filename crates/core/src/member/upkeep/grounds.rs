@@ -10,6 +10,7 @@ use crate::messages::copies::Leave;
 use keelway_format::{Change, Entry, NsId, Retention, Seq, Setting, Time};
 use keelway_log::Policy;
 use keelway_marks::rule;
+use keelway_recover::leave::{join, keep};
 use keelway_store::{self as store, Disk, StoreError};
 
 /// How far the stamp of a floor's batch may be behind the time for which the floor was worked out.
@@ -85,28 +86,6 @@ impl History {
     }
 }
 
-/// Adds a later policy entry, if it trims, sets a retention or says who may. Of the trims, only the highest stays.
-fn keep(kept: &mut Vec<Entry>, entry: Entry) {
-    let trim = |entry: &Entry| match changes(entry) {
-        [Change::Trim { floor }] => Some(entry.seq.min(*floor)),
-        _ => None,
-    };
-    let bears = |change: &Change| {
-        let is_it =
-            |one: &Setting| matches!(one, Setting::MaxAge(_) | Setting::MaxBytes(_) | Setting::Recovery(_));
-        matches!(change, Change::Delete | Change::SetOwners(_) | Change::Recover(_))
-            || change.settings().iter().any(is_it)
-    };
-    if let Some(floor) = trim(&entry) {
-        kept.retain(|earlier| trim(earlier).is_none_or(|earlier| floor < earlier));
-        if kept.iter().all(|earlier| trim(earlier).is_none()) {
-            kept.push(entry);
-        }
-    } else if entry.seq == 1 || changes(&entry).iter().any(bears) {
-        kept.push(entry);
-    }
-}
-
 /// Those of the policy entries on this disk that [`keep`] keeps. It adds the number that it has read to `read`.
 fn bearing(disk: &Disk, ns: NsId, read: &mut usize) -> Result<Vec<Entry>, StoreError> {
     let (mut kept, mut from) = (Vec::new(), Some(1));
@@ -125,12 +104,7 @@ pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<V
         let mut entries = bearing(disk, ns, &mut read)?;
         changes.into_iter().for_each(|entry| keep(&mut entries, entry));
         // A recovery may have lost the trim that this disk's floor rests on.
-        for entry in store::kept_leave(disk, ns)? {
-            if !entries.contains(&entry) {
-                keep(&mut entries, entry);
-            }
-        }
-        entries.sort_by_key(|entry| entry.seq);
+        join(&mut entries, store::kept_leave(disk, ns)?);
         sent += entries.len();
         all.push(Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes });
         if read >= READ_PER_ANSWER || sent >= SENT_PER_ANSWER {
