@@ -1,7 +1,7 @@
 # A bad byte in a journal's tail hides a later revocation, and how much is lost
 
 Scripts: `bad-tail-hides-revocation`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/recovery.md promises that a backup holds the entries that its node knows to be committed, and counts any others, and that a plan counts those that it may lose.
 
@@ -10,3 +10,7 @@ The last survivor has one bad byte in a bid of its last second. A revocation and
 ## Cause
 
 [The salvage](bad-byte-ends-journal-tail.md) finds the later batches, but `Local::read` in crates/recover/src/holdings.rs skips each that does not continue the log. So the backup has a shorter copy that looks sound, and not one with a gap, and only the damaged batch counts as left out.
+
+## Fix
+
+The backup [holds the later batches](no-backup-fills-bad-tail.md). The plan names the copy with its true length, and repeats its revocations. A change whose own bytes are damaged is taken from the index, if it has reached that.

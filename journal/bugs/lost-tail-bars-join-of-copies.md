@@ -1,7 +1,7 @@
 # A backup with an earlier era's lost entries is not joined, and displaces the later era
 
 Scripts: `lost-tail-bars-join-of-copies`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/recovery.md promises that a plan keeps the copy that was resumed last, with its gaps filled from other backups.
 
@@ -11,4 +11,8 @@ An old backup holds entries 1 to 26. A first recovery keeps 1 to 21. The owner r
 
 `Backups::join` in crates/recover/src/plan/merge.rs reads its whole base, and takes the unfinished copy only from the base's end. The base's lost entries then spoil the root. It could stop reading the base where the unfinished copy's entries begin.
 
-The script now passes, since a catch-up keeps its leave and its copy needs no join. The fault remains for a copy that has no leave, such as one that 0.5.0 made.
+The script now passes, since a catch-up keeps its leave and its copy needs no join. The fault remained for a copy that has no leave, such as one that 0.5.0 made.
+
+## Fix
+
+[A splice](trim-behind-gap-costs-whole-copy.md) takes the unfinished copy's own entries first. The test is `an_unfinished_copy_adds_all_that_follows_another_copy_or_begins_the_log`, which had expected the loss.

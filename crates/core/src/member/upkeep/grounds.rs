@@ -7,7 +7,7 @@
 
 use super::changes;
 use crate::messages::copies::Leave;
-use keelway_format::{Change, Entry, NsId, Retention, Seq, Setting, Time};
+use keelway_format::{Change, Entry, NsId, Retention, Seq, Time};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_recover::leave::{join, keep};
