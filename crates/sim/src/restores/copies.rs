@@ -27,12 +27,34 @@ pub fn last_resume(entries: &[Entry]) -> (Era, bool) {
     entries.iter().rev().filter_map(change_in).find_map(resume).unwrap_or((0, true))
 }
 
+/// The floor that the trims among these entries demand.
+pub fn trimmed_to(entries: &[Entry]) -> Seq {
+    let trim = |entry: &Entry| match change_in(entry)? {
+        Change::Trim { floor } => Some(entry.seq.min(*floor)),
+        _ => None,
+    };
+    entries.iter().filter_map(trim).fold(1, Seq::max)
+}
+
+/// The highest floor that the trims and byte limits among these entries allow. A limit drops nothing after its end.
+pub fn allowed_floor(entries: &[Entry]) -> Seq {
+    let limited = entries.iter().fold(1, |until: Seq, entry| match change_in(entry) {
+        Some(Change::SetRetention(retention)) if retention.max_bytes.is_some() => Seq::MAX,
+        Some(Change::SetRetention(_)) => until.min(entry.seq),
+        _ => until,
+    });
+    limited.max(trimmed_to(entries))
+}
+
+fn unreadable(node: usize, ns: NsId, why: String) -> Failure {
+    Failure::Tool(format!("n{node}'s copy of {ns:?} is unreadable: {why}"))
+}
+
 impl Copy {
-    /// Fails unless every entry from the disk's own floor on can be read.
-    pub fn on(world: &World, node: usize, ns: NsId) -> Result<Self, Failure> {
+    /// What the node has applied. Fails unless every entry from the disk's own floor on can be read.
+    pub fn indexed(world: &World, node: usize, ns: NsId) -> Result<Self, Failure> {
         let disk = &world.hosts[node].disk;
-        let unreadable =
-            |why: String| Failure::Tool(format!("n{node}'s copy of {ns:?} is unreadable: {why}"));
+        let unreadable = |why| unreadable(node, ns, why);
         let stored =
             keelway_store::load(disk, ns, Default::default()).map_err(|why| unreadable(why.to_string()))?;
         let (size, mut floor) = (stored.tree.size(), 1);
@@ -52,11 +74,15 @@ impl Copy {
             };
             writes.insert(seq, write.hash());
         }
-        let mut copy = Self { resumed: last_resume(&stored.policy).0, size, floor, writes };
-        // A decree may have stopped the replica before it had applied all that it knew to be committed.
+        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes })
+    }
+
+    /// All that the node knows to be committed. A decree may have stopped the replica before it had applied that.
+    pub fn on(world: &World, node: usize, ns: NsId) -> Result<Self, Failure> {
+        let mut copy = Self::indexed(world, node, ns)?;
         let unapplied = world.hosts[node].process.as_ref().map(|one| one.node.unapplied(Prefix::whole(ns)));
         for entries in unapplied.iter().flat_map(|all| all.within(ns..=ns)) {
-            let writes = entries.run.decode().map_err(|why| unreadable(why.to_string()))?;
+            let writes = entries.run.decode().map_err(|why| unreadable(node, ns, why.to_string()))?;
             for (seq, write) in (entries.first..).zip(writes) {
                 if seq == copy.size + 1 {
                     (copy.size, copy.resumed) = (seq, write.resumed_era().unwrap_or(copy.resumed));

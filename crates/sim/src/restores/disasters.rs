@@ -80,6 +80,7 @@ impl Run {
     }
 
     pub(super) fn take_file(&mut self, node: usize) -> Result<File, Failure> {
+        self.ledger.note_floors(&self.world);
         let copies = self.namespaces().into_iter().map(|ns| Ok((ns, Copy::on(&self.world, node, ns)?)));
         let mut copies = copies.collect::<Result<BTreeMap<_, _>, Failure>>()?;
         let kwb = self.world.take_backup(node)?;

@@ -2,7 +2,7 @@
 //! recovery which began it was given.
 
 use super::Verdict;
-use super::copies::Copy;
+use super::copies::{Copy, allowed_floor};
 use super::seats::{Seats, era_at, is_most, nodes_of};
 use crate::dice::ms;
 use crate::world::{Failure, World};
@@ -29,9 +29,8 @@ pub struct Ledger {
     undone: BTreeSet<(NsId, Era, Seq, Hash)>,
     /// The highest floor among the copies that some recovery had to keep. Its trim may be lost.
     pub floors: BTreeMap<NsId, Seq>,
-    /// The highest floor that each owner has signed, or that a disk has had in an era with the owner's retention.
+    /// The highest floor that a disk has had together with a committed trim or byte limit that allows it.
     trims: BTreeMap<NsId, Seq>,
-    retentions: BTreeSet<(NsId, Era)>,
     /// The highest era that the stewards have signed for.
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
@@ -67,12 +66,8 @@ impl Ledger {
         {
             self.resumed.insert((draft.ns, era));
         }
-        if let [Change::Trim { floor }] = draft.action.changes() {
-            let signed = self.trims.entry(draft.ns).or_default();
-            *signed = *floor.max(signed);
-        }
-        if let [Change::SetRetention(_)] = draft.action.changes() {
-            self.retentions.insert((draft.ns, self.era(draft.ns)));
+        if let [Change::Trim { .. } | Change::SetRetention(_)] = draft.action.changes() {
+            self.trims.entry(draft.ns).or_insert(1);
         }
         let (begun_era, revoked_in) = (self.era(draft.ns), self.revoked.get(&draft.key.public()).copied());
         let id = world.send(user, draft, ms(8_000));
@@ -90,15 +85,23 @@ impl Ledger {
         self.open.values().flatten().any(|sent| world.written(sent.id).is_none())
     }
 
+    /// Notes each disk's floor, as far as the policy entries on that same disk allow it.
+    pub fn note_floors(&mut self, world: &World) {
+        for (ns, known) in &mut self.trims {
+            for host in &world.hosts {
+                if let Ok(floor) = keelway_store::trim_floor(&host.disk, *ns)
+                    && floor > *known
+                    && let Ok(stored) = keelway_store::load(&host.disk, *ns, Default::default())
+                {
+                    *known = floor.min(allowed_floor(&stored.policy)).max(*known);
+                }
+            }
+        }
+    }
+
     /// Enters the receipts that have come.
     pub fn collect(&mut self, world: &mut World, seats: &Seats) -> Verdict {
-        for &(ns, _) in
-            self.retentions.iter().filter(|(ns, era)| era_at(&self.begun, &Prefix::whole(*ns)) == *era)
-        {
-            let floors = world.hosts.iter().flat_map(|host| keelway_store::trim_floor(&host.disk, ns));
-            let signed = self.trims.entry(ns).or_default();
-            *signed = floors.fold(*signed, Seq::max);
-        }
+        self.note_floors(world);
         for (user, mut open) in std::mem::take(&mut self.open) {
             let is_bound = open.iter().all(|sent| sent.via.is_some());
             for sent in open.extract_if(.., |sent| world.written(sent.id).is_some()) {

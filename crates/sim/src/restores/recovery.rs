@@ -99,6 +99,7 @@ impl Run {
         mark(if self.ledger.begun.is_empty() { "sim.first_era_begins" } else { "sim.later_era_begins" });
         let mut nodes = nodes_of(&self.world, signed.plan.nodes().iter().map(|node| node.key));
         nodes.retain(|node| self.world.is_running(*node) && !self.stewards.struck.contains(node));
+        self.ledger.note_floors(&self.world);
         for ns in self.namespaces().into_iter().filter(|ns| decree.replaces(&Prefix::whole(*ns))) {
             let saved = files.iter().filter_map(|file| file.copies.get(&ns).cloned());
             let live = nodes.iter().map(|node| Copy::on(&self.world, *node, ns));

@@ -1,6 +1,6 @@
 //! The end of a round: the network comes back to health, and is held to what it must have kept.
 
-use super::copies::{Copy, change_in};
+use super::copies::{Copy, allowed_floor, trimmed_to};
 use super::disasters::Outage;
 use super::seats::{nodes_of, prefix_of, replicas_of};
 use super::{NODES, Nodes, Run, Verdict};
@@ -8,7 +8,7 @@ use crate::dice::ms;
 use crate::script::App;
 use crate::world::{Failure, PATIENCE, World};
 use keelway_core::ReplicaStatus;
-use keelway_format::{Change, Entry, era_of};
+use keelway_format::era_of;
 use keelway_marks::mark;
 use keelway_protocol::{Answer, Question};
 use keelway_roster::{Record, Standing};
@@ -127,15 +127,9 @@ impl Run {
         self.world.dismiss(user);
         self.ledger.entries_read += log.len() as u64;
         log.iter().try_for_each(|entry| self.ledger.enter(ns, era, entry.seq, entry.write.hash()))?;
-        let trim = |entry: &Entry| match change_in(entry)? {
-            Change::Trim { floor } => Some(entry.seq.min(*floor)),
-            _ => None,
-        };
-        let trimmed = log.iter().filter_map(trim).fold(1, u64::max);
-        let has_retention =
-            log.iter().filter_map(change_in).any(|change| matches!(change, Change::SetRetention(_)));
+        let (trimmed, allowed) = (trimmed_to(&log), allowed_floor(&log));
         let is_inherited = Some(&floor) <= self.ledger.floors.get(&ns);
-        if floor < trimmed || floor > trimmed && !has_retention && !is_inherited {
+        if floor < trimmed || floor > allowed && !is_inherited {
             return fail(floor, "is the first that can be read, which is not what the log's trims say");
         }
         let (ledger, committee) = (&self.ledger, self.seats.owner(ns));
@@ -144,12 +138,12 @@ impl Run {
             let led = world.leader(committee).and_then(|leader| world.replica(leader, committee));
             let Some(led) = led else { return false };
             let members = nodes_of(world, led.members).into_iter();
-            copies = members.map(|node| Copy::on(world, node, ns)).collect::<Result<Vec<_>, _>>();
+            copies = members.map(|node| Copy::indexed(world, node, ns)).collect::<Result<Vec<_>, _>>();
             copies.iter().flatten().all(|copy| ledger.is_held_by(ns, copy))
         })?;
         // Each copy is whole from its own floor on. Only a retention can have raised the readers' floor meanwhile.
         let (on_disk, mut floor) = (copies?.iter().map(|copy| copy.floor).fold(1, u64::max), floor);
-        if floor < on_disk && has_retention {
+        if floor < on_disk && on_disk <= allowed {
             let user = self.world.user(&self.present(), false);
             floor = self.world.floor(user, app)?;
             self.world.dismiss(user);
