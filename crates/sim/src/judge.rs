@@ -78,7 +78,8 @@ impl World {
         let user = self.user(&Vec::from_iter(self.nodes()), true);
         self.demand("every call ends", |world| world.calls.open.is_empty())?;
         for (at, app) in apps.iter().enumerate() {
-            self.prove_progress(at % self.users.len(), app)?;
+            let veteran = at % self.users.len();
+            self.prove_progress(if self.users[veteran].is_gone { user } else { veteran }, app)?;
         }
         let roster = self.roster.clone();
         self.prove_progress(user, &roster)?;

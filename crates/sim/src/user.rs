@@ -25,7 +25,7 @@ pub struct User {
     poll_at: Option<Duration>,
     pub clock_ms: i64,
     last_write: Tag,
-    is_gone: bool,
+    pub is_gone: bool,
     pub(crate) was_lied_to: bool,
     /// The pages that answer its questions are of another history.
     pub(crate) is_shown_forks: bool,
@@ -89,6 +89,11 @@ impl World {
     pub(crate) fn dismiss(&mut self, user: usize) {
         self.users[user].is_gone = true;
         self.users[user].link.take().into_iter().for_each(|(_, socket)| self.hang_up(socket));
+    }
+
+    /// Ends every user's program.
+    pub fn dismiss_all(&mut self) {
+        (0..self.users.len()).for_each(|user| self.dismiss(user));
     }
 
     /// Gives a user's client a command.

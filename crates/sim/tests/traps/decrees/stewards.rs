@@ -143,13 +143,15 @@ fn a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied() 
 
 #[test]
 fn a_node_that_knows_of_a_lost_change_of_stewards_says_so_and_can_rejoin_on_a_new_disk() {
-    let script = || {
+    holds(|| {
         let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
         let (backups, founder) = (stage.backups(&[B])?, stage.roster.owner.clone());
         stage.rotate_stewards()?;
         stage.roster.owner = founder;
         stage.lose(&[A])?;
         stage.renew(&[B, C])?;
+        // A client that knows of the change refuses the decree too, until it is restarted.
+        stage.dismiss_all();
         stage.recover_with(PlanInputs { backups, ..Default::default() })?;
         stage.start(A);
         stage.run_for(ms(30_000))?;
@@ -160,9 +162,7 @@ fn a_node_that_knows_of_a_lost_change_of_stewards_says_so_and_can_rejoin_on_a_ne
         stage.renew(&[A])?;
         stage.move_to(root(), &[A, B, C])?;
         stage.end_in(1, A, &["first"])
-    };
-    // A client that knows of the change refuses the decree too, until it is restarted.
-    keelway_marks::without_rule("clients-remember-stewards", || holds(script));
+    });
 }
 
 #[test]
