@@ -131,7 +131,7 @@ impl Bounds {
         for (h, _) in state.all().filter(|_| decree.covers(self.roster) && !decree.has_begun) {
             let is_missed = |earlier: usize| earlier < d && !decree.known.has_decree(earlier);
             let was_careful = self.has(Rule::StewardsRemember) && self.has(Rule::DropsNeedProof);
-            next.groups[h].is_forgotten |= was_careful
+            next.groups[h].is_decree_missed |= was_careful
                 && self.has(Rule::DecreesRechecked)
                 && state.replaced_by(h).is_some_and(is_missed);
         }

@@ -100,11 +100,11 @@ impl Bounds {
             state.descends(h, g)
                 && child.finished_move() > 0
                 && (!group.owns(len, self.roster) || child.owns(child.len, self.roster))
-                && !child.is_forgotten
+                && !(child.is_forgotten || child.is_decree_missed)
         };
         let forks_child = group.last_carve(group.len) > len && state.all().any(has_moved);
         let is_shown = group.finished_move() > len || forks_child || state.replaced_by(g).is_some();
-        if group.is_forgotten {
+        if group.is_forgotten || group.is_decree_missed {
             return Some(Limit::ForgottenMove);
         }
         ((is_put_back(members) || is_put_back(outgoing)) && !is_shown).then_some(Limit::PresentMajority)

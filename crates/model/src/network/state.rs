@@ -64,6 +64,8 @@ pub struct Group {
     pub forgot: Nodes,
     /// Ghost: a recovery of the roster was given no source that knew this committee's latest charter.
     pub is_forgotten: bool,
+    /// Ghost: a recovery of the roster missed the decree that replaced it, which excuses only cold starts.
+    pub is_decree_missed: bool,
     /// Ghost: nodes that were named lost have carried it on.
     pub has_outlived: bool,
     pub held: [u8; NODES],
