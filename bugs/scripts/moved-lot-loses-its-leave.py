@@ -51,6 +51,9 @@ def scene(net):
     leader, seat = until("it has a leader", lambda: net.seat(ns))
     back_up(leader, "fresh")
     second = [node for node in nodes if node.key not in seat["members"]]
+    if second[0] is full:
+        # It is still short of room, and would hand the lead on.
+        second[:2] = second[1], full
     net.place(ns, second)
     write("late", 50)
     time.sleep(2)
