@@ -139,7 +139,9 @@ export class App {
     for (const change of changes) {
       const id = `named-${COPY}${bytesToHex(randomBytes(12))}`;
       const isMarked = areCopies && change.kind.startsWith("grant");
-      last = await this.client.change(ns, change, isMarked ? { ...this.as, id } : this.as);
+      // Its numbers come from the policy that was just read.
+      const as = { ...this.as, era: this.client.knownEra(ns) };
+      last = await this.client.change(ns, change, isMarked ? { ...as, id } : as);
       if (last.outcome !== "saved") break;
     }
     return last;

@@ -231,6 +231,11 @@ export class Client {
     return this.send(ns, dataAction(data, invitationOf(options)), options);
   }
 
+  /** @internal The era that a namespace is in, by the decrees that are known now. */
+  knownEra(ns: string): number {
+    return this.session.link.directory.era(ns);
+  }
+
   /** @internal As `write`, or as `submit` of an `earlier` try, but past the outbox. */
   writeFleeting(ns: string, data: string, key: Signer, earlier?: Uint8Array): Promise<Written> {
     const [{ writes }, timeoutMs] = [this.session, this.timeout({})];

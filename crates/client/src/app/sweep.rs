@@ -155,10 +155,15 @@ impl App {
 
     /// The first that is not saved, or else the last.
     async fn send_all(&self, ns: NsId, changes: Vec<Change>, are_copies: bool) -> Option<Written> {
-        let mut last = None;
+        // Their numbers come from the policy that was just read.
+        let (mut last, numbering) = (None, crate::Numbering::Era(self.client.trust().era(ns)));
         for change in changes {
             let id = (are_copies && !change.roles().is_empty()).then(|| copy_id(rand::random()));
-            if last.insert(self.client.send(Draft { id, ..self.draft(ns, change) }).await).saved().is_err() {
+            if last
+                .insert(self.client.send(Draft { id, numbering, ..self.draft(ns, change) }).await)
+                .saved()
+                .is_err()
+            {
                 break;
             }
         }
