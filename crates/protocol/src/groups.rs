@@ -4,6 +4,8 @@
 //! the group's recent ones. A group that has nothing to hand on or to wait for may always ask for one, so others cannot stop it.
 //!
 //! Verdicts queue behind pages, so a group also has a window: it asks for no more than the link carries in a short time.
+//!
+//! Unrelated reads have consumers of their own, of which any number may have stalled. So every other turn goes to the newest.
 
 use crate::api::Id;
 use crate::read::Read;
@@ -36,6 +38,8 @@ pub(crate) struct Group {
     /// The members that wait to ask, in order: those that are seeking, and the others.
     waiting: [VecDeque<Id>; 2],
     is_waiting: BTreeSet<Id>,
+    /// For each of those lines, whether its newest read had the last turn.
+    newest_went: [bool; 2],
 }
 
 #[derive(Default)]
@@ -55,6 +59,7 @@ impl Groups {
                 seeking,
                 waiting,
                 is_waiting,
+                newest_went: [false; 2],
             }
         };
         self.0.entry(number).or_insert_with(new).members += 1;
@@ -78,13 +83,16 @@ impl Groups {
 
     /// A read that has waited, and may ask now.
     pub fn next_turn(&mut self, budget_has_room: bool) -> Option<Id> {
-        self.0.values_mut().find_map(|group| {
+        self.0.iter_mut().find_map(|(number, group)| {
             let has_turn = |is_seeking: &bool| {
                 group.may_ask(*is_seeking, budget_has_room)
                     && !group.waiting[usize::from(*is_seeking)].is_empty()
             };
-            let is_seeking = [true, false].into_iter().find(has_turn)?;
-            let id = group.waiting[usize::from(is_seeking)].pop_front()?;
+            let line = usize::from([true, false].into_iter().find(has_turn)?);
+            let (waiting, newest_goes) = (&mut group.waiting[line], &mut group.newest_went[line]);
+            *newest_goes = *number == Read::UNRELATED && !*newest_goes;
+            let at = if *newest_goes { (0..waiting.len()).max_by_key(|at| waiting[*at])? } else { 0 };
+            let id = waiting.remove(at)?;
             group.is_waiting.remove(&id);
             Some(id)
         })
@@ -127,6 +135,18 @@ impl Group {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_read_waits_for_no_crowd_of_unrelated_ones_and_starves_none() {
+        for (number, turns) in [(Read::UNRELATED, [9, 1, 4, 2, 3]), (1, [1, 2, 3, 9, 4])] {
+            let mut groups = Groups::default();
+            groups.join(number);
+            for id in [1, 2, 3, 9, 4] {
+                groups.get_mut(Some(number)).unwrap().wait(Id(id), false);
+            }
+            assert_eq!(Vec::from_iter(std::iter::from_fn(|| groups.next_turn(true))), turns.map(Id));
+        }
+    }
 
     #[test]
     fn late_pages_hold_up_only_reads_of_the_same_consumer() {
