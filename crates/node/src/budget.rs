@@ -34,6 +34,8 @@ const ALL_BYTES: usize = 512 << 20;
 const MODEST_BYTES: usize = 24 << 20;
 /// Whatever others hold, modest addresses may hold this much in all to take a page, and twice as much to work on one.
 const KEPT_FOR_MODEST_BYTES: usize = 24 << 20;
+/// Large posted writes may hold this much while they wait for their outcomes.
+const POSTED_BYTES: usize = 128 << 20;
 /// No share is smaller, and none is larger than a large message.
 pub const LEAST_SHARE_BYTES: usize = 16 << 10;
 
@@ -54,6 +56,8 @@ pub struct Budget {
     holders: AtomicUsize,
     /// What the modest addresses hold.
     modest_bytes: AtomicIsize,
+    posted_bytes: AtomicUsize,
+    post_ended: Notify,
     /// What each address holds.
     addresses: Mutex<HashMap<IpAddr, Weak<AtomicUsize>>>,
     opened: AtomicU64,
@@ -105,6 +109,9 @@ pub struct Common(Arc<Budget>, usize);
 
 /// While this value lasts, an account waits for the node. That time does not count toward a stall.
 pub struct Waiting(Arc<Account>);
+
+/// A posted write's place. It waits for the node, so it does not stall.
+pub struct Posted(Waiting, usize);
 
 impl Held {
     fn bytes(&self) -> usize {
@@ -248,6 +255,22 @@ impl Account {
             held.waits += 1;
         });
         Waiting(self.clone())
+    }
+
+    /// A place for the posted write that is all this account holds. It waits for one only while others are given up.
+    pub async fn post(self: &Arc<Self>) -> Option<Posted> {
+        let (budget, bytes) = (&self.budget, self.held.lock().bytes());
+        let bytes = if bytes > LEAST_SHARE_BYTES { bytes } else { 0 };
+        loop {
+            let ended = budget.post_ended.notified();
+            let is_modest = self.address_bytes.load(Relaxed) <= MODEST_BYTES;
+            let room = POSTED_BYTES + if is_modest { KEPT_FOR_MODEST_BYTES } else { 0 };
+            let take = |posted| (bytes == 0 || posted + bytes <= room).then_some(posted + bytes);
+            if budget.posted_bytes.fetch_update(Relaxed, Relaxed, take).is_ok() {
+                return Some(Posted(self.wait(), bytes));
+            }
+            self.dropped.run_until_cancelled(tokio::time::timeout(SLOW, ended)).await?.ok()?;
+        }
     }
 
     /// Whether these bytes leave its address modest, and all such addresses within `kept_bytes`.
@@ -415,6 +438,15 @@ impl Drop for Waiting {
     }
 }
 
+impl Drop for Posted {
+    fn drop(&mut self) {
+        if let Self(Waiting(account), bytes @ 1..) = self {
+            account.budget.posted_bytes.fetch_sub(*bytes, Relaxed);
+            account.budget.post_ended.notify_waiters();
+        }
+    }
+}
+
 impl Drop for Account {
     fn drop(&mut self) {
         self.budget.accounts.lock().remove(&self.number);
@@ -491,6 +523,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[ignore = "open: slow-crowd-holds-its-addresses-room"]
+    async fn a_slow_crowd_leaves_its_own_address_room_for_a_large_page() {
+        let budget = Arc::<Budget>::default();
+        let (holds, newcomer) = (crowd(&budget), budget.open_account());
+        tokio::spawn(budget.clone().drop_stalled_clients());
+        for _ in 1..PAGE / PROGRESS_BYTES {
+            sleep(STALL - SLOW).await;
+            holds.iter().for_each(|hold| hold.account.note_moved(PROGRESS_BYTES));
+        }
+        assert!(newcomer.may_take(PAGE) && dropped(&holds).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_room_that_a_slow_client_frees_goes_to_another() {
         let budget = Arc::<Budget>::default();
         let mut holds = crowd(&budget);
@@ -544,6 +589,19 @@ mod tests {
             (crowd(&budget), (0..=255).map(|at| budget.open_account_at([10, 0, 0, at].into())));
         let pages = Vec::from_iter(others.filter(|one| one.may_take(PAGE)).map(|one| one.hold(PAGE)));
         assert_eq!(pages.len() * PAGE, KEPT_FOR_MODEST_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_post_waits_for_a_place_only_while_others_end_and_a_crowd_leaves_some() {
+        let budget = Arc::<Budget>::default();
+        let post = async |account: Arc<Account>, bytes| (account.hold(bytes), account.post().await);
+        let crowd = (0..POSTED_BYTES / PAGE).map(|_| post(budget.open_account(), PAGE));
+        let mut crowd = futures::future::join_all(crowd).await;
+        assert!(post(budget.open_account(), PAGE).await.1.is_none());
+        assert!(post(budget.open_account(), LEAST_SHARE_BYTES).await.1.is_some());
+        assert!(post(budget.open_account_at([10, 0, 0, 1].into()), PAGE).await.1.is_some());
+        let (next, ()) = tokio::join!(post(budget.open_account(), PAGE), async { drop(crowd.pop()) });
+        assert!(next.1.is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use crate::support::{Net, agent, eventually, now, sign};
 use keelway_format::{Action, Change, Role, SecretKey, Signature, Signers, Ticket, Token, encode};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 fn metric(net: &Net, name: &str) -> u64 {
@@ -31,6 +31,28 @@ fn a_posted_write_is_charged_while_it_waits() {
     link.write_all(&[head.as_bytes(), &body].concat()).unwrap();
     eventually("the core has the write", || metric(&net, "requests_total") > before);
     assert!(metric(&net, "client_memory_bytes") >= 1_000_000);
+}
+
+#[test]
+fn a_posted_write_that_was_taken_outlasts_a_shortage_of_memory() {
+    let net = Net::start(3);
+    let ns = net.create("lot", false);
+    (1..3).for_each(|at| net.devnet.kill(at).unwrap());
+    let body = encode(&sign(ns, &net.owner, Action::data(vec![0; 1_000_000])));
+    let post = |part: &[u8]| {
+        let (mut link, len) = (connect(&net), body.len());
+        write!(link, "POST /v1/ns/{ns}/writes?timeout=5m HTTP/1.1\r\nContent-Length: {len}\r\n\r\n").unwrap();
+        link.write_all(part).unwrap();
+        link.set_nonblocking(true).unwrap();
+        link
+    };
+    let waits = |link: &TcpStream| link.peek(&mut [0]).is_err_and(|why| why.kind() == ErrorKind::WouldBlock);
+    let (before, taken) = (metric(&net, "requests_total"), post(&body));
+    eventually("the core has the write", || metric(&net, "requests_total") > before);
+    // Each is younger and smaller, so it would give way later.
+    let stalled = Vec::from_iter((0..400).map(|_| post(&body[..400_000])));
+    eventually("stalled callers give way", || !stalled.iter().all(waits));
+    assert!(waits(&taken));
 }
 
 #[test]

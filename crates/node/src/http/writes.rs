@@ -12,7 +12,7 @@ use keelway_format::{Ticket, Write, decode};
 use keelway_protocol::{Command, Doubt, Event, Outcome, Written};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,14 +56,20 @@ pub async fn post(
     // With an account of its own, a write that must give up its room still has a connection to be answered on.
     let waiting = account.beside();
     let _charge = waiting.hold(write.memory_bytes());
-    let mut local = Local::start(&api, account, Command::Submit { write, timeout: writing.timeout.0 });
-    ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
-    let written = loop {
-        tokio::select! {
-            event = local.next_event() => if let Event::Written(_, written) = event { break written },
-            () = waiting.dropped() => break Written::bare(Outcome::Unknown(Doubt::Busy)),
+    let submitted = async {
+        let began = Instant::now();
+        let _place = tokio::time::timeout(writing.timeout.0, waiting.post()).await.ok()??;
+        let timeout = writing.timeout.0.saturating_sub(began.elapsed());
+        let mut local = Local::start(&api, account, Command::Submit { write, timeout });
+        ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
+        loop {
+            tokio::select! {
+                event = local.next_event() => if let Event::Written(_, written) = event { break Some(written) },
+                () = waiting.dropped() => break None,
+            }
         }
     };
+    let written = submitted.await.unwrap_or_else(|| Written::bare(Outcome::Unknown(Doubt::Busy)));
     let failed = |outcome, Problem { status, body }| (outcome, status, body);
     let (outcome, status, mut answer) = match written.outcome {
         Outcome::Saved(_) => ("saved", StatusCode::OK, json!({})),
