@@ -169,8 +169,10 @@ impl Feed {
 }
 
 /// The cursors in an app's file. A last line with no end may have been cut short by a crash, unless it has its root.
+/// The first line is never appended, so it is whole.
 fn places_in(text: &str) -> Result<Vec<Cursor>, ParseCursorError> {
-    let (whole, last) = text.trim_start_matches('\u{feff}').rsplit_once(['\n', '\r']).unwrap_or(("", text));
+    let text = text.trim_start_matches('\u{feff}');
+    let (whole, last) = text.rsplit_once(['\n', '\r']).unwrap_or((text, ""));
     let mut last = last[..last.find('~').unwrap_or(last.len())].parse::<Cursor>().ok();
     if let Some(bare) = last.take_if(|cursor| cursor.root.is_none()) {
         print::note(format_args!(

@@ -82,6 +82,13 @@ fn an_apps_places_are_kept_in_a_file_whose_last_line_may_be_torn() {
 }
 
 #[test]
+fn a_file_of_one_unended_line_that_is_no_place_is_refused_and_kept() {
+    let shell = with_lots(1);
+    shell.fails(1, "printf secret >token; keelway read --app house --cursor token >out", "in token");
+    assert_eq!(shell.ok("cat token"), "secret");
+}
+
+#[test]
 fn an_apps_places_outlast_a_change_of_line_ends() {
     let shell = with_lots(3);
     let pipe = "keelway pipe --app house --cursor places --exec cat";
