@@ -128,6 +128,21 @@ def test_a_writer_raises_its_first_failure(client: Client) -> None:
     assert saved.result().seq == client.head("room").size == 2
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make another user's link")
+def test_a_cursor_is_not_saved_through_another_users_link(client: Client, tmp_path: Path) -> None:
+    link, target = tmp_path / "cursor", tmp_path / "target"
+    tmp_path.chmod(0o1777)
+    link.symlink_to(target.name)
+    os.lchown(link, 65534, 65534)
+    with client.read(client.create("linked")) as reader:
+        with pytest.raises(PermissionError, match="another user's link"):
+            reader.save(link)
+        assert not target.exists()
+        os.lchown(link, 0, 0)
+        reader.save(link)
+    assert link.is_symlink() and target.read_text()
+
+
 def test_merged_follows_resume_from_one_saved_cursor(client: Client, tmp_path: Path) -> None:
     names, saved = [f"lot {n}" for n in range(20)], tmp_path / "cursor"
 

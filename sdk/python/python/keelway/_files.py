@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import stat
 import tempfile
 import threading
 from collections.abc import Iterator
@@ -11,6 +12,9 @@ from pathlib import Path
 
 from ._native import Places
 
+# As many as Linux follows.
+_MAX_LINKS = 40
+_SHARED = stat.S_ISVTX | stat.S_IWOTH
 # The files that are locked, each with its thread.
 _held: set[tuple[int, Path]] = set()
 
@@ -26,12 +30,26 @@ def create_secret(path: str | os.PathLike[str], text: str) -> None:
 def replace_cursor(path: str | os.PathLike[str], cursor: str) -> None:
     """Swaps a file for a new one, unless it holds something else than a cursor. The places of other
     namespaces are kept, and a link stays a link."""
-    path = Path(path).resolve()
+    path = _target(Path(path))
     with _locked(path), path.open("rb") as old:
         first = old.readline()
         Places(first, f"{path} is not replaced, since it holds no cursor")
         places = _by_namespace((first + old.read()).decode(errors="replace")) | _by_namespace(cursor)
         _replace(path, "\n".join(places.values()))
+
+
+def _target(path: Path) -> Path:
+    """Where any links lead. It refuses one that Linux's `fs.protected_symlinks` would."""
+    for _ in range(_MAX_LINKS):
+        if not path.is_symlink():
+            break
+        folder = path.parent.stat()
+        if folder.st_mode & _SHARED == _SHARED and path.lstat().st_uid not in (os.geteuid(), folder.st_uid):
+            raise PermissionError(
+                f"{path} is another user's link, in a folder that anybody can write to: pick another path"
+            )
+        path = path.parent / path.readlink()
+    return path.parent.resolve() / path.name
 
 
 @contextmanager
