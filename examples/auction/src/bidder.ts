@@ -91,6 +91,11 @@ export class Bidder {
       invitation,
       lifetimeMs: BID_LIFETIME_MS,
     });
+    // A recovery may have lost the bid that admitted this key.
+    if (!invitation && written.outcome === "not_yet" && written.reason === "not_writer") {
+      this.isAdmitted = false;
+      return this.bid(bid);
+    }
     this.isAdmitted ||= written.outcome === "saved";
     return written;
   }

@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { connect, Key, ReadError, saved } from "keelway";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
+import { Bidder, fetchVenue } from "../src/bidder.js";
 import { startDevnet } from "../src/devnet.js";
+import { openHouse } from "../src/house.js";
 
 const { options } = await startDevnet(3);
 
@@ -36,4 +38,17 @@ test("a running auctioneer waits for frozen prices to be resumed", async (t) => 
   const frozen = { outcome: "not_yet", reason: "frozen", era: 1 } as const;
   t.mock.method(client, "write", () => Promise.resolve(frozen), { times: 2 });
   assert.equal((await conduct(client, room)).closed, true);
+});
+
+test("a bidder whose admission was lost signs up again", async (t) => {
+  const house = await openHouse(options, 600, 0);
+  t.after(house.close);
+  const [venue, key] = [await fetchVenue(house.url), await Key.generate()];
+  const client = await connect({ ...venue, key });
+  t.after(() => client.close());
+  const bidder = new Bidder(house.url, venue, client, key.public, true);
+  const { outcome } = await bidder.bid({ name: "Cat", amount: 200 });
+  await house.hammer();
+  await house.result;
+  assert.equal(outcome, "saved");
 });
