@@ -347,6 +347,13 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "open: fewer-follows-than-before"]
+    fn twelve_connections_have_all_their_follows() {
+        let mut sessions = Sessions::default();
+        assert_eq!([(); 12].map(|()| fill(&mut sessions, Query::Follow)), [FOLLOWS_PER_SESSION; 12]);
+    }
+
+    #[test]
     fn a_connection_keeps_no_room_for_requests_that_have_ended() {
         let mut sessions = Sessions::default();
         for tag in 0..fill(&mut sessions, Query::Follow) {
