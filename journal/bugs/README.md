@@ -7,39 +7,45 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
-| [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
-| [A catalog's writer sends the owner's private namespace to the app's sink](catalog-writer-pipes-private-namespace.md) | `catalog-writer-pipes-private-namespace` |
+| [`app revoke` goes on exiting 5 once another home's listing has been trimmed](ban-fails-after-relisting.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
-| [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
-| [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
-| [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
-| [A cursor with no lineage is told to keep nothing](mid-log-reader-keeps-nothing.md) | `mid-log-reader-keeps-nothing` |
-| [Members whose folders were moved wait for ever for a dead node that holds no seat](moved-folders-wait-for-dead-node.md) | `moved-folders-wait-for-dead-node` |
+| [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
+| [A number from `ns show`, or from a read that starts at a number, is signed for era 0](given-number-is-other-era.md) | `given-number-is-other-era` |
+| [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
-| [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation` |
-| [After a recovery, readers get an entry that a member has dropped](reader-gets-entry-that-a-member-dropped.md) |  |
+| [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
+| [A program that deletes a namespace which it follows drops a new era's writes](open-follow-renews-old-deletion.md) | `open-follow-renews-old-deletion` |
+| [A client's own receipts let its trim of what it read drop a new era's writes](own-writes-renew-old-trim.md) | `own-writes-renew-old-trim` |
+| [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
+| [A recovery gives a seller's lot back to the catalog's former owner](recovery-restores-former-overseer.md) | `recovery-restores-former-overseer` |
+| [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
-| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) |  |
-| [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
-| [A caller with no key can make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
+| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node` |
+| [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) |  |
+| [A lost majority that returns can keep its era's roster](returning-majority-keeps-lost-roster.md) |  |
+| [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
+| [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
+| [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
+| [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
+| [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
 | [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
+| [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 
 ## Open after a failed attempt
 
 | Bug | Scripts |
 |---|---|
-| [A group whose workers have another key never trims its log](admin-workers-never-trim-group.md) | `admin-workers-never-trim-group` |
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
 | [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
+| [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
 | [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
 | [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
-| [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
+| [A number that was stored before a recovery trims the new era's writes](stored-number-trims-new-era.md) |  |
 
 ## Fixed in part
 
@@ -56,12 +62,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
 | [`Accept` and the WebSocket request were read more loosely than their standards say](accept-and-upgrade-unchecked.md) | `accept-and-upgrade-unchecked` |
+| [A group whose workers have another key never trims its log](admin-workers-never-trim-group.md) | `admin-workers-never-trim-group` |
 | [An admin's ban of a fallen admin missed later lots](admins-ban-of-fallen-admin-misses-later-lots.md) | `admins-ban-of-fallen-admin-misses-later-lots` |
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
+| [After a recovery, one `--grants after` in a catalog keeps every later ban from its lots](app-ban-fails-in-later-era.md) | `app-ban-fails-in-later-era` |
 | [An admin's listing did more than that admin could](app-ban-makes-admin-of-vault.md) | `app-ban-makes-admin-of-vault`, `revoked-admin-draws-bans-into-vault` |
 | [An SDK's ban was silent about trimmed listings](app-ban-misses-trimmed-listing.md) | `app-ban-misses-trimmed-listing` |
 | [An app's cursor forgets where `--from next` began](app-cursor-forgets-its-start.md) | `app-cursor-forgets-its-start` |
 | [An app's reader is not told what a recovery did to the catalog](app-cursor-misses-lost-namespace.md) | `app-cursor-misses-lost-namespace`, `app-cursor-skips-trim-after-recovery` |
+| [An app's reader overwrote a file of one unended line](app-cursor-overwrites-other-file.md) |  |
 | [A follow of an app from `next` misses entries that are saved after the call](app-follow-from-next-starts-late.md) | `app-follow-from-next-starts-late` |
 | [An app's grant revokes a former owner of the catalog for ever](app-grant-revokes-former-owner.md) | `app-grant-revokes-former-owner` |
 | [An `app grant` revoked a key that had been granted anew](app-grant-revokes-regranted-key.md) | `app-grant-revokes-regranted-key` |
@@ -84,11 +93,15 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A backup opened a stopped folder as a node does](backup-migrates-old-folder.md) | `backup-migrates-old-folder`, `read-only-disk-gives-no-backup`, `backup-keeps-node-from-starting` |
 | [Commands took every path for a plain file](backup-replaces-its-link.md) | `backup-replaces-its-link`, `backup-to-pipe-hangs`, `piped-backup-is-called-unsound`, `stopped-backups-leave-hidden-copies` |
 | [One bad byte in a killed survivor's last seconds costs other namespaces their later writes](bad-byte-ends-journal-tail.md) | `bad-byte-ends-journal-tail` |
+| [A bad byte in a journal's tail hides a later revocation, and how much is lost](bad-tail-hides-revocation.md) | `bad-tail-hides-revocation` |
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
+| [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
+| [A ban of the admin who listed a lot makes readers drop it in silence](banned-lister-drops-lot-in-silence.md) | `banned-lister-drops-lot-in-silence` |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
+| [The example's bidder never signed up again](bidder-stays-out-after-recovery.md) |  |
 | [An app's bans missed the lots of other creators](blind-creator-opens-lot-to-banned-key.md) | `blind-creator-opens-lot-to-banned-key` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
 | [A block stopped an app's ban in every lot](block-stops-app-ban-in-every-lot.md) | `block-stops-app-ban-in-every-lot` |
@@ -102,6 +115,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [After one cancelled wait, a Python watch's loop ended as if the lot had closed](cancelled-watch-ends-while-open.md) | `cancelled-watch-ends-while-open` |
 | [An inviter of the catalog banned the app's admin](catalog-inviter-bans-apps-admin.md) | `catalog-inviter-bans-apps-admin` |
 | [A catalog's writer drew the owner's private namespace into the app](catalog-writer-captures-private-namespace.md) | `catalog-writer-captures-private-namespace`, `catalog-writer-gains-vault` |
+| [A catalog's writer sends the owner's private namespace to the app's sink](catalog-writer-pipes-private-namespace.md) | `catalog-writer-pipes-private-namespace` |
 | [A catalog's row in `keelway_places` makes every later trim fail](catalogs-row-fails-every-later-trim.md) | `catalogs-row-fails-every-later-trim` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
@@ -113,9 +127,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A running client that knows a move which a restore has undone stops at the next move](client-keeps-lost-move.md) | `client-keeps-lost-move` |
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [A `--close-at` that follows a first `--extend` ignored the last bid](close-at-after-extend-ignores-last-bid.md) | `close-at-after-extend-ignores-last-bid` |
+| [Closing a Python worker raised an error if it was loading its places](close-during-places-raises.md) |  |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
+| [On full links, a closing time seemed to cost a namespace its share](closing-time-on-full-links.md) |  |
 | [`app revoke` exited 0 though a trim hid lots from it](command-line-ban-misses-trimmed-listing.md) |  |
+| [Named writes with `expect_seq` hold up every caller of a proxy](conditional-writes-hold-up-proxy.md) | `conditional-writes-hold-up-proxy` |
 | [`pipe` never books a backlog in a slow table if it cannot have a second connection](connection-limit-stops-slow-table.md) | `connection-limit-stops-slow-table` |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
 | [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
@@ -164,6 +181,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
+| [A plan that a later one had dropped could still begin its era](dropped-plan-begins-its-era.md) |  |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
 | [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
@@ -181,6 +199,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A mark that could not be renewed hid a restore](failed-mark-hides-a-restore.md) |  |
 | [One failed sign-up ended the example auction](failed-sign-up-ends-auction.md) |  |
 | [A backup of 0.3.0 passed for the original after a first start that failed](failed-start-hides-old-backup.md) | `failed-start-hides-old-backup` |
+| [A worker that fails as diverged lets its home's trim drop a new era's writes](failed-worker-renews-old-trim.md) | `failed-worker-renews-old-trim` |
 | [A change of node fails every page that was queued on a slow link](failover-fails-queued-pages.md) | `failover-fails-queued-pages` |
 | [An app's fall missed the grants of a key that was banned before](fall-misses-grants-of-banned-thief.md) | `fall-misses-grants-of-banned-thief` |
 | [A banned owner's app grants stood in other keys' lots](fallen-app-grants-stay-in-others-lots.md) | `fallen-app-grants-stay-in-others-lots` |
@@ -205,6 +224,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
 | [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
+| [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
 | [Members dropped entries on one member's word](floors-on-one-members-word.md) | `far-voter-stalls-catch-up` |
 | [A home forgets the era of a lot that its follow met late, so a trim drops new writes](follow-forgets-era-of-later-lot.md) | `follow-forgets-era-of-later-lot` |
@@ -213,6 +233,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A running follow of an app never reads a lot whose deletion a recovery lost](follower-skips-undeleted-lot.md) | `follower-skips-undeleted-lot` |
 | [One foreign listing makes every grant of its app fail](foreign-listing-fails-every-app-grant.md) | `foreign-listing-fails-every-app-grant` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
+| [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
 | [A former steward could make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
 | [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
@@ -251,6 +272,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A reader that was revoked just after a handover missed the last bids](handover-hides-last-bids.md) | `handover-hides-last-bids` |
 | [The backup after a recovery has no heads, and replaces the only file that gave exports](headless-backup-replaces-exportable-one.md) | `headless-backup-replaces-exportable-one` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
+| [Trims that wait for a copy keep the cleaner spinning](held-trims-spin-the-cleaner.md) |  |
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
@@ -259,17 +281,23 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
 | [One `--seek` makes Rust's and TypeScript's workers hold the same shares](huge-seek-splits-group.md) | `huge-seek-splits-group` |
+| [The settling example did not notice a restore while no bid came](idle-example-misses-restore.md) |  |
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
 | [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
 | [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
+| [A rotation to joint owners leaves the former key overseeing every seller's lot](joint-owners-leave-former-overseer.md) | `joint-owners-leave-former-overseer` |
 | [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
+| [The judge of restores refused the floor of a lost retention](judge-misses-floor-of-lost-retention.md) |  |
+| [The judge of restores missed what a stopped replica had yet to apply](judge-misses-unapplied-resume.md) |  |
 | [A committee that a recovery kept can never end a move or a repair, and floods the roster](kept-child-never-ends-a-move.md) | `kept-child-never-ends-a-move` |
 | [`operator remove NAME` removes another operator for ever if a local key has that name](key-name-removes-wrong-operator.md) | `key-name-removes-wrong-operator` |
 | [Tickets were in no log, and any operator's replaced any other's](kill-forgets-ticket.md) | `kill-forgets-ticket`, `old-ticket-stops-bids-after-failover`, `any-operator-stops-any-app`, `removed-operators-tickets-live`, `slow-leader-drops-tickets`, `rivals-ticket-comes-first`, `rival-stops-app-after-upgrade` |
 | [A member that was killed as it forgot a namespace kept a lost history's floor](kill-keeps-lost-floor.md) |  |
 | [A TypeScript test failed one run in ten on a loaded host](kill-test-outruns-the-spare.md) |  |
 | [A recovery from killed nodes' backups leaves a new app with no quota](killed-backup-lifts-quota.md) | `killed-backup-lifts-quota` |
+| [A creation that raced a ban, and was then killed, left a thief in the lot](killed-creation-keeps-raced-copy.md) |  |
+| [A follower that is killed forgets the stewards, so a former one misleads it](killed-follower-forgets-stewards.md) | `killed-follower-forgets-stewards` |
 | [A full member that was killed is left behind for data that it holds](killed-full-member-stays-behind.md) | `killed-full-member-stays-behind` |
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
@@ -279,6 +307,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
 | [TypeScript left a healthy node just after a large write had crossed a slow link](large-write-leaves-its-node.md) |  |
 | [An app's cursor file with no last line end gives a whole lot again](last-place-needs-its-line-end.md) | `last-place-needs-its-line-end` |
+| [Stewards who came after the roster's last backup could not recover](last-rotation-bars-recovery.md) | `last-rotation-bars-recovery` |
 | [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
@@ -303,17 +332,24 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `staggered-backups-never-restore`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard` |
+| [A lost revocation is dropped in silence unless its signer still has the right](lost-ban-needs-its-signer.md) | `lost-ban-needs-its-signer` |
 | [A lost birth passed for that of a new child of the same name](lost-birth-passes-for-its-namesake.md) |  |
 | [After a restore, namespaces went to a child that nobody held](lost-birth-strands-namespace.md) | `gateway-keeps-lost-child` |
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
 | [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-backup-brings-lost-child` |
+| [The grants that a lost revocation felled stand after `ns resume`](lost-fall-is-not-repeated.md) | `lost-fall-is-not-repeated` |
+| [After a recovery that loses the first change of stewards, clients refuse every node](lost-first-rotation-shuts-out-clients.md) | `lost-first-rotation-shuts-out-clients` |
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
+| [A recovery needed the key of a node that the roster listed](lost-keys-bar-recovery.md) | `lost-keys-bar-recovery` |
 | [A catalog's place from a lost era hides a trimmed listing](lost-mark-hides-trimmed-listing.md) | `lost-mark-hides-trimmed-listing` |
 | [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
 | [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
+| [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
+| [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
+| [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
 | [A lot that is down when a job begins from `next` is later given whole](lot-down-at-next-replays-history.md) | `lot-down-at-next-replays-history` |
 | [A lot that is down when a group begins hides a later trim](lot-down-at-start-hides-later-trim.md) | `lot-down-at-start-hides-later-trim` |
@@ -329,13 +365,16 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
 | [`may-write` exits 0 after a soft close whose last data has been dropped](may-write-misses-soft-close.md) | `may-write-misses-soft-close` |
 | [A member never came to hold a namespace's certified head](member-never-holds-namespace.md) |  |
+| [A cursor with no lineage is told to keep nothing](mid-log-reader-keeps-nothing.md) | `mid-log-reader-keeps-nothing` |
 | [`--new-disk` refuses a founder whose journal is gone, and says that it never ran](missing-journal-bars-new-disk.md) | `missing-journal-bars-new-disk` |
 | [A mistyped log level kept an upgraded node from starting](mistyped-log-level-stops-upgrade.md) |  |
+| [A member that gets a namespace back counts a key's old writes all at once](move-back-counts-writes-again.md) | `move-back-counts-writes-again` |
 | [`ns move` did not look at where the committee was going](move-back-is-ignored.md) | `move-back-is-ignored`, `move-to-drained-waits-for-ever` |
 | [`ns move` failed when a restarted node took the lead](move-fails-on-stale-admin-token.md) | `move-fails-on-stale-admin-token` |
 | [A move after a restore handed a namespace to a child that nobody held](move-hands-namespace-to-lost-child.md) |  |
 | [`ns move` did not pin its members](move-is-undone.md) | `move-is-undone`, `move-in-place-not-kept` |
 | [After a move, the former members' nightly job replaces the last good backups](move-lets-empty-backup-replace.md) | `move-lets-empty-backup-replace` |
+| [Members whose folders were moved wait for ever for a dead node that holds no seat](moved-folders-wait-for-dead-node.md) | `moved-folders-wait-for-dead-node` |
 | [After a recovery from a full member and a move, no backup of the namespace is usable](moved-lot-loses-its-leave.md) | `moved-lot-loses-its-leave` |
 | [Named writes ended `unknown` before they were in TypeScript's outbox](named-writes-miss-outbox.md) | `named-writes-miss-outbox` |
 | [An app's guest could write to a catalog that the app listed](nested-catalog-takes-app-invitation.md) | `nested-catalog-takes-app-invitation` |
@@ -346,12 +385,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
+| [A client called an honest node a liar just after a recovery](new-eras-answer-is-called-a-lie.md) |  |
 | [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
 | [Each new leader gave every key its whole amount again](new-leader-renews-rates.md) |  |
 | [Loosening a rate locked a key out for hours](new-rate-locks-out-rested-key.md) | `new-rate-locks-out-rested-key` |
 | [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
 | [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
+| [One bad byte in a survivor's last seconds loses later writes, though another backup holds that entry](no-backup-fills-bad-tail.md) | `no-backup-fills-bad-tail` |
 | [A disk with no inodes left stopped the node, and `doctor` called it fine](no-inodes-looks-roomy.md) | `no-inodes-looks-roomy` |
 | [`node init` saved settings that it refused, and other commands did not read them](node-commands-and-their-settings.md) |  |
 | [Nodes went on by a lost roster that was recovered empty](nodes-keep-the-lost-roster.md) | `nodes-keep-the-lost-roster` |
@@ -380,6 +421,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
 | [A trim of a few entries costs a recovery all that a survivor has copied](one-trim-costs-survivors-copy.md) | `one-trim-costs-survivors-copy` |
 | [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
+| [A program that trims what its follow gave it drops a new era's writes](open-follow-renews-old-trim.md) | `open-follow-renews-old-trim` |
 | [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
 | [An operator could list another's address and pose as its node](operator-poses-as-another.md) |  |
@@ -397,6 +439,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
 | [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
+| [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation`, `passed-over-roster-loses-removal` |
 | [A moment over the quota ends every following worker of an app](passing-quota-ends-workers.md) | `passing-quota-ends-workers` |
 | [After repeated partial cuts, a failover took 12 s](patient-leader-delays-failover.md) |  |
 | [A paused TypeScript client made a spare dial for each slow answer](paused-client-dials-again.md) |  |
@@ -424,6 +467,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [One caller's write through a proxy lets another's deletion drop a new era's writes](proxy-deletes-new-era.md) | `proxy-deletes-new-era` |
 | [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
 | [The proxy ignored `Idempotency-Key` on batches and changes](proxy-ignores-idempotency-key.md) | `proxy-ignores-idempotency-key` |
@@ -435,23 +479,27 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Closing a Python client makes follows of apps and groups raise](python-close-fails-app-follow.md) | `python-close-fails-app-follow` |
 | [Ctrl-C in a Python reader lost an entry](python-ctrl-c-skips-entry.md) | `python-ctrl-c-skips-entry` |
+| [Python saved a cursor through another user's link](python-cursor-follows-planted-link.md) |  |
 | [Writes made by exit handlers were dropped in Python](python-exit-handlers-drop-writes.md) | `python-exit-handlers-drop-writes`, `worker-thread-drops-writes`, `destructor-write-panics` |
 | [`False` or 0 as a limit dropped every bid](python-false-limit-drops-all-bids.md) | `python-false-limit-drops-all-bids` |
 | [A program that stores its batches' cursors misses a trim after a first read with no entries](quiet-first-read-stores-no-start.md) | `quiet-first-read-stores-no-start` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
+| [After a recovery, a member dropped entries under the lost era's floor](reader-gets-entry-that-a-member-dropped.md) |  |
 | [A reader was told to undo entries that a later recovery had kept](reader-undoes-entries-that-came-back.md) |  |
 | [The outside check's own readers fell behind on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
+| [A distant leader keeps the lead for ten minutes](recalled-trip-keeps-distant-leader.md) |  |
 | [After a recovery of a catalog, a trim of unread listings is not reported](recovered-catalog-hides-later-trim.md) | `recovered-catalog-hides-later-trim` |
 | [After a recovery, a crowding namespace waits 64 times `lasting` before it moves](recovered-crowder-waits-64-times.md) | `recovered-crowder-waits-64-times` |
 | [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
 | [After a recovery, `ns show` names the wrong committee and `ns move` fails](recovered-lot-cannot-be-moved.md) | `recovered-lot-cannot-be-moved` |
 | [After an upgrade, clients of 0.5.0 timed out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
 | [Members that a recovered roster did not list were neither found nor replaced](recovered-roster-lacks-members.md) |  |
+| [After a recovery, a survivor counts every key's writes twice](recovery-counts-writes-again.md) | `recovery-counts-writes-again` |
 | [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
 | [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
 | [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
@@ -490,6 +538,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Behind pgbouncer, a restart of PostgreSQL ends a following pipe](restart-behind-pooler-ends-follower.md) | `restart-behind-pooler-ends-follower` |
 | [A leader that had restarted gave a key another amount](restart-renews-rates.md) |  |
 | [The example's auctioneer could die just after a restart](restarted-auctioneer-dies.md) |  |
+| [After a proxy's restart, one caller's write lets another's trim drop a new era's writes](restarted-proxy-renews-old-trim.md) | `restarted-proxy-renews-old-trim` |
 | [A trim that is repeated through a restarted proxy drops a new era's writes](restarted-proxy-trims-new-era.md) | `restarted-proxy-trims-new-era` |
 | [The lead went round without a fault to cause it](restless-leads.md) |  |
 | [Former members that were restored in place did not know that they were copies](restore-in-place-forks.md) | `restore-in-place-forks` |
@@ -503,6 +552,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [About one random restore in 2,200 stalled, misled or lost an entry](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [A namespace that is resumed before `apply` ends opens without its lost revocations](resume-outruns-lost-revocations.md) | `resume-outruns-lost-revocations` |
+| [`resume` cannot repeat a later era's lost `--grants after`, and leaves the namespace shut](resume-stops-at-lost-fall.md) | `resume-stops-at-lost-fall` |
+| [`ns resume --app` repeats a ban in the catalog, and opens a lot without it](resumed-app-opens-lot-without-ban.md) | `resumed-app-opens-lot-without-ban` |
 | [`ns resume --app` opened a lot that lacked the app's bans](resumed-lot-lacks-the-apps-ban.md) | `resumed-lot-lacks-the-apps-ban` |
 | [A resumed `read --cursor` joins its first entry to a torn line](resumed-read-joins-two-lines.md) | `resumed-read-joins-two-lines` |
 | [A retention made a backup start again without end](retention-restarts-backup-for-ever.md) | `retention-restarts-backup-for-ever` |
@@ -512,8 +564,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Nobody calls a lost node once it is retired](retired-lost-nodes-are-never-called.md) | `retired-lost-nodes-are-never-called` |
 | [A retired node keeps forgetting that it is retired, and holds its clients](retired-node-forgets-it-is-retired.md) | `retired-node-forgets-it-is-retired`, `retired-node-leaves-stream-silent` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
+| [A retried rotation exits 0 and hands nothing on](retried-rotation-hands-nothing-on.md) | `retried-rotation-hands-nothing-on` |
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A retry of a trim that was told `other_era` dropped the new era's writes](retried-trim-drops-new-era.md) | `retried-trim-drops-new-era` |
+| [A write that is retried after a change of leader counts twice against its rate](retried-write-counts-twice.md) | `retried-write-counts-twice` |
 | [Each retry left a copy of a write in the TypeScript outbox](retried-write-stays-in-outbox.md) | `retried-write-stays-in-outbox` |
 | [An owner that gets its catalog back can never ban in sellers' lots](returning-owner-cannot-ban.md) | `returning-owner-cannot-ban` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
@@ -522,6 +576,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
 | [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
+| [A rotation passes over lots whose listings were trimmed, in silence](rotation-skips-trimmed-lots.md) | `rotation-skips-trimmed-lots` |
 | [One bad byte cost a recovery all that the last survivor held](rotten-byte-loses-whole-survivor.md) | `rotten-byte-loses-whole-survivor` |
 | [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `lost-backup-replaces-saved-writes` |
 | [A creator that ran through a recovery copied the lost era's rights](running-creator-misses-bans-after-recovery.md) | `running-creator-misses-bans-after-recovery` |
@@ -536,6 +591,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [An SDK's cursor for an app forgets that a read from `next` has begun](sdk-app-cursor-forgets-its-start.md) | `sdk-app-cursor-forgets-its-start` |
 | [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
+| [A second plan forgets the members that `ns move` chose](second-plan-loses-the-pin.md) | `second-plan-loses-the-pin` |
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
 | [After a second recovery, a reader was told to undo entries that were never lost](second-recovery-undoes-trimmed-entries.md) | `second-recovery-undoes-trimmed-entries` |
@@ -582,6 +638,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A late reply made TypeScript wait 23 s for a frozen node](stale-reply-keeps-frozen-node.md) |  |
 | [A parent's stale tail kept a member from copying a child](stale-tail-holds-childs-namespace.md) |  |
 | [A stall passed for distance, and readers then held up writes](stall-passes-for-distance.md) | `readers-hold-up-writes` |
+| [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
 | [A following standby exits if it takes over while its namespace is down](standby-quits-while-lot-is-down.md) | `standby-quits-while-lot-is-down` |
 | [One quiet lot makes a job with `--from N` drop every lot whose listing was trimmed](start-ahead-hides-unlisted-lots.md) | `start-ahead-hides-unlisted-lots` |
@@ -591,14 +648,18 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`status` says that no committee lacks a member while all data is on one disk](status-calls-lone-member-whole.md) | `status-calls-lone-member-whole` |
 | [`status` denied the quorum of members that had moved](status-denies-recovered-quorum.md) | `status-denies-recovered-quorum` |
 | [`status` gave the wrong advice about copies](status-misadvises-on-copies.md) |  |
+| [After a recovery with `--seat`, `status` says that no committee has a quorum](status-misses-seated-node.md) | `status-misses-seated-node` |
 | [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) | `status-loses-committee-that-died-moving` |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
+| [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
 | [A worker that gets SIGTERM can leave without committing its finished batch](stop-forgets-finished-batch.md) | `stop-forgets-finished-batch` |
 | [An idle following worker cannot be stopped while no node answers](stop-hangs-while-group-is-down.md) | `stop-hangs-while-group-is-down` |
 | [A stopped node's backup takes a damaged last flush for a torn one](stopped-backup-ignores-note.md) |  |
 | [Backups and archives took applied entries for all the committed ones](stopped-backup-lacks-known-writes.md) | `stopped-backup-lacks-known-writes`, `returning-node-drops-committed-writes` |
+| [A leader that stops with writes in flight later gives a key another amount](stopped-leader-renews-rate.md) | `stopped-leader-renews-rate` |
 | [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
 | [A stopped proxy left a batch half saved, and reported none of it](stopped-proxy-abandons-batch.md) | `stopped-proxy-abandons-batch` |
+| [A caller with no key could make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
@@ -606,6 +667,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
+| [A large posted write gave up after 5 s while memory was short](taken-post-gives-way.md) |  |
 | [Heirs' proposals and running clients could not thaw a namespace](takeover-never-learns-the-era.md) | `takeover-never-learns-the-era` |
 | [Two tests could get one port](tests-share-a-port.md) |  |
 | [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |
@@ -620,6 +682,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A tombstone kept a member out of a child that was born again](tombstone-bars-a-reborn-child.md) |  |
 | [Traps failed after changes that had nothing to do with them](traps-change-with-unrelated-draws.md) |  |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
+| [A bad byte before a trim costs a recovery all of a survivor's copy](trim-behind-gap-costs-whole-copy.md) | `trim-behind-gap-costs-whole-copy` |
 | [A reader that held lost entries was told only "trimmed"](trim-hides-lost-entries.md) | `trim-hides-lost-entries` |
 | [A trim between a client's two reads made it call an open lot closed](trim-makes-open-lot-read-closed.md) | `trim-makes-open-lot-read-closed` |
 | [`export --backup` calls a sound backup false if a trim came just before it](trim-makes-sound-backup-false.md) | `trim-makes-sound-backup-false` |

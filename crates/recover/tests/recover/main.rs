@@ -1,6 +1,7 @@
 //! Backups and plans of a network on paper. The simulator and the operators' tests apply plans to real nodes.
 
 mod backups;
+mod notes;
 mod paper;
 mod plans;
 mod splices;
