@@ -140,7 +140,8 @@ def test_a_cursor_is_not_saved_through_another_users_link(client: Client, tmp_pa
         assert not target.exists()
         os.lchown(link, 0, 0)
         reader.save(link)
-    assert link.is_symlink() and target.read_text()
+    assert link.is_symlink()
+    assert target.read_text()
 
 
 def test_merged_follows_resume_from_one_saved_cursor(client: Client, tmp_path: Path) -> None:
