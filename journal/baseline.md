@@ -61,7 +61,7 @@ With a quiet host the two auctions are level, since both fill the machine. `2993
 On the host with IFMA, in three alternating runs of 6 s, T2's reader p99 was 9.9, 7.3 and 7.2 ms for the baseline and 5.3, 5.2 and 5.1 for `29934d1`. The baseline's median was lower, 2.8 ms against 3.2.
 
 ## 0.2.0 against the baseline
-[The figures](../docs/performance.md#beside-the-baseline) are from the host with IFMA, with the flags above, but T2 for 30 s and T4 at 200,000/s for 5 s. The auction's p99 was lower in all three pairs, by 31, 57 and 47%.
+The figures, in `docs/performance.md` of `a8c4829`, are from the host with IFMA, with the flags above, but T2 for 30 s and T4 at 200,000/s for 5 s. The auction's p99 was lower in all three pairs, by 31, 57 and 47%.
 
 Two figures are worse than the baseline's, and I traced neither. The longest wait after a kill was 29 to 36 ms against 20 to 23, and the median at 200,000/s was about 10 ms against 7.
 

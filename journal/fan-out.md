@@ -54,4 +54,4 @@ But `ss` showed that the tunnel between one machine and its site's load machine 
 ## What it cost
 
 It brought [one bug](simulator.md#bugs-found) within reach of private namespaces: pages no longer come in order, and a full queue kept the last and not the largest.
-On one host the auction's figures are [no worse](../docs/performance.md#the-auction).
+On one host the auction's figures were no worse.
