@@ -1,4 +1,4 @@
-//! The revocations and changes of owners that recoveries have left out, which the stewards have put in the roster.
+//! The changes of rights that recoveries have left out, which the stewards have put in the roster.
 
 use crate::client::Client;
 use keelway_format::{Author, Change, Decree, DecreeProof, Entry, Era, Hash, LostRevocation, decode};

@@ -206,7 +206,7 @@ export class History {
     );
   }
 
-  private fold(seq: number, time: number, { id, action, signers }: Write): void {
+  fold(seq: number, time: number, { id, action, signers }: Write): void {
     if (id.kind === "named" && id.name.startsWith(COPY)) this.copies.add(seq);
     this.times.set(seq, time);
     const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);

@@ -1,5 +1,6 @@
-/** The revocations and changes of owners that recoveries have left out, which the stewards have put in the roster. */
+/** The changes of rights that recoveries have left out, which the stewards have put in the roster. */
 
+import { History } from "./app-history.js";
 import type { Client } from "./client.js";
 import { settledBy } from "./clock.js";
 import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
@@ -9,7 +10,7 @@ import { Domain, hashing } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { type Change, type Grants, type Owners, Write } from "./format/types.js";
 import { namedEra, signedAs } from "./format/write.js";
-import { sharedEntries } from "./lineage.js";
+import { resumedEra, sharedEntries } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import { lineageOf, type Policy } from "./policy.js";
 
@@ -17,11 +18,15 @@ import { lineageOf, type Policy } from "./policy.js";
 const AFTER_LOSSES = 253_402_300_798_000;
 /** The first byte of a roster entry that holds some. */
 const RECORD = 7;
+/** How far an automatic ID's deadline may be after its entry's time stamp. */
+const DEADLINE_AHEAD_MS = 300_000;
+/** How many apps can have overseers in one namespace. */
+const APPS = 32;
 
 const Sealed = struct({ label: hash, check: hash, text: bytes });
 type Sealed = Value<typeof Sealed>;
 
-/** What a namespace must repeat before it opens: at most one change of owners, and then revocations. */
+/** What a namespace must repeat before it opens: appointments of overseers, at most one change of owners, and then revocations. */
 export async function lackingChanges(
   client: Client,
   directory: Directory,
@@ -81,6 +86,57 @@ function areSigners({ threshold, keys }: Owners, { signers }: Write): boolean {
 const changeOf = ({ action }: Write): Change | undefined =>
   action.kind === "change" ? action.change : undefined;
 
+/** The log's changes of an app's overseers since the first recovery that can have lost a write. */
+function maybeAfter({ id }: Write, app: string, entries: Entry[]): { write: Write; keys: string[] }[] {
+  const first = entries.findIndex(
+    (entry) =>
+      resumedEra(entry) > 0 && (id.kind === "named" || id.deadline <= entry.time + DEADLINE_AHEAD_MS),
+  );
+  return entries.slice(first < 0 ? Infinity : first).flatMap(({ write }) => {
+    const change = changeOf(write);
+    return change?.kind === "set_overseers" && change.app === app ? [{ write, keys: change.keys }] : [];
+  });
+}
+
+/** The owners cannot hand an appointment on, so they appoint those whom it would have reached. */
+function appointments(lost: Write[], entries: Entry[], allOwners: Owners[]): Change[] {
+  if (!lost.some((write) => changeOf(write)?.kind === "set_overseers")) return [];
+  const [now, whole, taken] = [new History(entries), new History(entries), new Map<string, Write[]>()];
+  for (const [at, write] of lost.entries()) {
+    const [change, isOwners, { signers }] = [changeOf(write), areSigners(whole.owners, write), write];
+    if (change?.kind === "set_overseers") {
+      const { app } = change;
+      const appointed = maybeAfter(write, app, entries)
+        .filter((later) => allOwners.some((owners) => areSigners(owners, later.write)))
+        .at(-1);
+      const holds = (key: string) =>
+        (appointed?.keys.includes(key) ?? true) &&
+        whole.overseers(app).includes(key) &&
+        !whole.revoked.has(key);
+      const counts = isOwners
+        ? !appointed && (whole.offices.size < APPS || whole.offices.has(app))
+        : signers.kind === "key" && holds(signers.key);
+      if (!counts) continue;
+      if (!taken.get(app)?.push(write)) taken.set(app, [write]);
+    } else if (change?.kind === "set_owners" && !isOwners) continue;
+    // No revocation spares what has so high a number.
+    whole.fold(2 ** 52 + at, 0, write);
+  }
+  return [...taken.keys()].sort().flatMap((app): Change[] => {
+    const [writes, reached] = [taken.get(app)!, whole.overseers(app)];
+    const standing = (keys: string[]) => [...new Set(keys)].filter((key) => !now.revoked.has(key)).sort();
+    // No list is empty, so a handing on that a revocation undid ends at the key that is about to be revoked.
+    const felled = writes.flatMap(({ signers }) =>
+      signers.kind === "key" && whole.revoked.has(signers.key) ? [signers.key] : [],
+    );
+    const keys = standing(reached.length > 0 ? reached : felled);
+    // Overseers whom the log has had since, and replaced, are not brought back.
+    const had = [now.overseers(app), ...maybeAfter(writes.at(-1)!, app, entries).map((later) => later.keys)];
+    const hasHad = had.some((former) => String(standing(former)) === String(keys));
+    return hasHad || keys.length === 0 ? [] : [{ kind: "set_overseers", app, keys }];
+  });
+}
+
 /** A recovery's plan has checked `lost` against the history that saved them. */
 function repeats(lost: Write[], entries: Entry[]): Change[] {
   const [allOwners, revoked] = [[] as Owners[], new Map<string, number>()];
@@ -110,7 +166,8 @@ function repeats(lost: Write[], entries: Entry[]): Change[] {
   // Owners whom the log has had and replaced are not brought back.
   const isNew = !allOwners.some((former) => same(former, owners));
   if (!isNew) owners = allOwners.at(-1)!;
-  const changes: Change[] = isNew ? [{ kind: "set_owners", owners }] : [];
+  const changes = appointments(lost, entries, allOwners);
+  if (isNew) changes.push({ kind: "set_owners", owners });
   const lineage = lineageOf({ entries });
   for (const write of lost) {
     const change = changeOf(write);

@@ -1,4 +1,4 @@
-//! Finds the revocations and changes of owners that only the copies which a seed leaves out hold.
+//! Finds the revocations and the changes of owners and overseers that only the copies which a seed leaves out hold.
 
 use crate::backup::read::Data;
 use keelway_format::{Action, Change, Entry, Hash, Hashed, LostRevocation, Write, check_writes};
@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 
 /// Whether the owners repeat this write if a recovery loses it.
 pub(crate) fn is_repeated(write: &Write) -> bool {
-    matches!(write.body.action.changes(), [Change::Revoke { .. } | Change::SetOwners(_)])
+    matches!(
+        write.body.action.changes(),
+        [Change::Revoke { .. } | Change::SetOwners(_) | Change::SetOverseers { .. }]
+    )
 }
 
 /// What bears on rights in one or more copies of a namespace.
