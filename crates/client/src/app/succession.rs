@@ -1,11 +1,14 @@
 //! Handing an app to new owners. No node reads a catalog, so the outgoing key tells each namespace that it oversees.
 
 use super::{App, AppChange, AppError, Listed, Listing, POLICIES_IN_FLIGHT, Rank, saved};
+use crate::Changes;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_format::{Change, NotYet, NsId, Owners, PublicKey, Seq};
 use keelway_protocol::{Outcome, ReadError, Written};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use tokio::sync::Mutex;
 
 /// A namespace that begins with more data than this, and shows no sign of a catalog, is taken for none.
 const PREAMBLE_BYTES: usize = 1 << 20;
@@ -22,6 +25,9 @@ pub struct Succession {
     /// The catalog's last policy entry.
     policy_to: Seq,
     lots: BTreeSet<NsId>,
+    /// Those of them that the only former key created, and that nobody else listed. It owned them, and did not oversee.
+    #[serde(default)]
+    own: BTreeSet<NsId>,
     overseers: BTreeSet<PublicKey>,
     /// The other keys that may have been overseers.
     former: BTreeSet<PublicKey>,
@@ -53,7 +59,7 @@ impl App {
     /// Hands the catalog to other owners, and with it the oversight of other keys' namespaces. If a former owner may
     /// still oversee one, it does the rest and then fails. It can be repeated while the key may read the catalog.
     pub async fn rotate(&self, owners: Owners) -> Result<(), AppError> {
-        let (mut rest, mut at) = (self.succession(&owners, Vec::new()).await?, 0);
+        let (mut rest, mut at) = (self.survey(&owners, Vec::new(), true).await?, 0);
         if !rest.is_rotated {
             let rotation = self.draft(self.catalog, Change::SetOwners(owners));
             at = saved(self.catalog, self.client.send(rotation).await)?;
@@ -61,34 +67,79 @@ impl App {
         self.hand_on(&mut rest, at).await.into_iter().next().map_or(Ok(()), Err)
     }
 
-    /// The first step of [`App::rotate`]. The `known` listings stand in for those that are trimmed.
+    /// As [`App::rotate`], under a name and for a namespace that need be no catalog. `done` gets the rotation's outcome,
+    /// and the first failure to hand on. `kept` serves a retry by a key that may no longer read the namespace. Such a
+    /// retry with nothing kept learns only the outcome.
+    pub fn rotate_with(
+        self,
+        owners: Owners,
+        id: Option<String>,
+        kept: Arc<Mutex<Option<Succession>>>,
+        done: impl FnOnce(Written, Option<AppError>) + Send + 'static,
+    ) {
+        let number = self.client.open_changes().open();
+        tokio::spawn(async move {
+            let mut kept = kept.lock().await;
+            let mut failure = self.succession(&owners, Vec::new()).await.map(|rest| *kept = Some(rest)).err();
+            let rotation = Changes::new(vec![Change::SetOwners(owners.clone())]).named(id);
+            let written = self.client.change_all(self.catalog, &self.key, &rotation).await;
+            match (written.saved(), kept.as_mut().filter(|rest| rest.owners == owners)) {
+                (Ok(at), Some(rest)) => failure = self.hand_on(rest, at).await.into_iter().next(),
+                (Ok(_), None) if !matches!(failure, Some(AppError::Read(_, ReadError::NotReader))) => {}
+                _ => failure = None,
+            }
+            done(written, failure);
+            self.client.open_changes().settle(number);
+        });
+    }
+
+    /// The first step of [`App::rotate`], for a namespace that need be no catalog. The `known` listings stand in for
+    /// those that are trimmed.
     pub async fn succession(&self, owners: &Owners, known: Vec<Listed>) -> Result<Succession, AppError> {
+        self.survey(owners, known, false).await
+    }
+
+    async fn survey(
+        &self,
+        owners: &Owners,
+        known: Vec<Listed>,
+        mut is_catalog: bool,
+    ) -> Result<Succession, AppError> {
         let (asked, unread) = (AppChange::default(), |error| AppError::Read(self.catalog, error));
         let sweep = self.sweep(&asked).await?;
         let mut entries = self.client.read(self.kept(self.catalog)).await.map_err(unread)?;
         let (catalog, trimmed) = (&sweep.rights.catalog, entries.cursor().seq);
-        let mut is_catalog = !known.is_empty() || !catalog.app_given.is_empty();
+        is_catalog |= !known.is_empty() || !catalog.app_given.is_empty();
         let (recalled, is_whole) = sweep.recall(trimmed, known);
-        let mut lots = BTreeSet::from_iter(recalled.iter().map(|listing| listing.ns));
-        let (mut bytes, mut read_to) = (0, trimmed);
+        let overseers = catalog.overseers_under(owners);
+        let ever = if catalog.was_joint { &catalog.governors } else { &catalog.ever_owners };
+        let former = BTreeSet::from_iter(ever.iter().copied().filter(|key| !overseers.contains(key)));
+        let (mut lots, mut others) = (BTreeSet::new(), BTreeSet::new());
+        let mut note = |Listing { ns, name, signer, .. }| {
+            lots.insert(ns);
+            let is_own = former.iter().eq([&signer]) && self.client.namespace(signer, &name) == ns;
+            others.extend((!is_own).then_some(ns));
+        };
+        recalled.into_iter().for_each(&mut note);
+        let (mut bytes, mut read_to, mut has_bids) = (0, trimmed, false);
         while (bytes < PREAMBLE_BYTES || is_catalog)
             && let Some(entry) = entries.try_next().await.map_err(unread)?
         {
-            lots.extend(Listing::of(&entry).map(|listing| listing.ns));
-            is_catalog |= !lots.is_empty();
+            is_catalog |= Listing::of(&entry).map(&mut note).is_some();
+            has_bids |= entry.write.payload().is_some()
+                && entry.write.signatures().all(|(key, _)| !catalog.governors.contains(&key));
             bytes += entry.write.payload().map_or(0, |payload| ENTRY_BYTES + payload.len());
             read_to = entry.seq;
         }
         let may_have_sellers =
-            (is_catalog || (bytes == 0 && catalog.has_given_sellers_roles())) && !catalog.has_had_one_key();
-        let overseers = catalog.overseers_under(owners);
-        let ever = if catalog.was_joint { &catalog.governors } else { &catalog.ever_owners };
+            (is_catalog || (!has_bids && catalog.has_given_sellers_roles())) && !catalog.has_had_one_key();
         Ok(Succession {
             owners: owners.clone(),
             is_rotated: catalog.policy.owners() == owners,
             policy_to: catalog.entry(Seq::MAX).map_or(0, |entry| entry.seq),
+            own: &lots - &others,
             lots,
-            former: ever.iter().copied().filter(|key| !overseers.contains(key)).collect(),
+            former,
             overseers,
             trimmed: (may_have_sellers && !is_whole).then_some(trimmed),
             read_to: may_have_sellers.then_some(read_to),
@@ -105,9 +156,9 @@ impl App {
         }
         if rest.read_to.is_some_and(|last| last + 1 < at) {
             match self.succession(&rest.owners, Vec::new()).await {
-                Ok(Succession { mut lots, overseers, former, .. }) => {
+                Ok(Succession { mut lots, own, overseers, former, .. }) => {
                     rest.lots.append(&mut lots);
-                    (rest.overseers, rest.former, rest.read_to) = (overseers, former, None);
+                    (rest.own, rest.overseers, rest.former, rest.read_to) = (own, overseers, former, None);
                 }
                 Err(error) => failures.push(error),
             }
@@ -131,7 +182,9 @@ impl App {
         let lot = match self.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound | ReadError::Deleted { .. })) => return Ok(()),
             // An overseer may read, so that clears this key, but no other.
-            Err(AppError::Read(_, ReadError::NotReader)) if due.former.iter().all(|key| *key == me) => {
+            Err(AppError::Read(_, ReadError::NotReader))
+                if due.own.contains(&ns) || due.former.iter().all(|key| *key == me) =>
+            {
                 return Ok(());
             }
             read => read?.0,

@@ -3,7 +3,7 @@
 use crate::{context::Context, exit::Exit, print, print::Out, values};
 use anyhow::{Result, bail, ensure};
 use keelway_client::{ClosingState, Outcome, PolicyTrail, ReadError};
-use keelway_format::{Action, Body, Entry, NsId, Refusal, Setting, limits};
+use keelway_format::{Action, Body, Change, Entry, NsId, Refusal, Seq, Setting, limits};
 use std::time::Duration;
 
 /// How far apart a command may have read the time and signed its change: a tenth of the wait, within these bounds.
@@ -39,9 +39,22 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
-/// Finishes a change of the close that a proposal has made.
-pub async fn adjust(context: &Context, ns: NsId) -> Result<()> {
-    match context.client()?.adjust_closing(ns, context.access().unwrap_or_default()).await {
+/// Finishes a change of the close that a proposal has made as entry `at`.
+pub async fn adjust(context: &Context, body: &Body, at: Seq) -> Result<()> {
+    let (client, ns, access) = (context.client()?, body.ns, context.access().unwrap_or_default());
+    let extends =
+        |change: &Change| change.settings().iter().any(|one| matches!(one, Setting::Extend(Some(_))));
+    // No data comes before entry 2.
+    if at > 2 && body.action.changes().iter().any(extends) {
+        ensure!(
+            !matches!(client.head(ns, access.clone()).await, Err(ReadError::NotReader)),
+            Exit::NotYet.because(
+                "it is saved, but earlier data may not extend the close yet, and this key may not read the \
+                 namespace to tell: submit it again as an owner or an admin"
+            )
+        );
+    }
+    match client.adjust_closing(ns, access).await {
         Ok(None) => Ok(()),
         Ok(Some(time)) => Err(Exit::NotYet.because(format!(
             "it is saved, but data from before the first extension makes {time} the right closing time, which this \

@@ -252,6 +252,10 @@ impl Command {
                 let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);
                 return super::rotate::run(context, out, ns, owners, to.target.delivery).await;
             }
+            Self::Recover(to) if !to.target.delivery.is_proposal() => {
+                let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);
+                return super::rotate::take_over(context, out, ns, owners, to.target.delivery).await;
+            }
             Self::Rotate(to) => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
             Self::Recover(to) => (to.target, Change::Recover(new_owners(&to.owners, to.threshold)?)),
         };

@@ -3,7 +3,7 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::{change, closing, create};
+use super::{change, closing, create, rotate::Transfer};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
@@ -225,6 +225,7 @@ impl Submit {
                 shares.retain(|(key, _)| owners.keys.contains(key));
             }
             let write = saved.unwrap_or_else(|| body.with_shares(shares));
+            let transfer = Transfer::begin(context, write.body.ns, write.body.action.changes()).await?;
             let written = client.submit(write.clone()).await;
             if let Outcome::NotYet(NotYet::Frozen { era }) = written.outcome
                 && matches!(write.body.action.changes(), [Change::Recover(_)])
@@ -250,14 +251,20 @@ impl Submit {
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
             }
-            if report.exit == Exit::Done && write.body.action.changes().iter().any(Change::sets_closing) {
-                closing::adjust(context, write.body.ns).await?;
+            if let Ok(at) = written.saved()
+                && write.body.action.changes().iter().any(Change::sets_closing)
+            {
+                closing::adjust(context, &write.body, at).await?;
             }
             if (step > 0 && report.exit != Exit::Done) || (step < last && report.exit == Exit::Unknown) {
                 print::note(change::SOME_MAY_STAND);
             }
             if step == last || report.exit != Exit::Done {
-                return report.show(out);
+                let exit = report.show(out)?;
+                if let (Some(transfer), Ok(at)) = (transfer, written.saved()) {
+                    transfer.finish(at).await?;
+                }
+                return Ok(exit);
             }
         }
         Ok(Exit::Done)

@@ -310,8 +310,9 @@ fn a_sellers_repeat_passes_its_lot_from_the_catalogs_former_owner_to_the_new_one
     let shell = house("seller new cheat");
     let create = "keelway ns create vase --app house --key seller";
     shell.ok(&format!("keelway grant house seller --role writer,reader; {create}"));
-    // A proposal changes only the catalog.
-    shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
+    // A proposal that another key submits changes only the catalog.
+    shell.ok("keelway ns rotate house new --propose it; keelway sign it");
+    assert_unfinished(&shell, "keelway submit it --key new");
     shell.ok("keelway ns rotate lot new; keelway grant lot dev --role admin --key new");
     let ban = "keelway app revoke house cheat --ungranted --key new";
     shell.exits(5, ban);
@@ -342,7 +343,8 @@ fn the_catalogs_present_owner_outranks_the_apps_admins_in_a_sellers_lot() {
 fn a_former_owner_that_may_read_the_catalog_can_finish_its_rotation() {
     let shell = house("seller new");
     shell.ok("keelway grant house seller dev --role writer,reader; keelway ns create vase --app house --key seller");
-    shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
+    shell.ok("keelway ns rotate house new --propose it; keelway sign it");
+    assert_unfinished(&shell, "keelway submit it --key new");
     shell.ok("keelway ns rotate house new");
     assert_eq!(["dev", "new"].map(|key| writes(&shell, "vase", key)), [false, true]);
     shell.ok("keelway revoke vase dev --grants fall --key seller");
@@ -365,7 +367,8 @@ fn assert_unfinished(shell: &Shell, rotation: &str) {
 #[test]
 fn a_rotation_fails_while_a_former_owner_oversees_a_lot() {
     let shell = market("ann ben");
-    shell.ok("keelway ns rotate house ann --propose it; keelway sign it; keelway submit it");
+    shell.ok("keelway ns rotate house ann --propose it; keelway sign it");
+    assert_unfinished(&shell, "keelway submit it --key ann");
     assert_unfinished(&shell, "keelway ns rotate house ann --key ann");
     assert_unfinished(&shell, "keelway ns rotate house ben --key ann");
     assert_unfinished(&market("ann ben"), "keelway ns rotate house ann ben --threshold 2");
@@ -392,11 +395,37 @@ fn a_retried_rotation_succeeds_only_if_it_knows_that_nothing_is_left() {
 }
 
 #[test]
-#[ignore = "open: rotation-misses-unmarked-catalog"]
+fn an_owner_that_submits_its_rotation_hands_on() {
+    let shell = market("new");
+    shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
+    assert_eq!(["dev", "new"].map(|key| writes(&shell, "vase", key)), [false, true]);
+}
+
+#[test]
+fn a_takeover_fails_until_no_former_owner_oversees_a_lot() {
+    let (shell, takeover) = (market("spare"), "keelway ns recover house spare --key spare --id mine");
+    shell.ok("keelway ns set house --recovery spare");
+    assert_unfinished(&shell, takeover);
+    shell.ok("keelway ns create vase --app house --key seller");
+    shell.ok(takeover);
+    assert_eq!(["dev", "spare"].map(|key| writes(&shell, "vase", key)), [false, true]);
+}
+
+#[test]
 fn a_rotation_knows_a_catalog_that_keeps_only_other_data() {
+    rotate_after_a_notice_by("dev");
+}
+
+#[test]
+#[ignore = "open: rotation-misses-unmarked-catalog"]
+fn a_rotation_knows_a_catalog_that_keeps_only_a_sellers_other_data() {
+    rotate_after_a_notice_by("seller");
+}
+
+fn rotate_after_a_notice_by(key: &str) {
     let shell = market("new");
     shell.ok(r#"keelway ns trim house --below 1000; rm -r "${KEELWAY_HOME:?}/listings""#);
-    shell.ok("keelway write house notice");
+    shell.ok(&format!("keelway write house notice --key {key}"));
     assert!(shell.run("keelway ns rotate house new").code != 0 || !writes(&shell, "vase", "dev"));
 }
 
@@ -410,6 +439,15 @@ fn a_takeover_of_a_catalog_reaches_its_sellers_lots() {
     shell.ok("keelway ns set house --recovery spare; keelway ns recover house spare --key spare");
     shell.run("keelway app revoke house dev --key spare");
     assert!(!writes(&shell, "vase", "dev"));
+}
+
+#[test]
+#[ignore = "open: overseer-revokes-sellers-admin"]
+fn a_catalogs_owner_cannot_revoke_a_sellers_own_admin() {
+    let shell = market("aide");
+    shell.ok("keelway grant vase aide --role admin --key seller");
+    shell.run("keelway revoke vase aide");
+    assert!(writes(&shell, "vase", "aide"));
 }
 
 #[test]

@@ -154,3 +154,14 @@ fn a_copy_that_0_4_0_proposed_is_not_sent() {
     }
     assert_eq!(limits(&shell), (Some(3_600_000), None));
 }
+
+#[test]
+fn an_extension_is_no_success_for_a_key_that_cannot_see_whether_data_came_before() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway key new clerk; keelway ns create lot --close-at 1h; keelway write lot bid");
+    shell.ok("keelway ns set lot --extend 2h --propose it; keelway sign it");
+    let before = shell.ok("keelway ns closing lot");
+    assert!(shell.exits(5, "keelway submit it --key clerk").stderr.contains("submit it again"));
+    shell.ok("keelway submit it");
+    assert!(shell.ok("keelway ns closing lot") > before);
+}
