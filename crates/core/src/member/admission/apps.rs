@@ -252,6 +252,10 @@ impl Apps {
         Got::Tickets { tickets, accounts, cursor, has_more: next.is_some() }
     }
 
+    pub fn all_tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.apps.iter().flat_map(|app| &app.standing.tickets).copied()
+    }
+
     pub fn has_accounts(&self) -> bool {
         !self.rates.is_unused()
     }

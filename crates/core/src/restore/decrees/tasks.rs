@@ -130,7 +130,7 @@ impl Archive {
             node: host.out.me,
             time: host.now.wall,
             directory: host.directory.clone(),
-            tickets: Vec::new(),
+            tickets: host.apps.all_tickets().collect(),
             notes: Vec::new(),
             unapplied: unapplied.clone(),
         };
