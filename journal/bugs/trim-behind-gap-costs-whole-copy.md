@@ -22,4 +22,3 @@ Another era's entries count only once they lead to a known root, so a backup not
 
 - A log has no gaps, so an entry that no backup holds still costs the seed those after it, and bars an export.
 - The index has only the larger subtrees. So another era does not fill a gap that lies within a few entries of one that stays.
-- A model that tested recovery reported that some bad bytes in the index leave no backup at all. That has not been looked into.

@@ -59,11 +59,28 @@ pub fn open(data: &Path, notes: &Path) -> Result<Disk> {
 
 /// Opens the data folder `data` only to read it, and keeps any node from running on it meanwhile.
 pub fn read(data: &Path, notes: &Path) -> Result<Disk> {
+    read_with(data, notes, |tables| Tree::open(tables).map(Arc::new))
+}
+
+/// As [`read`], for a backup. It also returns the index, which is [salvaged](Tree::salvage).
+pub fn salvage(data: &Path, notes: &Path) -> Result<(Disk, Arc<Tree>)> {
+    let index = std::cell::Cell::new(None);
+    let disk = read_with(data, notes, |tables| {
+        Tree::salvage(tables).map(Arc::new).inspect(|tree| index.set(Some(tree.clone())))
+    })?;
+    Ok((disk, index.take().expect("a disk has an index")))
+}
+
+fn read_with(
+    data: &Path,
+    notes: &Path,
+    index: impl Fn(Arc<files::Folder>) -> Result<Arc<Tree>>,
+) -> Result<Disk> {
     let held = Arc::new((lock_to_read(data)?, migration::copy_if_due(data)?));
     let folder =
         |path, most_open| Arc::new(files::Folder::read_only(path, most_open, notes.into(), held.clone()));
     let disk = |tables: Arc<files::Folder>| {
-        Ok(Disk { files: folder(data.join(JOURNAL), OPEN_SEGMENTS), index: Arc::new(Tree::open(tables)?) })
+        Ok(Disk { files: folder(data.join(JOURNAL), OPEN_SEGMENTS), index: index(tables)? })
     };
     let Some(copy) = held.1.as_ref().map(|copy| copy.path()) else {
         return disk(folder(data.join(TABLES), OPEN_TABLES));

@@ -37,7 +37,12 @@ pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter
         let begun =
             aside(move || Ok((begin_backup((&disk, unapplied), founding, node, now, prefix)?, disk))).await;
         let begun = begun.map_err(|why: StoreError| {
-            Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "unreadable", why, "back up another member")
+            Problem::new(
+                StatusCode::INTERNAL_SERVER_ERROR,
+                "unreadable",
+                why,
+                "stop the node, and back it up again",
+            )
         })?;
         let steps = futures::stream::try_unfold(begun, |(mut backup, disk)| {
             aside(move || {
@@ -81,6 +86,8 @@ pub struct Saved {
     pub left_out: u64,
     /// Why a stopped node's journal could not be read to its end.
     pub damage: Option<String>,
+    /// Whether its index has a bad byte that its checksum gave away.
+    pub is_mended: bool,
 }
 
 /// Writes what the node with these settings holds under `prefix`.
@@ -96,10 +103,10 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
     let user = config.data.join("journal").metadata().with_context(|| data.to_string())?.uid();
     // A folder can be backed up on a host that has no notes.
     let notes = folders::find_notes(config, node, user).ok().flatten();
-    let disk = match keelway_disk::read(&config.data, notes.as_deref().unwrap_or(&config.data)) {
+    let (disk, index) = match keelway_disk::salvage(&config.data, notes.as_deref().unwrap_or(&config.data)) {
         Err(StoreError::Locked(_)) => {
             let (admin, path) = (AdminPort::of(config, http)?, format!("/backup?prefix={prefix}"));
-            let cure = "the running node did not finish the backup: see its log, and try again";
+            let cure = "the running node did not finish the backup: see its log, and try again, with the node stopped if its disk is damaged";
             admin.download(&path, out).await.context(cure)?;
             let is_stalled_there = |one: &&ReplicaStatus| {
                 let overlaps =
@@ -108,7 +115,7 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
             };
             let replicas = admin.get::<Status>("/status").await.context(cure)?.replicas;
             let left_out = replicas.iter().filter(is_stalled_there).map(|one| one.unsettled_entries).sum();
-            return Ok(Saved { network, was_running: true, left_out, damage: None });
+            return Ok(Saved { network, was_running: true, left_out, damage: None, is_mended: false });
         }
         disk => disk.with_context(|| data.to_string())?,
     };
@@ -121,5 +128,5 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
     while let Some(bytes) = backup.next(&disk).with_context(|| data.to_string())? {
         out.write_all(&bytes).context("cannot write the backup")?;
     }
-    Ok(Saved { network, was_running: false, left_out, damage })
+    Ok(Saved { network, was_running: false, left_out, damage, is_mended: index.has_mended() })
 }

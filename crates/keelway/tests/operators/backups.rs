@@ -54,6 +54,40 @@ fn a_bad_byte_is_reported_and_costs_no_other_namespace() {
     assert_eq!((&verified["entries"], &verified["damaged"]), (&23.into(), &1.into()));
 }
 
+/// Spoils `len` bytes at the start, in the middle and at the end of each of the index's files, in turn.
+fn with_each_damage_to_the_index(len: usize, mut check: impl FnMut(&Shell)) {
+    let shell = killed_after(&format!("{BACKUP}; seq 20 | keelway write auction --lines"));
+    for name in shell.ok("ls home/dev/node1/data/tables/*.segment").lines() {
+        let (path, sound) = (shell.path(name), std::fs::read(shell.path(name)).unwrap());
+        for at in [0, sound.len() / 2, sound.len() - len] {
+            let mut bytes = sound.clone();
+            bytes[at..at + len].iter_mut().for_each(|byte| *byte ^= 0x55);
+            std::fs::write(&path, bytes).unwrap();
+            shell.ok(&format!("rm -f n.kwb; {BACKUP} >said 2>&1 || test $? = 1"));
+            check(&shell);
+        }
+        std::fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn a_bad_byte_in_the_index_is_reported_and_costs_a_stopped_node_no_entry() {
+    let mut reports = 0;
+    with_each_damage_to_the_index(1, |shell| {
+        let verified = shell.json(0, "keelway verify n.kwb");
+        assert_eq!((&verified["entries"], &verified["damaged"]), (&22.into(), &0.into()));
+        reports += usize::from(shell.ok("cat said").contains("the index has a bad byte"));
+    });
+    // Those in the list of tables, and a root. Other bytes may not be read.
+    assert!(reports >= 4);
+}
+
+#[test]
+#[ignore = "open: bad-sector-in-index-bars-backup"]
+fn wider_damage_to_the_index_leaves_a_backup() {
+    with_each_damage_to_the_index(8, |shell| drop(shell.ok("keelway verify n.kwb")));
+}
+
 #[test]
 fn a_bad_block_before_the_checkpoint_costs_no_write_after_it() {
     let shell = killed_after(&format!("{BACKUP}; seq 20 | keelway write auction --lines"));

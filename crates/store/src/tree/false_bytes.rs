@@ -34,7 +34,7 @@ fn read_everything(view: &dyn View) {
 #[test]
 fn no_false_byte_in_a_table_makes_a_read_panic_or_go_back() {
     let files = Arc::new(Memory::with_segment_bytes(512));
-    let (folder, mut numbers) = (Arc::new(Folder { files, kept_bytes: 0.into() }), Numbers(Segment(0)));
+    let (folder, mut numbers) = (Arc::new(Folder::new(files)), Numbers(Segment(0)));
     let mut writer = Writer::new(folder.clone(), false, 0);
     keys().iter().for_each(|key| writer.push(key, (key[2] % 9 > 0).then_some(b"v"), &mut numbers).unwrap());
     let sound = writer.finish(&mut numbers).unwrap();

@@ -1,6 +1,7 @@
 //! The list of the tables in files. It is replaced whole, and only after they are durable, so a crash
 //! can tear nothing that it names.
 
+use super::mend::SEALED_CRC;
 use super::table::{Folder, Meta, Table};
 use crate::segment::{seal, unseal};
 use crate::{Files, Result, Segment, StoreError};
@@ -24,7 +25,8 @@ pub(super) fn read(folder: &Arc<Folder>) -> Result<Found> {
     let last = files.last_key_value().map_or(MANIFEST, |(last, _)| *last);
     let mut tables = Vec::new();
     if let Some(len) = files.remove(&MANIFEST) {
-        let bytes = folder.files.read(MANIFEST, 0, len)?.unwrap_or_default();
+        let bytes = folder.files.read(MANIFEST, 0, len)?;
+        let bytes = bytes.and_then(|bytes| folder.checked(bytes, SEALED_CRC)).unwrap_or_default();
         let damaged = || StoreError::Damaged("the index's list of tables fails its checksum".into());
         for meta in decode::<Vec<Meta>>(unseal(&bytes)?.ok_or_else(damaged)?)? {
             if !meta.is_possible() {

@@ -16,6 +16,7 @@ mod cursor;
 mod false_bytes;
 mod keeper;
 mod manifest;
+mod mend;
 mod merge;
 mod table;
 mod tiers;
@@ -25,10 +26,12 @@ use crate::{Changes, Files, Index, Result, View, Visit};
 use cursor::Cursor;
 use keeper::Keeper;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use table::{Folder, Search, Table};
 
 pub struct Tree {
+    folder: Arc<Folder>,
     latest: Mutex<Arc<Tables>>,
     /// Locked for the whole of a change. One that fails may leave a merge half done, so its error stands for good.
     keeper: Mutex<Result<Keeper>>,
@@ -44,8 +47,23 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Tree {
     /// Opens the last checkpoint in `files`, which must hold nothing else. This changes no file.
     pub fn open(files: Arc<dyn Files>) -> Result<Self> {
-        let keeper = Keeper::open(Arc::new(Folder { files, kept_bytes: 0.into() }))?;
+        Self::of(Arc::new(Folder::new(files)))
+    }
+
+    /// The same for a backup, which reads past one bad byte in each block.
+    pub fn salvage(files: Arc<dyn Files>) -> Result<Self> {
+        Self::of(Arc::new(Folder { has_mended: Some(false.into()), ..Folder::new(files) }))
+    }
+
+    /// Whether a read has met such a byte.
+    pub fn has_mended(&self) -> bool {
+        self.folder.has_mended.as_ref().is_some_and(|flag| flag.load(Relaxed))
+    }
+
+    fn of(folder: Arc<Folder>) -> Result<Self> {
+        let keeper = Keeper::open(folder.clone())?;
         Ok(Self {
+            folder,
             latest: Mutex::new(Arc::new(Tables(keeper.tables.clone()))),
             keeper: Mutex::new(Ok(keeper)),
         })

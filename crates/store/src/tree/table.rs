@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use keelway_format::decode;
 use std::borrow::Cow;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 /// Parts stay in memory once they are read, up to this many segments' worth. That is 256 MiB, or the filters
@@ -48,6 +48,23 @@ impl Meta {
 pub(super) struct Folder {
     pub files: Arc<dyn Files>,
     pub kept_bytes: AtomicUsize,
+    /// None if nothing may be mended.
+    pub has_mended: Option<AtomicBool>,
+}
+
+impl Folder {
+    pub fn new(files: Arc<dyn Files>) -> Self {
+        Self { files, kept_bytes: 0.into(), has_mended: None }
+    }
+
+    /// What was written with checksum `crc`, given the bytes that were read.
+    pub fn checked(&self, bytes: Bytes, crc: u32) -> Option<Bytes> {
+        if crc32fast::hash(&bytes) == crc {
+            return Some(bytes);
+        }
+        let has_mended = self.has_mended.as_ref()?;
+        super::mend::mend(&bytes, crc).inspect(|_| has_mended.store(true, Relaxed))
+    }
 }
 
 pub(super) struct Table {
@@ -118,7 +135,7 @@ impl Table {
             return bytes.map(|bytes| memory.slice_ref(bytes)).ok_or_else(malformed);
         }
         let bytes = self.folder.files.read(at.segment(), at.offset(), len)?;
-        bytes.filter(|bytes| crc32fast::hash(bytes) == crc).ok_or_else(|| {
+        bytes.and_then(|bytes| self.folder.checked(bytes, crc)).ok_or_else(|| {
             let (offset, file) = (at.offset(), at.segment());
             StoreError::Damaged(format!("the index fails its checksum at byte {offset} of its file {file}"))
         })

@@ -35,7 +35,7 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (config, mut output) = (self.flags.load()?, Output::open_large(&self.file, self.replace)?);
         let (prefix, http) = (self.prefix.unwrap_or_default(), Http::new(context.global.timeout));
-        let Saved { network, was_running, left_out, damage } =
+        let Saved { network, was_running, left_out, damage, is_mended } =
             keelway_node::backup::save(&config, prefix, http, &mut output.file).await?;
         let contents =
             backup::skim(network, files::open(output.file.path())?).context("the new backup is not whole")?;
@@ -67,8 +67,11 @@ impl Args {
         out.result(&json, format_args!("saved {held} in {file}, {size}"))?;
         let unread =
             (contents.damaged > 0).then(|| format!("{} namespaces cannot be read whole", contents.damaged));
-        let Some(damage) =
-            damage.map(|why| format!("{why}, so the last seconds' writes may be missing")).or(unread)
+        let mended = is_mended.then(|| "the index has a bad byte, which cost no entry".into());
+        let Some(damage) = damage
+            .map(|why| format!("{why}, so the last seconds' writes may be missing"))
+            .or(unread)
+            .or(mended)
         else {
             return Ok(Exit::Done);
         };
