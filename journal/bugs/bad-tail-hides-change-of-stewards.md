@@ -1,7 +1,7 @@
 # A bad byte in the roster's tail brings a removed steward back
 
 Scripts: `bad-tail-hides-change-of-stewards`
-State: open
+State: fixed
 
 A model that tested recovery found it. docs/guarantees.md promises that the revocations and changes of owners in any copy that a plan left out are repeated.
 
@@ -12,3 +12,7 @@ One of two stewards removes and revokes the other, a second before the power fai
 `lacking` in crates/recover/src/plan/succession.rs takes [lost rotations](last-rotation-bars-recovery.md) from a backup's notes, which `begin_backup` in crates/core/src/restore/backup.rs reads from the index alone. It does not look in [an overhang](no-backup-fills-bad-tail.md).
 
 `rosters_revocations` in crates/recover/src/plan/merge.rs finds the rotation there, but drops it as one that "goes into the seed". The revocation is then skipped, since its key is still an owner.
+
+## Fix
+
+The backup of a damaged journal also notes the committed changes of stewards in its tail. A plan checks them like any other lost rotation. The script fails without that. The cost is one note for each such change. One that is itself damaged is still lost, unless a node or the steward's home has heard of it.

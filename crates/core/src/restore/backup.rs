@@ -55,6 +55,16 @@ pub fn begin_backup(
         }
         Ok(())
     })?;
+    // Behind a gap in the journal, a change of stewards is in neither the index nor the roster's copy.
+    let noted =
+        notes.iter().filter_map(|note| if let Note::Stewards(one) = note { Some(one.seq) } else { None });
+    if let Some(last) = noted.max().filter(|_| unapplied.has_gaps) {
+        for Committed { first, run, .. } in unapplied.within(directory.network()..=directory.network()) {
+            let writes = (*first..).zip(run.decode()?);
+            let later = writes.filter(|(seq, write)| *seq > last && DecreeProof::is_rotation(write));
+            notes.extend(later.map(|(seq, write)| Note::Stewards(Entry { seq, time: run.time, write })));
+        }
+    }
     for proof in &decrees {
         directory.learn_decree(proof).map_err(damaged)?;
     }
