@@ -19,4 +19,4 @@ The model is unchanged, since its vouch already allows every quorum that this on
 
 ## What it costs
 
-There are two new messages between nodes. Operators who falsely vouch for most members' old archives can revive a committee that has moved, as they could with images.
+There are two new messages between nodes. Operators who falsely vouch for most members' old archives can [revive a committee that has moved](false-vouches-revive-moved-committee.md), as they could with images.

@@ -24,4 +24,4 @@ The hold ends after 20 s, or after 5 s with no fetch, and a disk that is nearly 
 
 The script's member now catches up in 5 s. `a_distant_member_catches_up_with_a_namespace_that_is_trimmed_steadily` fails without the hold.
 
-The cost is that the source frees and erases those entries up to 20 s later. A gap that takes over 20 s to pass even when it is small would still be chased.
+The cost is that the source frees and erases those entries up to 20 s later. With the 31 s that a pass of erasure waits, that is still within the promised minute. A gap that takes over 20 s to pass even when it is small would still be chased.

@@ -267,6 +267,25 @@ fn one_true_vouch_does_not_clear_two_old_archives() {
     });
 }
 
+#[test]
+#[ignore = "open: false-vouches-revive-moved-committee"]
+fn false_vouches_do_not_clear_two_old_archives() {
+    holds(|| {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        let archives = images(&mut stage)?;
+        stage.kill(C);
+        stage.move_to(child, &[D, E, F])?;
+        stage.isolate(&FORMER);
+        [A, B].into_iter().for_each(|node| stage.restore_departed(node, &archives[node]));
+        stage.lose_waiting();
+        [A, B].into_iter().for_each(|node| stage.start(node));
+        arrive(&mut stage, &[C]);
+        stage.run_for(ms(10_000))?;
+        FORMER.into_iter().for_each(|node| _ = stage.command(node, Command::Vouch));
+        stay_down(&mut stage, &FORMER)
+    });
+}
+
 // Rule 3.
 
 #[test]

@@ -120,21 +120,29 @@ fn a_dropped_plan_of_former_stewards_bars_no_recovery() {
     });
 }
 
+/// Whether a plan for the roster's committee replaces the auction's too, for which an earlier plan was dropped.
+fn is_replaced(is_only_signed: bool, is_unwitnessed: bool) -> Result<bool, Failure> {
+    let (mut stage, dropped) = with_a_dropped_plan(two_committees(7), right())?;
+    let backups = stage.backups(&[D])?;
+    stage.nodes().for_each(|node| stage.cut_power(node));
+    let heirs = stage.heirs(&dropped, left()).into_iter().filter(|_| is_unwitnessed);
+    stage.renew(&Vec::from_iter(heirs.chain([D, E, F])))?;
+    stage.nodes().for_each(|node| stage.start(node));
+    stage.run_for(ms(3_000))?;
+    let only_signed = Vec::from_iter(is_only_signed.then_some(dropped.plan.decree().courier));
+    let inputs =
+        PlanInputs { backups, earlier: vec![dropped.plan.proof()], only_signed, ..Default::default() };
+    Ok(stage.plan_with(inputs)?.plan.decree().replaces(&left()))
+}
+
+#[test]
+#[ignore = "open: dropped-plan-freezes-whole-committee"]
+fn a_dropped_plan_whose_members_have_lost_their_disks_freezes_nothing() {
+    holds(|| expect(!is_replaced(true, true)?, "the auction's committee is kept"));
+}
+
 #[test]
 fn a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied() {
-    let is_replaced = |is_only_signed: bool, is_unwitnessed: bool| {
-        let (mut stage, dropped) = with_a_dropped_plan(two_committees(7), right())?;
-        let backups = stage.backups(&[D])?;
-        stage.nodes().for_each(|node| stage.cut_power(node));
-        let heirs = stage.heirs(&dropped, left()).into_iter().filter(|_| is_unwitnessed);
-        stage.renew(&Vec::from_iter(heirs.chain([D, E, F])))?;
-        stage.nodes().for_each(|node| stage.start(node));
-        stage.run_for(ms(3_000))?;
-        let only_signed = Vec::from_iter(is_only_signed.then_some(dropped.plan.decree().courier));
-        let inputs =
-            PlanInputs { backups, earlier: vec![dropped.plan.proof()], only_signed, ..Default::default() };
-        Ok::<_, Failure>(stage.plan_with(inputs)?.plan.decree().replaces(&left()))
-    };
     holds(|| {
         expect(!is_replaced(true, false)?, "the auction's committee is kept")?;
         expect(is_replaced(false, false)? && is_replaced(true, true)?, "in doubt it is replaced")
