@@ -35,6 +35,9 @@ pub struct Succession {
     trimmed: Option<Seq>,
     /// The last entry that was read, if listings may follow it.
     read_to: Option<Seq>,
+    /// Whether this attempt read it, and not an earlier one.
+    #[serde(skip)]
+    is_fresh: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +83,7 @@ impl App {
         let number = self.client.open_changes().open();
         tokio::spawn(async move {
             let mut kept = kept.lock().await;
+            kept.iter_mut().for_each(|rest| rest.is_fresh = false);
             let mut failure = self.succession(&owners, Vec::new()).await.map(|rest| *kept = Some(rest)).err();
             let rotation = Changes::new(vec![Change::SetOwners(owners.clone())]).named(id);
             let written = self.client.change_all(self.catalog, &self.key, &rotation).await;
@@ -143,6 +147,7 @@ impl App {
             overseers,
             trimmed: (may_have_sellers && !is_whole).then_some(trimmed),
             read_to: may_have_sellers.then_some(read_to),
+            is_fresh: true,
         })
     }
 
@@ -150,10 +155,22 @@ impl App {
     /// Returns the failures, each of which holds up no other namespace, and leaves only those in `rest`.
     pub async fn hand_on(&self, rest: &mut Succession, at: Seq) -> Vec<AppError> {
         let mut failures = Vec::new();
-        // This is a retry of a rotation that a later one has replaced.
-        if !rest.is_rotated && (1..=rest.policy_to).contains(&at) {
-            return failures;
-        }
+        // This is a retry of a rotation that a later one has replaced, so what is left goes to the present owners.
+        let mut present;
+        let rest = if !rest.is_rotated && (1..=rest.policy_to).contains(&at) && !rest.lots.is_empty() {
+            let read =
+                async { self.succession(self.rights().await?.catalog.policy.owners(), Vec::new()).await };
+            present = match read.await {
+                Ok(now) => Succession { lots: &now.lots | &rest.lots, trimmed: rest.trimmed, ..now },
+                Err(error) => return vec![error],
+            };
+            &mut present
+        } else {
+            rest
+        };
+        // To a key that may no longer read the catalog, any later entry may be another rotation.
+        let is_latest =
+            rest.is_fresh || self.client.locate(self.catalog).await.is_ok_and(|now| now.size == at);
         if rest.read_to.is_some_and(|last| last + 1 < at) {
             match self.succession(&rest.owners, Vec::new()).await {
                 Ok(Succession { mut lots, own, overseers, former, .. }) => {
@@ -164,8 +181,8 @@ impl App {
             }
         }
         let due = &*rest;
-        let each =
-            stream::iter(due.lots.clone()).map(|ns| async move { (ns, self.hand_on_one(ns, due).await) });
+        let each = stream::iter(due.lots.clone())
+            .map(|ns| async move { (ns, self.hand_on_one(ns, due, is_latest).await) });
         for (ns, result) in each.buffer_unordered(POLICIES_IN_FLIGHT).collect::<Vec<_>>().await {
             match result {
                 Ok(()) => drop(rest.lots.remove(&ns)),
@@ -177,7 +194,7 @@ impl App {
         failures
     }
 
-    async fn hand_on_one(&self, ns: NsId, due: &Succession) -> Result<(), AppError> {
+    async fn hand_on_one(&self, ns: NsId, due: &Succession, is_latest: bool) -> Result<(), AppError> {
         let me = self.key.public();
         let lot = match self.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound | ReadError::Deleted { .. })) => return Ok(()),
@@ -189,7 +206,8 @@ impl App {
             }
             read => read?.0,
         };
-        let may = lot.rank(&me) >= Rank::Overseer
+        let may = is_latest
+            && lot.rank(&me) >= Rank::Overseer
             && lot.policy.overseers(self.catalog).any(|key| *key == me || lot.policy.is_owner(&me));
         let remains = |key| due.former.contains(key) && lot.rank(key) == Rank::Overseer;
         let written = match lot.lacks_overseers(self.catalog, &due.overseers) {

@@ -395,6 +395,16 @@ fn a_retried_rotation_succeeds_only_if_it_knows_that_nothing_is_left() {
 }
 
 #[test]
+fn a_retry_of_a_replaced_rotation_hands_on_to_the_present_owner() {
+    let shell = market("second third");
+    shell.ok("keelway ns set house --public; keelway ns rotate house second --propose it; keelway sign it");
+    assert_unfinished(&shell, "keelway submit it --key second");
+    assert_unfinished(&shell, "keelway ns rotate house third --key second");
+    shell.ok("keelway submit it");
+    assert_eq!(["dev", "second", "third"].map(|key| writes(&shell, "vase", key)), [false, false, true]);
+}
+
+#[test]
 fn an_owner_that_submits_its_rotation_hands_on() {
     let shell = market("new");
     shell.ok("keelway ns rotate house new --propose it; keelway sign it; keelway submit it");
