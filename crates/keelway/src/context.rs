@@ -23,6 +23,7 @@ pub struct Context {
     /// Whether the command is one of those that run a network.
     is_operating: bool,
     serves_others: OnceLock<()>,
+    gives_entries: OnceLock<()>,
     client: OnceLock<Client>,
     certified: OnceLock<CertifiedPlaces>,
     /// Whether the network's first policy was on disk when the client started.
@@ -53,6 +54,7 @@ impl Context {
             profile,
             is_operating,
             serves_others: OnceLock::new(),
+            gives_entries: OnceLock::new(),
             client: OnceLock::new(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -67,6 +69,7 @@ impl Context {
             profile: self.profile.clone(),
             is_operating: self.is_operating,
             serves_others: self.serves_others.clone(),
+            gives_entries: self.gives_entries.clone(),
             client: self.client()?.clone().into(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -137,6 +140,15 @@ impl Context {
         self.serves_others.get().is_some()
     }
 
+    /// What the client reads is passed on to this home's user. Other commands read only to find something out.
+    pub fn give_entries(&self) {
+        _ = self.gives_entries.set(());
+    }
+
+    pub fn gives_entries(&self) -> bool {
+        self.gives_entries.get().is_some()
+    }
+
     /// Connects in the background. Requests wait for that, up to their time-out.
     pub fn client(&self) -> Result<&Client> {
         self.client_with(Tuning::default())
@@ -173,7 +185,7 @@ impl Context {
                 .certified
                 .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
                 .clone(),
-            sightings: (!self.serves_others()).then_some(Arc::new(marks)),
+            sightings: self.gives_entries().then_some(Arc::new(marks)),
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;

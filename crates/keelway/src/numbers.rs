@@ -8,7 +8,7 @@ use anyhow::Result;
 use keelway_client::{Draft, Numbering, Shown, Sightings, Trust, Written};
 use keelway_format::{Action, Decree, Era, Hash, NsId, Prefix, Seq, limits};
 use std::path::{Path, PathBuf};
-use std::{collections::HashSet, fs, fs::File, io::Write, sync::Mutex};
+use std::{collections::HashSet, fs, fs::File, io::Read, os::unix::fs::FileExt, sync::Mutex};
 
 /// How many of one namespace's named commands are remembered.
 const CALLS: usize = 1024;
@@ -85,9 +85,7 @@ impl Sightings for Marks {
         if made.insert((ns, era)) {
             _ = self.make(ns, era);
         }
-        if era > 0 {
-            _ = folder_in(&self.home, self.trust.network()).and_then(|folder| keep_shown(&folder, ns, shown));
-        }
+        _ = folder_in(&self.home, self.trust.network()).and_then(|folder| keep_shown(&folder, ns, shown));
     }
 }
 
@@ -105,8 +103,7 @@ pub fn known_era(context: &Context, ns: NsId) -> Era {
 
 /// As [`Numbering::LastSeen`], by what all of this home's commands have seen.
 pub fn remembered_era(context: &Context, ns: NsId, action: &Action, expect_seq: Option<Seq>) -> Option<Era> {
-    let shown = shown(context, ns).unwrap_or_default();
-    Some(action.numbers(expect_seq).map(|seq| shown.era_of(seq)).fold(seen_era(context, ns)?, Era::min))
+    Some(shown(context, ns).unwrap_or_default().era_for(action, expect_seq, seen_era(context, ns)?))
 }
 
 fn shown(context: &Context, ns: NsId) -> Result<Shown> {
@@ -115,14 +112,18 @@ fn shown(context: &Context, ns: NsId) -> Result<Shown> {
     Ok(Shown::parse(&std::io::read_to_string(&file)?))
 }
 
-/// Nothing is flushed, since a number that is forgotten only holds a write back.
+/// It runs for every page, so nothing is flushed. The file is never emptied, lest a kill lose how far an era was read.
 fn keep_shown(folder: &Path, ns: NsId, shown: &Shown) -> Result<()> {
-    let mut file = File::options().read(true).append(true).create(true).open(shown_path(folder, ns))?;
+    let mut file =
+        File::options().read(true).write(true).create(true).truncate(false).open(shown_path(folder, ns))?;
     file.lock()?;
-    let mut all = Shown::parse(&std::io::read_to_string(&file).unwrap_or_default());
+    let mut before = Vec::new();
+    file.read_to_end(&mut before)?;
+    let mut all = Shown::parse(&String::from_utf8_lossy(&before));
     all.add_all(shown);
-    file.set_len(0)?;
-    Ok(file.write_all(all.to_string().as_bytes())?)
+    let mut text = all.to_string().into_bytes();
+    text.resize(text.len().max(before.len()), b'\n');
+    Ok(file.write_all_at(&text, 0)?)
 }
 
 fn shown_path(folder: &Path, ns: NsId) -> PathBuf {
@@ -140,10 +141,11 @@ pub async fn keep_seen(context: &Context, has_succeeded: bool) -> Result<()> {
     let Some(client) = context.started_client().filter(|_| !context.serves_others()) else { return Ok(()) };
     let (eras, folder) = (client.eras_seen().await, folder(context)?);
     context.keep_trust();
-    for (ns, era, shown) in eras {
-        if era > 0 {
-            keep_shown(&folder, ns, &shown)?;
+    for (ns, era, mut shown) in eras {
+        if !context.gives_entries() {
+            shown.forget_reads();
         }
+        keep_shown(&folder, ns, &shown)?;
         let mark = folder.join(format!("{ns}@{era}"));
         if !mark.exists() && (has_succeeded || era == 0 || seen_era(context, ns).is_none()) {
             File::create(mark)?;

@@ -8,7 +8,7 @@ use crate::link::{Fault, Link, Need};
 use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
-use crate::shown::Shown;
+use crate::shown::{Shown, Sight};
 use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
@@ -407,7 +407,7 @@ impl Client {
         if !open.query.locates() {
             return Err(Fault::lie("it answered another question"));
         }
-        let (asker, trust) = (open.asker, &self.link.trust);
+        let (asker, ns, trust) = (open.asker, open.ns, &self.link.trust);
         let is_partial = match (trust.learn(&location.chain), open.query) {
             (Err(ProofError::UnknownCharter { .. }), Query::Locate) if rule("long-chains-are-fetched") => {
                 true
@@ -429,7 +429,14 @@ impl Client {
         self.link.discover(&location);
         self.reads.queries.calls.remove(tag);
         match asker {
-            Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Location(location)))),
+            Asker::Caller(id) => {
+                // The size is the node's word, so no later head is held to it.
+                if let era @ 1.. = self.link.trust.era(ns) {
+                    self.reads.view.raise(ns, Height { era, size: 0 });
+                    self.reads.view.show_last(ns, Height { era, size: location.size });
+                }
+                self.link.emit(Event::Answered(id, Ok(Answer::Location(location))));
+            }
             Asker::Charters(committee) => {
                 for (reply, parkings) in self.parked.remove(&committee).unwrap_or_default() {
                     self.parked_bytes -= parked_size(&reply);
@@ -486,7 +493,7 @@ impl Client {
                 Asker::Era(ns) => {
                     // A new client takes a number at the log's very end for one that its caller has just read.
                     let Height { era, size } = Height::of(&page.head);
-                    self.reads.view.show(ns, era, size.saturating_sub(1)..=size);
+                    self.reads.view.show(ns, Sight::Head, era, size.saturating_sub(1)..=size);
                     self.era_told(tag, ns);
                 }
                 _ => {}
@@ -513,6 +520,7 @@ impl Client {
             }
             return Ok(());
         };
+        let floor = fetch.floor;
         queries.calls.remove(tag);
         self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
         if shows_size {
@@ -520,7 +528,7 @@ impl Client {
         }
         self.link.progressed();
         match asker {
-            Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole),
+            Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole, floor),
             Asker::Caller(id) => {
                 let exists = whole.head.item.size > 0;
                 let answer = exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound);

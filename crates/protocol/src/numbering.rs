@@ -12,9 +12,9 @@ const CALLS: usize = 65_536;
 /// Unless it is given, a call that repeats an earlier one under its ID means the same era as that did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Numbering {
-    /// The latest in which the client has [given](crate::Shown) that number, or else era 0. For a deletion, it is that
-    /// in which the client last saw the namespace. If it never has, a deletion or a number at the log's end is for the
-    /// present era.
+    /// That in which the client has [given](crate::Shown) that number, or else era 0. For a deletion, it is that in
+    /// which the client has read the namespace, or else last seen it. If it has never seen it, a deletion or a number at
+    /// the log's end is for the present era.
     #[default]
     LastSeen,
     /// The same, but no later than the first era in which the client saw the log reach that number. It is for a client

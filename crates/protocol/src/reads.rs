@@ -16,9 +16,10 @@ use crate::queries::{Asker, HEAD, Open, Queries, within};
 use crate::read::{Batch, Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
+use crate::shown::Sight;
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError};
+use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError, Seq};
 use keelway_log::Eras;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -181,14 +182,14 @@ impl Reads {
     }
 
     /// Takes the policy that a reader has asked for.
-    pub fn policy(&mut self, link: &mut Link, id: Id, policy: &PolicyPage) {
+    pub fn policy(&mut self, link: &mut Link, id: Id, policy: &PolicyPage, floor: Seq) {
         let (era, eras) = (Height::of(&policy.head).era, Eras::of(&policy.entries));
         if self.readers.get_mut(&id).and_then(|reader| reader.tracer.take()).is_none() {
             self.weigh_loss(link, id, policy, &eras);
         } else if self.meets(link, id, era)
             && let Some(reader) = self.readers.get_mut(&id)
         {
-            reader.trace(&eras);
+            reader.trace(&eras, floor);
             self.advance(link, id);
         }
     }
@@ -214,6 +215,7 @@ impl Reads {
             // The namespace was lost whole, and created again.
             0
         };
+        self.view.show(cursor.ns, Sight::Entry, cursor.era, cursor.seq..=cursor.seq);
         let root = (seq > 0 && seq == size).then_some(policy.head.item.root);
         let lineage = if seq > 1 { Lineage::of(eras, seq) } else { Lineage::default() };
         let cursor = Cursor { seq, root, era, lineage, ..cursor };
@@ -628,8 +630,10 @@ impl Reads {
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         if let Some((head, cursor)) = reader.announce() {
-            if !reader.has_bare_start {
-                self.view.show(cursor.ns, cursor.era, cursor.seq..=cursor.seq);
+            if reader.sight != Sight::Entry {
+                for sight in [Sight::Entry, reader.sight] {
+                    self.view.show(cursor.ns, sight, cursor.era, cursor.seq..=cursor.seq);
+                }
             }
             link.emit(Event::Started(id, head, cursor));
             if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
@@ -692,12 +696,21 @@ impl Reads {
 
 fn show(view: &mut View, reader: &mut Reader, batch: &Batch) {
     let (ns, era, first) = (reader.read.ns, reader.height().era, batch.entries[0].seq);
-    let has_eras_start = !batch.lineage.is_empty() && batch.lineage.up_to(first - 1).written_in() == 0;
-    reader.has_bare_start = reader.has_bare_start
-        && !has_eras_start
-        && view.shown_in(ns, first - 1).max(view.shown_in(ns, first)) < era;
-    if !reader.has_bare_start {
-        view.show(ns, era, first..=first - 1 + batch.entries.len() as u64);
+    let last = first - 1 + batch.entries.len() as u64;
+    let written_in = |seq| (!batch.lineage.is_empty()).then(|| batch.lineage.up_to(seq).written_in());
+    let is_fresh = |seq| view.shown(ns).is_some_and(|shown| shown.is_fresh(era, seq));
+    reader.sight = match reader.sight {
+        // All that it can have missed is the first `Resume`.
+        _ if era == 0 || written_in(first.saturating_sub(2)) == Some(0) => Sight::Whole,
+        Sight::Head if written_in(first - 1).is_some_and(|before| before < era) => Sight::Whole,
+        Sight::Entry if is_fresh(first - 1) || is_fresh(first) => Sight::Head,
+        sight => sight,
+    };
+    for sight in [Sight::Entry, reader.sight] {
+        view.show(ns, sight, era, first..=last);
+    }
+    if reader.sight == Sight::Whole && last == batch.page.head.item.size {
+        view.show(ns, Sight::End, era, last..=last);
     }
 }
 

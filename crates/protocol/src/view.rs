@@ -2,7 +2,7 @@
 
 use crate::eras::Height;
 use crate::read::ReadError;
-use crate::shown::Shown;
+use crate::shown::{Shown, Sight};
 use keelway_format::{Era, NsId, Page, Seq};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
@@ -62,16 +62,9 @@ impl View {
         Some(&self.seen(ns)?.shown)
     }
 
-    /// As [`Shown::era_of`].
-    pub fn shown_in(&self, ns: NsId, seq: Seq) -> Era {
-        self.shown(ns).map_or(0, |shown| shown.era_of(seq))
-    }
-
     /// The caller is given these numbers of `era`.
-    pub fn show(&mut self, ns: NsId, era: Era, numbers: RangeInclusive<Seq>) {
-        if era > 0 {
-            self.entry(ns).shown.add(era, numbers);
-        }
+    pub fn show(&mut self, ns: NsId, sight: Sight, era: Era, numbers: RangeInclusive<Seq>) {
+        self.entry(ns).shown.add(sight, era, numbers);
     }
 
     pub fn note_trim(&mut self, ns: NsId, trimmed: Height) {
@@ -85,7 +78,7 @@ impl View {
     }
 
     pub fn show_last(&mut self, ns: NsId, Height { era, size }: Height) {
-        self.show(ns, era, size..=size);
+        self.show(ns, Sight::Head, era, size..=size);
     }
 
     fn seen(&self, ns: NsId) -> Option<&Seen> {

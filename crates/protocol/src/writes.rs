@@ -13,6 +13,7 @@ use crate::link::{Fault, Link};
 use crate::numbering::{Numbering, SignedEras};
 use crate::outcome::{Doubt, Outcome, Written};
 use crate::receipt::{HeldReceipt, Receipts};
+use crate::shown::{Shown, Sight};
 use crate::view::View;
 use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_format::wire::{Request, Tag, Verdicts};
@@ -239,9 +240,12 @@ impl Writes {
         for (at, judged) in verdicts.iter().enumerate() {
             match judged.verdict {
                 Verdict::Saved(size) => {
-                    let (ns, height) = (batch.receipts[at].1.ns, Height { era, size });
-                    view.raise(ns, height);
-                    view.show_last(ns, height);
+                    let ns = batch.receipts[at].1.ns;
+                    view.raise(ns, Height { era, size });
+                    view.show(ns, Sight::Receipt, era, size..=size);
+                    if era > 0 && self.resumed_era(judged.tag) == Some(era) {
+                        view.show(ns, Sight::Resume, era, size..=size);
+                    }
                 }
                 Verdict::Refused(Refusal::Expired { now }) => {
                     link.clock.certify(link.now, batch.certificate.statement.committee, now);
@@ -355,6 +359,10 @@ impl Writes {
     pub fn deadline(&self) -> Duration {
         let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
         pauses.min().unwrap_or(NEVER).min(self.calls.deadline()).min(self.brakes.deadline())
+    }
+
+    fn resumed_era(&self, tag: Tag) -> Option<Era> {
+        self.calls.get(tag)?.what.signed.as_ref()?.0.resumed_era()
     }
 
     fn only_asks(&self, tag: Tag) -> bool {
@@ -517,14 +525,13 @@ impl Writes {
     }
 }
 
-/// The latest era, up to `latest`, in which the caller has been given each of a draft's numbers.
 fn as_shown(view: &View, draft: &Draft, latest: Era) -> Era {
-    draft.action.numbers(draft.expect_seq).map(|seq| view.shown_in(draft.ns, seq)).fold(latest, Era::min)
+    view.shown(draft.ns).unwrap_or(&Shown::default()).era_for(&draft.action, draft.expect_seq, latest)
 }
 
 /// The next write may count on this one's number before it is answered.
 fn show_expected(view: &mut View, drafted: &Drafted) {
-    if let (Some(era), Some(size)) = (drafted.era, drafted.draft.expect_seq) {
+    if let (Some(era @ 1..), Some(size)) = (drafted.era, drafted.draft.expect_seq) {
         view.show_last(drafted.draft.ns, Height { era, size });
     }
 }

@@ -155,13 +155,13 @@ impl Connection {
         key: &Key,
         data: Data,
         id: Option<String>,
-        expected: (Option<u64>, Option<Number<u32>>),
+        expected: (Option<Number<u64>>, Option<Number<u32>>),
         invitation: Option<&str>,
     ) -> PyResult<Task> {
         let (expect_seq, era) = expected;
         let mut draft = Draft {
             id: write_id(id)?,
-            expect_seq,
+            expect_seq: expect_seq.map(|seq| seq.0),
             numbering: numbering(era),
             ..Draft::shared(parse(ns)?, key.0.clone(), data.action())
         };

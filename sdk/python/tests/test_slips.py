@@ -107,4 +107,6 @@ def test_no_flag_or_zero_is_taken_for_a_limit(client: Client) -> None:
     for flag in flags:
         with pytest.raises(ValueError, match="not numbers"):
             client.revoke("room", Key.generate().public, grants_fall_after=flag)
+        with pytest.raises(ValueError, match="not numbers"):
+            client.write("room", "bid", expect_seq=flag)
     assert client.head("room").size == 1

@@ -390,7 +390,7 @@ export class Client {
       this.access(options),
       this.timeout(options),
     );
-    this.session.queries.view.show(head.ns, era, head.size);
+    this.session.queries.view.show(head.ns, "head", era, head.size);
     return { ns: head.ns, lastSeq: head.size, root: toHex(head.root), time: head.time };
   }
 
@@ -419,12 +419,14 @@ export class Client {
     ns: string,
     options: { timeoutMs?: number } = {},
   ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[]; lastSeq: number }> {
-    const { leader, members, size } = await this.session.queries.ask(
-      this.id(ns),
-      { kind: "locate" },
-      {},
-      this.timeout(options),
-    );
+    const [id, { queries }] = [this.id(ns), this.session];
+    const { leader, members, size } = await queries.ask(id, { kind: "locate" }, {}, this.timeout(options));
+    const era = queries.link.directory.era(id);
+    if (era > 0) {
+      // The size is the node's word, so no later head is held to it.
+      queries.view.raise(id, { era, size: 0 });
+      queries.view.show(id, "head", era, size);
+    }
     return { leader: members.find(({ key }) => key === leader), members, lastSeq: size };
   }
 

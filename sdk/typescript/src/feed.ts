@@ -14,8 +14,9 @@ import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
 import { type Lineage, lineageAfter, ORIGINAL, printLineage, sharedEntries, upTo } from "./lineage.js";
 import { ReadError } from "./outcome.js";
-import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
+import { fetchPolicy, floorOf, lineageOf, type Policy } from "./policy.js";
 import { type Access, type Queries, TIME } from "./queries.js";
+import type { Sight } from "./shown.js";
 import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
@@ -97,8 +98,8 @@ export class Feed {
   place: Place = { seq: 0, root: undefined };
   private to: number;
   private hasHandedOn = false;
-  /** Whether it started at a number that may be another era's, so that its own numbers do not count as shown. */
-  private hasBareStart: boolean;
+  /** What its numbers count as. A consumer that started at another era's number may have missed entries before that. */
+  private sight: Sight;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
   /** From a move up to a floor until it has caught up, the number under which its ranges count as one read. */
@@ -134,7 +135,8 @@ export class Feed {
     const bare = typeof span.from === "object" && !span.floor ? span.from.seq : 0;
     const floor = queries.view.takeTrim(ns, bare);
     if (floor) this.span = { ...span, floor };
-    this.hasBareStart = bare > 0 && !floor;
+    const isAtEnd = span.from === "last" || span.from === "next";
+    this.sight = isAtEnd ? "head" : bare > 0 && !floor ? "entry" : "whole";
     this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
@@ -195,7 +197,9 @@ export class Feed {
     this.measure(page);
     this.hold(page);
     await this.weighing;
-    if (!this.hasBareStart) this.queries.view.show(this.ns, this.place.era!, this.place.seq);
+    if (this.sight !== "entry")
+      for (const sight of ["entry", this.sight] as const)
+        this.queries.view.show(this.ns, sight, this.place.era!, this.place.seq);
     if (isOutlived(page)) this.throwIfFailed();
   }
 
@@ -252,7 +256,7 @@ export class Feed {
       if (last >= this.size) this.number = undefined;
       if (last > seq) {
         this.mayMove = false;
-        this.show(seq + 1, page.era);
+        this.show(seq + 1, page);
         this.fillGaps();
         return { page, entries };
       }
@@ -269,12 +273,16 @@ export class Feed {
   }
 
   /** The consumer is given the entries from `first` up to the place. */
-  private show(first: number, era: number): void {
-    const [{ ns }, { view }, { seq, lineage }] = [this, this.queries, this.place];
-    this.hasBareStart &&=
-      upTo(lineage ?? [], first - 1).at(-1)?.era !== 0 &&
-      Math.max(view.shownIn(ns, first - 1), view.shownIn(ns, first)) < era;
-    if (!this.hasBareStart) view.show(ns, era, first, seq);
+  private show(first: number, { era, head }: OpenPage): void {
+    const [shown, { seq, lineage }] = [this.queries.view.shown(this.ns), this.place];
+    const writtenIn = (seq: number) => upTo(lineage ?? [], seq).at(-1)?.era ?? era;
+    // In the first case, all that it can have missed is the first `resume`.
+    if (writtenIn(first - 2) === 0 || (this.sight === "head" && writtenIn(first - 1) < era))
+      this.sight = "whole";
+    else if (this.sight === "entry" && (shown.isFresh(era, first - 1) || shown.isFresh(era, first)))
+      this.sight = "head";
+    for (const sight of ["entry", this.sight] as const) shown.add(sight, era, first, seq);
+    if (this.sight === "whole" && seq === head.size) shown.add("end", era, seq, seq);
   }
 
   private throwIfFailed(): void {
@@ -398,6 +406,7 @@ export class Feed {
     const learn = (policy: Policy) => {
       if (policy.era === this.place.era || this.place.isAhead)
         this.place = { ...this.place, lineage: upTo(lineageOf(policy), this.place.seq) };
+      if (policy.era === this.era && this.place.seq < floorOf(policy)) this.sight = "whole";
       this.grow(policy);
     };
     this.pauseFor(this.policy().then(learn));

@@ -1,12 +1,12 @@
 /**
  * For which era a namespace's numbers are signed, unless the caller names one: that of the call which it repeats, or
- * else that in which this client gave them. A deletion is for the era in which it last saw the namespace.
+ * else that in which this client gave them.
  */
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { settledBy } from "./clock.js";
-import { numbersOf, parseId, payloadOf, printId } from "./format/write.js";
+import { parseId, payloadOf, printId } from "./format/write.js";
 import type { Draft } from "./lane.js";
 import { PRESENT_ERA, type Queries, TIME } from "./queries.js";
 import { heightOf, type View } from "./view.js";
@@ -57,11 +57,10 @@ export class SigningEras {
     return this.asShown(ns, call, this.queries.link.directory.era(ns));
   }
 
-  /** The latest era, up to `latest`, in which the caller has been given each of a call's numbers. */
   private asShown(ns: string, call: Numbers, latest: number): number {
-    const era = Math.min(latest, ...numbersOf(call).map((seq) => this.view.shownIn(ns, seq)));
+    const era = this.view.shown(ns).eraFor(call, latest);
     // The next write may count on this one's number before it is answered.
-    if (call.expectSeq !== null) this.view.show(ns, era, call.expectSeq);
+    if (era > 0 && call.expectSeq !== null) this.view.show(ns, "head", era, call.expectSeq);
     return era;
   }
 
@@ -103,6 +102,6 @@ export class SigningEras {
   /** A new client takes a number at the log's very end for one that its caller has just read. */
   private async showEnd(ns: string): Promise<void> {
     const { era, size } = heightOf((await this.queries.ask(ns, TIME, {}, ERA_WITHIN_MS)).head);
-    this.view.show(ns, era, size - 1, size);
+    this.view.show(ns, "head", era, size - 1, size);
   }
 }

@@ -2,7 +2,7 @@
 
 import { eraOf } from "./format/decree.js";
 import type { Certified, Head } from "./format/types.js";
-import { Shown } from "./shown.js";
+import { Shown, type Sight } from "./shown.js";
 
 /** At least this many of the most recently used namespaces are remembered, and at most twice that. */
 const NAMESPACES = 65_536;
@@ -45,8 +45,8 @@ export class View {
   }
 
   /** The caller is given these numbers of `era`. */
-  show(ns: string, era: number, first: number, last = first): void {
-    if (era > 0) (this.seen(ns).shown ??= new Shown()).add(era, first, last);
+  show(ns: string, sight: Sight, era: number, first: number, last = first): void {
+    this.shown(ns).add(sight, era, first, last);
   }
 
   noteTrim(ns: string, trimmed: Height): void {
@@ -62,8 +62,8 @@ export class View {
     return trimmed;
   }
 
-  shownIn(ns: string, seq: number): number {
-    return this.seen(ns).shown?.eraOf(seq) ?? 0;
+  shown(ns: string): Shown {
+    return (this.seen(ns).shown ??= new Shown());
   }
 
   raise(ns: string, height: Height): void {

@@ -248,8 +248,12 @@ export class Writes {
       write.sentAt = undefined;
       if (verdict.kind === "saved") {
         this.view.raise(write.ns, { era, size: verdict.seq });
-        this.view.show(write.ns, era, verdict.seq);
-      } else if (verdict.why.kind === "seq_passed") this.view.show(write.ns, era, verdict.why.lastSeq);
+        this.view.show(write.ns, "receipt", era, verdict.seq);
+        const action = write.draft?.action;
+        if (action?.kind === "change" && ["resume", "recover"].includes(action.change.kind))
+          this.view.show(write.ns, "resume", era, verdict.seq);
+      } else if (verdict.why.kind === "seq_passed")
+        this.view.show(write.ns, "head", era, verdict.why.lastSeq);
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
         if (this.signAgain(write)) return;

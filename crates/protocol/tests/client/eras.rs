@@ -427,6 +427,48 @@ fn a_new_client_that_has_met_the_new_era_still_holds_back_a_stored_number() {
     assert_eq!(together.map(|id| world.written(id).outcome), [15, 16].map(Outcome::Saved));
 }
 
+#[test]
+fn nothing_but_reading_again_renews_what_a_client_drops() {
+    let sights: [fn(&mut World); 5] = [
+        |_| {},
+        |world| assert_eq!(bid(world), Outcome::Saved(9)),
+        |world| assert!(world.ask(Question::Head).is_ok()),
+        |world| _ = world.read(world.all().start(Start::Last)),
+        |world| _ = world.read(world.all().to(6)),
+    ];
+    for (at, sight) in sights.into_iter().enumerate() {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.others_write(4);
+        let follow = world.read(world.all().follow());
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(if at == 1 { 2 } else { 3 });
+        world.run();
+        divergence(&world, follow, 1);
+        sight(&mut world);
+        let drops = [trim(&world, 10), Draft::new(world.ns, &world.owner, Action::change(Change::Delete))];
+        let outcomes = drops.clone().map(|one| draft(&mut world, one).outcome);
+        assert_eq!(outcomes, [Outcome::NotYet(NotYet::OtherEra); 2], "sight {at}");
+        world.read(world.all());
+        assert_eq!(drops.map(|one| draft(&mut world, one).outcome), [10, 11].map(Outcome::Saved));
+    }
+}
+
+#[test]
+fn a_read_from_a_number_may_be_followed_and_from_the_floor_also_trimmed() {
+    for (start, trimmed) in [(9, Outcome::Saved(13)), (10, Outcome::NotYet(NotYet::OtherEra))] {
+        let (mut world, backup) = backed_up(&["one"]);
+        recover(&mut world, &backup, 1);
+        resume(&mut world, 1);
+        world.others_write(4);
+        let earlier = trim(&world, 9).numbering(Numbering::Era(1));
+        assert_eq!(draft(&mut world, earlier).outcome, Outcome::Saved(11));
+        world.read(world.all().from(start));
+        let drafts = [Draft::data(world.ns, &world.owner, "next").expect_seq(12), trim(&world, 12)];
+        assert_eq!(drafts.map(|one| draft(&mut world, one).outcome), [Outcome::Saved(12), trimmed]);
+    }
+}
+
 /// The client has read nine entries of era 0 and done `before`. Five remain, and it has read on to entry 12 of era 1.
 fn renumbered<T>(before: impl FnOnce(&mut World) -> T) -> (World, T) {
     let (mut world, backup) = backed_up(&["one"]);

@@ -59,6 +59,10 @@ enum Sink {
 }
 
 impl Args {
+    pub fn only_tends_group(&self) -> bool {
+        self.lag || !self.seek.is_empty()
+    }
+
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let group = self.group(context)?;
         match &group {
