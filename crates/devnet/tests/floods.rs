@@ -18,8 +18,10 @@ use std::time::Duration;
 use support::{Net, peak_bytes, sign};
 use tungstenite::{Message, WebSocket, protocol};
 
-/// What `docs/limits.md` allows for clients, for open requests, and for checks, a leader's queue and its batches.
-const ALLOWED_BYTES: usize = (768 + 256 + 32 + 64 + 128) << 20;
+/// What `docs/limits.md` allows for clients.
+const ALLOWED_BYTES: usize = 768 << 20;
+/// What it allows beside that for open requests, which only a flood of large, rightful writes fills.
+const OPEN_BYTES: usize = 256 << 20;
 /// A sender stops once the node has taken nothing for this long.
 const BLOCKED: Duration = Duration::from_millis(500);
 
@@ -59,7 +61,8 @@ fn withstands(net: &Net, kind: &str, links: impl Iterator<Item = TcpStream>, byt
     }
     let grown = peak_bytes(net).saturating_sub(before);
     println!("{kind}: the node grew by {} MiB", grown >> 20);
-    assert!(grown < ALLOWED_BYTES, "{kind}");
+    let open_bytes = if matches!(kind, "writes" | "whole") { OPEN_BYTES } else { 0 };
+    assert!(grown < ALLOWED_BYTES + open_bytes, "{kind}");
 }
 
 fn framed(requests: impl Iterator<Item = Request>) -> Vec<u8> {

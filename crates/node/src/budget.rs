@@ -162,6 +162,11 @@ impl Budget {
         self.bytes.load(Relaxed)
     }
 
+    /// Whether more than the whole budget is held, as it can be until the clients that were dropped have gone.
+    pub fn is_overdrawn(&self) -> bool {
+        self.bytes() > ALL_BYTES
+    }
+
     /// What every client may hold, even while room is short: an even part of the room that is kept for this.
     pub fn share(&self) -> usize {
         let even = (SHARES_BYTES - ONE_PAGE_BYTES) / self.holders.load(Relaxed).max(1);

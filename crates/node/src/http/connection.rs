@@ -1,5 +1,6 @@
 //! One HTTP connection, and the memory that its caller holds.
 
+use super::throttled::Throttled;
 use crate::budget::{Account, Hold, LEAST_SHARE_BYTES};
 use axum::Router;
 use bytes::Bytes;
@@ -75,6 +76,7 @@ pub async fn converse(
     let buffers = Buffers { head_bytes: Some(0), longest_head: 0, longest_read: 0, charge: incoming.hold(0) };
     let buffers = Arc::new(Mutex::new(buffers));
     let (caller, reading, moving) = (account.clone(), Arc::downgrade(&buffers), Arc::downgrade(&incoming));
+    let stream = Throttled::new(stream, account.budget().clone());
     let stream = InspectReader::new(stream, move |read: &[u8]| {
         if let Some((buffers, moving)) = reading.upgrade().zip(moving.upgrade()) {
             moving.note_moved(read.len());

@@ -19,6 +19,7 @@ mod replays;
 mod rights;
 mod server;
 mod socket;
+mod throttled;
 mod writes;
 
 pub use body::read_body;
