@@ -9,29 +9,29 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The changes that give a log with these policy entries the effect of `lost`, in order: appointments of overseers, at
 /// most one change of owners, and then revocations. A recovery's plan has checked `lost` against the history that saved them.
 pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
-    let (mut all_owners, mut revoked) = (Vec::<&Owners>::new(), BTreeMap::new());
+    let mut revoked = BTreeMap::new();
     for Entry { write, .. } in entries {
-        match (&write.body.action, write.body.action.changes()) {
-            (Action::Create(first), _) => all_owners.push(&first.owners),
-            (_, [Change::SetOwners(new) | Change::Recover(new)]) => all_owners.push(new),
-            (_, [Change::Revoke { keys, grants }]) => {
-                keys.iter().for_each(|key| _ = tighten(&mut revoked, *key, *grants))
-            }
-            _ => {}
+        if let [Change::Revoke { keys, grants }] = write.body.action.changes() {
+            keys.iter().for_each(|key| _ = tighten(&mut revoked, *key, *grants));
         }
     }
-    let Some(&(mut owners)) = all_owners.last() else { return Vec::new() };
+    let Some(present) = entries.iter().rev().find_map(owners_in) else { return Vec::new() };
+    let (mut owners, mut parted) = (present, 0);
     for write in lost {
         if let [Change::SetOwners(new)] = write.body.action.changes()
             && owners.are_signers(&write.signers)
             && new.keys.iter().all(|key| !revoked.contains_key(key))
+            && entries.iter().all(|entry| entry.write != *write)
         {
-            owners = new;
+            (owners, parted) = (new, surely_before(write, entries));
         }
     }
-    // Owners whom the log has had and replaced are not brought back.
-    let is_new = !all_owners.contains(&owners);
-    let owners = if is_new { owners } else { all_owners[all_owners.len() - 1] };
+    // Owners whom the log has had since the loss, and replaced, are not brought back.
+    let (before, since) = entries.split_at(parted);
+    let mut had =
+        before.iter().rev().find_map(owners_in).into_iter().chain(since.iter().filter_map(owners_in));
+    let is_new = had.all(|former| former != owners);
+    let owners = if is_new { owners } else { present };
     let (eras, mut changes) = (Eras::of(entries), appointments(lost, entries).unwrap_or_default());
     changes.extend(is_new.then(|| Change::SetOwners(owners.clone())));
     for write in lost {
@@ -108,6 +108,24 @@ fn appointments(lost: &[Write], entries: &[Entry]) -> Option<Vec<Change>> {
     Some(taken.into_iter().filter_map(appointment).collect())
 }
 
+fn owners_in(Entry { write, .. }: &Entry) -> Option<&Owners> {
+    match (&write.body.action, write.body.action.changes()) {
+        (Action::Create(first), _) => Some(&first.owners),
+        (_, [Change::SetOwners(new) | Change::Recover(new)]) => Some(new),
+        _ => None,
+    }
+}
+
+/// How many entries come before the first recovery that can have lost a write.
+fn surely_before(lost: &Write, entries: &[Entry]) -> usize {
+    let is_earlier = |entry: &&Entry| {
+        entry.write.resumed_era().unwrap_or(0) == 0
+            || matches!(lost.body.id, WriteId::Auto { deadline, .. }
+                if entry.time.plus_ms(limits::DEADLINE_AHEAD_MS) < deadline)
+    };
+    entries.iter().take_while(is_earlier).count()
+}
+
 fn overseers_in(write: &Write) -> Option<(NsId, &[PublicKey])> {
     let [Change::SetOverseers { app, keys }] = write.body.action.changes() else { return None };
     Some((*app, keys))
@@ -115,12 +133,7 @@ fn overseers_in(write: &Write) -> Option<(NsId, &[PublicKey])> {
 
 /// The log's changes of an app's overseers since the first recovery that can have lost a write.
 fn maybe_after<'a>(lost: &'a Write, app: NsId, entries: &'a [Entry]) -> impl Iterator<Item = &'a Write> {
-    let is_earlier = |entry: &&Entry| {
-        entry.write.resumed_era().unwrap_or(0) == 0
-            || matches!(lost.body.id, WriteId::Auto { deadline, .. }
-                if entry.time.plus_ms(limits::DEADLINE_AHEAD_MS) < deadline)
-    };
-    let writes = entries.iter().skip_while(is_earlier).map(|entry| &entry.write);
+    let writes = entries[surely_before(lost, entries)..].iter().map(|entry| &entry.write);
     writes.filter(move |write| overseers_in(write).is_some_and(|(of, _)| of == app))
 }
 

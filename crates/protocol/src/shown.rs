@@ -112,8 +112,9 @@ impl Shown {
     fn era_to_drop(&self, last: Seq, named: Seq) -> Era {
         let is_meant = |&era: &Era| {
             let mut rivals = self.0.iter().filter(|run| run.era < era && last <= run.last).peekable();
+            let has_asked = self.run(Head, era, last).is_some();
             let is_clear = rivals.peek().is_none()
-                || (rivals.all(|run| run.sight != Entry) && self.is_own_up_to(era, last));
+                || (self.is_own_up_to(era, last) && (has_asked || rivals.all(|run| run.sight != Entry)));
             let is_named =
                 self.run(Receipt, era, named).is_some() || self.runs(Head, era).any(|run| run.last == named);
             let is_fresh = self.is_fresh(era, last) || (is_named && self.run(Entry, era, last).is_none());
@@ -244,6 +245,7 @@ mod tests {
             (read, "6-7@1 entry\n6-7@1 whole\n8-13@1 entry\n", [1, 1]),
             (read, "1-9@1 entry\n1-9@1 whole\n9-9@1 end\n", [0, 1]),
             (read, own, [0, 1]),
+            (read, &format!("{own}11-11@1\n"), [1, 1]),
             (wrote, own, [1, 1]),
             (wrote, "7-7@1 resume\n7-7@1 receipt\n11-11@1 receipt\n", [0, 1]),
             ("", "9-13@1 entry\n12-12@1 receipt\n", [0, 0]),

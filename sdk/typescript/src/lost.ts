@@ -34,7 +34,7 @@ export async function lackingChanges(
   timeoutMs: number,
 ): Promise<Change[]> {
   if (decode(Write, directory.decreeWrite(era)!).id.deadline !== AFTER_LOSSES) return [];
-  const key = signedAs(encode(Write, entries[0]!.write)).hash;
+  const key = hashOf(entries[0]!.write);
   const own = await readSealed(client, era, hashing(Domain.LostLabel).hash(key).digest(), timeoutMs);
   return repeats(
     own.flatMap((sealed) => open(sealed, key) ?? []),
@@ -83,16 +83,29 @@ function areSigners({ threshold, keys }: Owners, { signers }: Write): boolean {
   return shares.length >= threshold && shares.every(({ key }) => keys.includes(key));
 }
 
+const hashOf = (write: Write): Hash => signedAs(encode(Write, write)).hash;
+
 const changeOf = ({ action }: Write): Change | undefined =>
   action.kind === "change" ? action.change : undefined;
 
-/** The log's changes of an app's overseers since the first recovery that can have lost a write. */
-function maybeAfter({ id }: Write, app: string, entries: Entry[]): { write: Write; keys: string[] }[] {
+function ownersIn({ write }: Entry): Owners[] {
+  const change = changeOf(write);
+  if (write.action.kind === "create") return [write.action.policy.owners];
+  return change && "owners" in change ? [change.owners] : [];
+}
+
+/** How many entries come before the first recovery that can have lost a write. */
+function surelyBefore({ id }: Write, entries: Entry[]): number {
   const first = entries.findIndex(
     (entry) =>
       resumedEra(entry) > 0 && (id.kind === "named" || id.deadline <= entry.time + DEADLINE_AHEAD_MS),
   );
-  return entries.slice(first < 0 ? Infinity : first).flatMap(({ write }) => {
+  return first < 0 ? entries.length : first;
+}
+
+/** The log's changes of an app's overseers since then. */
+function maybeAfter(lost: Write, app: string, entries: Entry[]): { write: Write; keys: string[] }[] {
+  return entries.slice(surelyBefore(lost, entries)).flatMap(({ write }) => {
     const change = changeOf(write);
     return change?.kind === "set_overseers" && change.app === app ? [{ write, keys: change.keys }] : [];
   });
@@ -139,7 +152,7 @@ function appointments(lost: Write[], entries: Entry[], allOwners: Owners[]): Cha
 
 /** A recovery's plan has checked `lost` against the history that saved them. */
 function repeats(lost: Write[], entries: Entry[]): Change[] {
-  const [allOwners, revoked] = [[] as Owners[], new Map<string, number>()];
+  const [allOwners, revoked] = [entries.flatMap(ownersIn), new Map<string, number>()];
   /** Notes up to which number a revoked key's grants stand, and returns whether that takes anything more from it. */
   const tighten = (key: string, grants: Grants) => {
     const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
@@ -149,22 +162,22 @@ function repeats(lost: Write[], entries: Entry[]): Change[] {
   };
   for (const { write } of entries) {
     const change = changeOf(write);
-    if (write.action.kind === "create") allOwners.push(write.action.policy.owners);
-    if (change && "owners" in change) allOwners.push(change.owners);
     if (change?.kind === "revoke") for (const key of change.keys) tighten(key, change.grants);
   }
-  let owners = allOwners.at(-1)!;
+  let [owners, parted] = [allOwners.at(-1)!, 0];
   for (const write of lost) {
     const change = changeOf(write);
     if (
       change?.kind === "set_owners" &&
       areSigners(owners, write) &&
-      !change.owners.keys.some((key) => revoked.has(key))
+      !change.owners.keys.some((key) => revoked.has(key)) &&
+      !entries.some((entry) => entry.kind === change.kind && hashOf(entry.write) === hashOf(write))
     )
-      owners = change.owners;
+      [owners, parted] = [change.owners, surelyBefore(write, entries)];
   }
-  // Owners whom the log has had and replaced are not brought back.
-  const isNew = !allOwners.some((former) => same(former, owners));
+  // Owners whom the log has had since the loss, and replaced, are not brought back.
+  const had = allOwners.slice(-1 - entries.slice(parted).flatMap(ownersIn).length);
+  const isNew = !had.some((former) => same(former, owners));
   if (!isNew) owners = allOwners.at(-1)!;
   const changes = appointments(lost, entries, allOwners);
   if (isNew) changes.push({ kind: "set_owners", owners });

@@ -77,8 +77,10 @@ export class Shown {
       const isNamed =
         !!this.run("receipt", era, named) || this.runs("head", era).some((run) => run.last === named);
       const isFresh = this.isFresh(era, last) || (isNamed && !this.run("entry", era, last));
+      const hasAsked = !!this.run("head", era, last);
       const isClear =
-        rivals.length === 0 || (rivals.every(({ sight }) => sight !== "entry") && this.isOwnUpTo(era, last));
+        rivals.length === 0 ||
+        (this.isOwnUpTo(era, last) && (hasAsked || rivals.every(({ sight }) => sight !== "entry")));
       return this.isReadUpTo(era, last) || (isClear && isFresh);
     };
     return this.eras().findLast(isMeant) ?? 0;

@@ -96,7 +96,9 @@ impl UserCommand {
     pub async fn run(self, context: &std::sync::Arc<Context>, out: &mut Out) -> Result<Exit> {
         match &self {
             Self::Pipe(args) if args.only_tends_group() => context.serve_others(),
-            Self::Pipe(_) | Self::Read(_) | Self::Export(_) => context.give_entries(),
+            Self::Pipe(_) | Self::Read(_) | Self::Export(_) | Self::App(app::Command::List { .. }) => {
+                context.give_entries()
+            }
             _ => {}
         }
         match self {

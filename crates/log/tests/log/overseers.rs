@@ -83,6 +83,19 @@ fn a_lost_handing_on_is_repeated_once() {
 }
 
 #[test]
+fn a_lost_return_to_former_owners_is_repeated_once() {
+    let mut room = overseen();
+    let [away, back] = [HEIR, OWNER].map(|one| Change::SetOwners(Owners::one(public(one))));
+    room.must(&[OWNER], Action::change(away.clone()));
+    let lost = [room.write(&[HEIR], Action::change(back.clone()))];
+    room.must(&[HEIR], Action::change(Change::Resume { era: 1, open: false }));
+    assert_eq!(keelway_log::repeats(&lost, &room.policy_entries()), std::slice::from_ref(&back));
+    room.must(&[HEIR], Action::change(back));
+    room.must(&[OWNER], Action::change(away));
+    assert_eq!(keelway_log::repeats(&lost, &room.policy_entries()), []);
+}
+
+#[test]
 fn a_lost_return_to_a_former_overseer_is_repeated() {
     let mut room = overseen();
     room.must(&[HOUSE], oversee(0, &[HEIR]));

@@ -456,16 +456,17 @@ fn nothing_but_reading_again_renews_what_a_client_drops() {
 
 #[test]
 fn a_read_from_a_number_may_be_followed_and_from_the_floor_also_trimmed() {
-    for (start, trimmed) in [(9, Outcome::Saved(13)), (10, Outcome::NotYet(NotYet::OtherEra))] {
+    for (start, trimmed) in [(9, Outcome::Saved(14)), (10, Outcome::NotYet(NotYet::OtherEra))] {
         let (mut world, backup) = backed_up(&["one"]);
         recover(&mut world, &backup, 1);
         resume(&mut world, 1);
         world.others_write(4);
         let earlier = trim(&world, 9).numbering(Numbering::Era(1));
         assert_eq!(draft(&mut world, earlier).outcome, Outcome::Saved(11));
+        world.others_write(1);
         world.read(world.all().from(start));
-        let drafts = [Draft::data(world.ns, &world.owner, "next").expect_seq(12), trim(&world, 12)];
-        assert_eq!(drafts.map(|one| draft(&mut world, one).outcome), [Outcome::Saved(12), trimmed]);
+        let drafts = [Draft::data(world.ns, &world.owner, "next").expect_seq(13), trim(&world, 13)];
+        assert_eq!(drafts.map(|one| draft(&mut world, one).outcome), [Outcome::Saved(13), trimmed]);
     }
 }
 
@@ -677,4 +678,19 @@ fn two_nodes_make_up_for_a_list_that_left_a_decree_out() {
         world.trust.learn_stewards(Some(url), told).unwrap();
         assert_eq!(world.trust.learn_decree(&proof).is_ok(), counts);
     }
+}
+
+#[test]
+#[ignore = "open: lost-rotation-hides-later-stewards"]
+fn a_client_learns_of_a_rotation_that_follows_a_lost_one() {
+    let (mut world, backup) = backed_up(&["one"]);
+    world.read(world.all().follow());
+    show_stewards(&mut world, &[0, 7], Vec::new());
+    let lost = world.trust.stewards().rotations;
+    recover(&mut world, &backup, 1);
+    world.run();
+    assert_eq!(world.trust.era(world.ns), 1);
+    let decree = world.committee.decrees[&1].name();
+    show_stewards(&mut world, &[8], vec![decree]);
+    assert!(world.trust.stewards().rotations != lost, "it still goes by the lost rotation");
 }
