@@ -40,6 +40,22 @@ pub fn replicas_of(world: &World, node: usize) -> Vec<ReplicaStatus> {
     world.status(node).map_or(Vec::new(), |status| status.replicas)
 }
 
+/// The node's replicas, with each move still under way until its end is certified. Until then that entry can be lost.
+fn seats_of(world: &World, node: usize) -> Vec<ReplicaStatus> {
+    let Some(process) = &world.hosts[node].process else { return Vec::new() };
+    let mut replicas = replicas_of(world, node);
+    for one in &mut replicas {
+        if let Some(joint) = process.node.directory().latest(&prefix_of(one))
+            && !joint.outgoing.is_empty()
+            && joint.generation + 1 == one.generation
+        {
+            one.generation = joint.generation;
+            one.outgoing = joint.outgoing.iter().map(|member| member.node).collect();
+        }
+    }
+    replicas
+}
+
 pub fn disk_of(world: &World, node: usize) -> Option<keelway_format::DiskId> {
     keelway_store::disk_id(&world.hosts[node].disk).ok()
 }
@@ -62,8 +78,7 @@ impl Seats {
             let members = nodes_of(world, new.members.iter().map(|member| member.node));
             self.see(new.committee, first_generation(new.era()), [members]);
         }
-        for one in
-            world.nodes().flat_map(|node| replicas_of(world, node)).filter(|one| !one.members.is_empty())
+        for one in world.nodes().flat_map(|node| seats_of(world, node)).filter(|one| !one.members.is_empty())
         {
             let sets =
                 [&one.members, &one.outgoing, &one.aim].map(|keys| nodes_of(world, keys.iter().copied()));
