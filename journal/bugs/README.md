@@ -7,25 +7,31 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
+| [A bad byte in a guest's first bid hides its inviter's ban from a recovery](bad-bid-hides-inviters-ban.md) | `bad-bid-hides-inviters-ban` |
+| [Several bad bytes in one block of the index can leave a node with no backup](bad-sector-in-index-bars-backup.md) |  |
 | [`app revoke` goes on exiting 5 once another home's listing has been trimmed](ban-fails-after-relisting.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) |  |
+| [False vouches for old copies of moved folders revive a committee that has moved](false-vouches-revive-moved-committee.md) |  |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
 | [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
-| [A number from `ns show`, or from a read that starts at a number, is signed for era 0](given-number-is-other-era.md) | `given-number-is-other-era` |
+| [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
+| [A namespace that is recovered without its trim cannot be exported](lost-trim-bars-export.md) | `lost-trim-bars-export` |
 | [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
+| [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-client-cannot-read-overseen-lot`, `old-auditor-rejects-admins-trim` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
 | [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
-| [A program that deletes a namespace which it follows drops a new era's writes](open-follow-renews-old-deletion.md) | `open-follow-renews-old-deletion` |
-| [A client's own receipts let its trim of what it read drop a new era's writes](own-writes-renew-old-trim.md) | `own-writes-renew-old-trim` |
+| [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
+| [After a recovery, the example's page says that a lost bid has won](page-calls-lost-bid-the-winner.md) | `page-calls-lost-bid-the-winner` |
 | [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
-| [A recovery gives a seller's lot back to the catalog's former owner](recovery-restores-former-overseer.md) | `recovery-restores-former-overseer` |
+| [In two recorded runs with recoveries, a group missed entries](record-finds-group-without-entries.md) |  |
 | [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node` |
-| [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) |  |
-| [A lost majority that returns can keep its era's roster](returning-majority-keeps-lost-roster.md) |  |
+| [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) | `resume-undoes-a-full-survivors-deletion` |
+| [An interrupted `ns resume` is a conflict when it is repeated under its ID](retried-resume-is-a-conflict.md) | `retried-resume-is-a-conflict` |
 | [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
@@ -33,6 +39,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
 | [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
+| [Posts that wait for a dead committee shut out other namespaces' large posts and revocations](waiting-posts-shut-out-other-lots.md) | `waiting-posts-shut-out-other-lots` |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 
 ## Open after a failed attempt
@@ -44,6 +51,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
 | [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
+| [A lost majority that returns can keep its era's roster](returning-majority-keeps-lost-roster.md) |  |
 | [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
 | [A number that was stored before a recovery trims the new era's writes](stored-number-trims-new-era.md) |  |
 
@@ -81,6 +89,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
 | [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
+| [A namespace that was recovered from an archive had no limit](archive-lacks-tickets.md) | `archive-lacks-tickets` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -93,6 +102,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A backup opened a stopped folder as a node does](backup-migrates-old-folder.md) | `backup-migrates-old-folder`, `read-only-disk-gives-no-backup`, `backup-keeps-node-from-starting` |
 | [Commands took every path for a plain file](backup-replaces-its-link.md) | `backup-replaces-its-link`, `backup-to-pipe-hangs`, `piped-backup-is-called-unsound`, `stopped-backups-leave-hidden-copies` |
 | [One bad byte in a killed survivor's last seconds costs other namespaces their later writes](bad-byte-ends-journal-tail.md) | `bad-byte-ends-journal-tail` |
+| [One bad byte in the index left a node with no backup](bad-byte-in-index-bars-backup.md) |  |
+| [A bad byte in the roster's tail brings a removed steward back](bad-tail-hides-change-of-stewards.md) | `bad-tail-hides-change-of-stewards` |
 | [A bad byte in a journal's tail hides a later revocation, and how much is lost](bad-tail-hides-revocation.md) | `bad-tail-hides-revocation` |
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
@@ -180,6 +191,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A group's lag stays above 0 for a lot that aged out before the group began](drained-group-lags-for-ever.md) | `drained-group-lags-for-ever` |
 | [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
+| [A flood of long messages takes a node past its memory](dropped-clients-overdraw-budget.md) |  |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A plan that a later one had dropped could still begin its era](dropped-plan-begins-its-era.md) |  |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
@@ -261,6 +273,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
 | [A gateway refunded a session more than it had charged](gateway-refunds-too-much.md) |  |
+| [A number from `ns show`, or from a read that starts at a number, is signed for era 0](given-number-is-other-era.md) | `given-number-is-other-era` |
 | [Nodes that go back to 0.5.0 start, and then call their sound folders damaged](going-back-calls-folders-damaged.md) | `going-back-calls-folders-damaged` |
 | [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
 | [A group passes over the trimmed entries of a later lot without a word](group-skips-trimmed-new-lot.md) | `group-skips-trimmed-new-lot` |
@@ -287,6 +300,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
 | [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
 | [A rotation to joint owners leaves the former key overseeing every seller's lot](joint-owners-leave-former-overseer.md) | `joint-owners-leave-former-overseer` |
+| [The simulated stewards took a move for over before its end was certified](judge-ends-move-too-early.md) |  |
 | [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
 | [The judge of restores refused the floor of a lost retention](judge-misses-floor-of-lost-retention.md) |  |
 | [The judge of restores missed what a stopped replica had yet to apply](judge-misses-unapplied-resume.md) |  |
@@ -311,6 +325,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
+| [A late retry of a rotation hands a seller's lot to a key that has been replaced](late-retry-hands-lot-to-former-owner.md) | `late-retry-hands-lot-to-former-owner` |
 | [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A worker without `--follow` ends though lots from before its start are unread](late-worker-misses-new-lots.md) | `late-worker-misses-new-lots` |
@@ -346,6 +361,8 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
 | [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
+| [A recovery does not repeat the removal of a co-owner](lost-removal-keeps-co-owner.md) | `lost-removal-keeps-co-owner` |
+| [`resume` drops a lost rotation back to an earlier owner, and the revocation behind it](lost-return-to-first-owner.md) | `lost-return-to-first-owner` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
@@ -421,6 +438,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
 | [A trim of a few entries costs a recovery all that a survivor has copied](one-trim-costs-survivors-copy.md) | `one-trim-costs-survivors-copy` |
 | [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
+| [A program that deletes a namespace which it follows drops a new era's writes](open-follow-renews-old-deletion.md) | `open-follow-renews-old-deletion` |
 | [A program that trims what its follow gave it drops a new era's writes](open-follow-renews-old-trim.md) | `open-follow-renews-old-trim` |
 | [An operator could fill other operators' disks for good](operator-floods-roster.md) | `operator-floods-roster`, `repeated-add-never-finishes` |
 | [One inviter, or plain trims, used up a policy for everybody](operator-freezes-roster.md) | `operator-freezes-roster`, `inviter-locks-out-owner`, `trims-run-out` |
@@ -437,6 +455,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
+| [A client's own receipts let its trim of what it read drop a new era's writes](own-writes-renew-old-trim.md) | `own-writes-renew-old-trim` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
 | [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation`, `passed-over-roster-loses-removal` |
@@ -503,6 +522,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
 | [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
 | [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
+| [A recovery gives a seller's lot back to the catalog's former owner](recovery-restores-former-overseer.md) | `recovery-restores-former-overseer` |
 | [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
 | [A recovery revives a removed operator's ticket, and lifts the app's quota](recovery-revives-removed-operators-ticket.md) | `recovery-revives-removed-operators-ticket` |
 | [After a recovery a group gives new entries under numbers that it has already given](recovery-rewinds-group-silently.md) | `recovery-rewinds-group-silently` |
@@ -552,6 +572,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [About one random restore in 2,200 stalled, misled or lost an entry](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [A resumption keeps an owner whom a left-out copy rotated out and revoked](resume-keeps-ousted-owner.md) | `resume-keeps-ousted-owner` |
 | [A namespace that is resumed before `apply` ends opens without its lost revocations](resume-outruns-lost-revocations.md) | `resume-outruns-lost-revocations` |
 | [`resume` cannot repeat a later era's lost `--grants after`, and leaves the namespace shut](resume-stops-at-lost-fall.md) | `resume-stops-at-lost-fall` |
 | [`ns resume --app` repeats a ban in the catalog, and opens a lot without it](resumed-app-opens-lot-without-ban.md) | `resumed-app-opens-lot-without-ban` |

@@ -70,3 +70,7 @@ All scripts ran with `STAGE_SEED` from 1 to 9. That showed one bug, [a lead that
 | 320000000..320030000 | `7ec3a6b` | 320009858, [a fill below a floor](fills-outlast-rights.md). The host was too busy for the other 70,000 |
 
 In 100035861 and 100108859 a reader stays at 0 after several clocks were a year slow, as in the two that follow them, which were traced.
+
+On `63593a3c`, storms 490000000..490020000 and restores 500000000..500040000 pass. Of restores 480000000..480040000, [480021214](judge-ends-move-too-early.md) failed.
+
+Under `STAGE_SEED` 1100, 1200 and so on to 3000, three of its traps fail once each, and have not been cured: `a_long_log_that_comes_through_a_small_window_is_no_loop` (1300), `arrears_wait_at_no_gateway` (2400) and `the_leaders_messages_do_not_grow_with_gateways_that_write_and_read` (3000). `distance_alone_holds_no_reader_back` has failed under 100.

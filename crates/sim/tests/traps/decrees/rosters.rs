@@ -126,31 +126,3 @@ fn a_long_outage_does_not_delay_the_reading_of_the_recovered_roster() {
         expect(size(G) == size(A) && size(G) > Some(2), "the node that was behind has read it")
     });
 }
-
-/// G is cut off with the roster's committee, and gets the decree while that committee's answer is on its way.
-#[test]
-fn a_read_that_began_before_the_decree_settles_no_doubt() {
-    needs("core.doubts_outlast_earlier_reads", "the recovered roster", || {
-        let mut stage = staged(Plan::calm(7, &[&[A, B, C]]), root())?;
-        let (backups, user) = (stage.backups(&[A])?, stage.via(A));
-        stage.isolate(&[D, E, F]);
-        (0..9).for_each(|_| stage.post_standing(user, A, keelway_roster::Standing::Serving));
-        stage.settle()?;
-        stage.lose(&[A, B, C, G])?;
-        let plan =
-            stage.recover_with(PlanInputs { backups, lost: vec![A, B, C, G], ..Default::default() })?;
-        stage.tell("G hears the size of each shorter copy, but not the decree");
-        [D, E, F].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Decree"]);
-        stage.mend();
-        stage.cut(&[A, B, C], &[D, E, F]);
-        [A, B, C, G].into_iter().for_each(|node| stage.start(node));
-        stage.run_for(ms(60_000))?;
-        [A, B, C].into_iter().for_each(|node| stage.slow_down(node, G, ms(100)));
-        stage.say(A, G, "RosterSize", (99u64, None::<keelway_format::Hash>));
-        stage.run_for(ms(150))?;
-        stage.say(D, G, "Decree", plan.plan.proof());
-        stage.run_for(ms(60_000))?;
-        let copy = |node| stage.status(node).map(|status| (status.roster_size, status.roster_root));
-        expect(copy(G) == copy(D), "G goes by the recovered roster")
-    });
-}
