@@ -456,7 +456,7 @@ fn nothing_but_reading_again_renews_what_a_client_drops() {
 
 #[test]
 fn a_read_from_a_number_may_be_followed_and_from_the_floor_also_trimmed() {
-    for (start, trimmed) in [(9, Outcome::Saved(14)), (10, Outcome::NotYet(NotYet::OtherEra))] {
+    for (start, trimmed) in [(9, Outcome::Saved(16)), (10, Outcome::NotYet(NotYet::OtherEra))] {
         let (mut world, backup) = backed_up(&["one"]);
         recover(&mut world, &backup, 1);
         resume(&mut world, 1);
@@ -465,8 +465,12 @@ fn a_read_from_a_number_may_be_followed_and_from_the_floor_also_trimmed() {
         assert_eq!(draft(&mut world, earlier).outcome, Outcome::Saved(11));
         world.others_write(1);
         world.read(world.all().from(start));
-        let drafts = [Draft::data(world.ns, &world.owner, "next").expect_seq(13), trim(&world, 13)];
-        assert_eq!(drafts.map(|one| draft(&mut world, one).outcome), [Outcome::Saved(13), trimmed]);
+        let next = Draft::data(world.ns, &world.owner, "next").expect_seq(13);
+        assert_eq!(draft(&mut world, next).outcome, Outcome::Saved(13));
+        // A number at the log's very end counts as just read.
+        world.others_write(2);
+        let trim = trim(&world, 13);
+        assert_eq!(draft(&mut world, trim).outcome, trimmed);
     }
 }
 
