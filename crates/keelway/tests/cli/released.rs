@@ -31,9 +31,74 @@ fn the_data_of_0_5_0_opens_whole() {
 }
 
 #[test]
+fn the_data_of_09b51ef6_opens_whole() {
+    opens_whole("09b51ef6");
+}
+
+#[test]
 fn the_backup_cursors_and_group_of_0_5_0_go_on() {
+    places_go_on("0.5.0-places");
+}
+
+#[test]
+fn the_backup_cursors_and_group_of_09b51ef6_go_on() {
+    places_go_on("09b51ef6-places");
+}
+
+/// The namespaces that `make-rooms.sh` wrote.
+const ROOMS: [&str; 9] =
+    ["recovered", "frozen", "house", "lot", "sellers-lot", "second-lot", "extended", "placed", "hex"];
+
+#[test]
+fn the_overseers_extension_placement_and_era_of_09b51ef6_open_back_up_and_audit() {
     let shell = Shell::offline();
-    let _node = open(&shell, "0.5.0-places");
+    let _node = open(&shell, "09b51ef6-rooms");
+    shell.ok("keelway node backup new.kwb --config home/dev/node1/node.toml");
+    shell.ok("for file in new.kwb backup.kwb night.kwb receipt; do keelway verify $file; done");
+    let stored = "jq -c '{seq, time, kind, signer, data, keys, settings}'";
+    for ns in ROOMS {
+        shell.ok(&format!("keelway export {ns} --out {ns}.live"));
+        shell.ok(&format!("keelway export {ns} --backup backup.kwb --out {ns}.old"));
+        shell.ok(&format!("keelway export {ns} --backup new.kwb --out {ns}.new"));
+        let entries = shell.ok(&format!("{stored} entries/{ns}"));
+        assert_eq!(shell.ok(&format!("keelway read {ns} --json | {stored}")), entries, "{ns}");
+        for export in
+            [format!("exports/{ns}"), format!("{ns}.live"), format!("{ns}.old"), format!("{ns}.new")]
+        {
+            shell.ok(&format!("keelway verify {export}"));
+            assert_eq!(
+                shell.ok(&format!("keelway read --export {export} --json | {stored}")),
+                entries,
+                "{export}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_rights_closing_time_and_eras_of_09b51ef6_still_hold() {
+    let shell = Shell::offline();
+    let _node = open(&shell, "09b51ef6-rooms");
+    // In `sellers-lot` an overseer gave the role and the ban.
+    for lot in ["lot", "sellers-lot", "second-lot"] {
+        shell.ok(&format!("keelway write {lot} more --key bidder"));
+        assert_eq!(shell.json(3, &format!("keelway write {lot} more --key cheat"))["reason"], "revoked");
+    }
+    assert_eq!(
+        shell.ok("keelway ns closing extended --json | jq .closes_at"),
+        shell.ok("jq .closes_at closing.json")
+    );
+    shell.ok("keelway write placed more && keelway write hex more && keelway write recovered more");
+    assert_eq!(shell.data("keelway pipe recovered --cursor place --exec cat"), ["more"]);
+    shell.fails(6, "keelway pipe recovered --cursor lost-place --exec cat", "era 1");
+    assert_eq!(shell.json(5, "keelway write frozen more")["reason"], "frozen");
+    shell.ok("keelway ns resume frozen && keelway write frozen more");
+    assert_eq!(shell.data("keelway read frozen"), ["kept", "more"]);
+}
+
+fn places_go_on(archive: &str) {
+    let shell = Shell::offline();
+    let _node = open(&shell, archive);
     for place in ["lot --cursor place", "--app house --cursor places", "--app house --group mail"] {
         assert_eq!(shell.data(&format!("keelway pipe {place} --exec cat")), ["late"], "{place}");
     }
