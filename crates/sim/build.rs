@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, env, fs, io, path::Path};
 
-const CRATES: [&str; 10] =
-    ["recover", "format", "log", "raft", "store", "protocol", "peer", "feed", "gateway", "core"];
+const CRATES: [&str; 11] =
+    ["recover", "format", "log", "raft", "store", "protocol", "peer", "feed", "gateway", "member", "core"];
 
 fn main() -> io::Result<()> {
     let mut marks = BTreeSet::new();

@@ -1,164 +1,100 @@
-//! What every part of a node shares.
+//! What every part of a node shares: all that the member's parts do, and the state that they cannot see.
 
-use crate::admission::Apps;
-use crate::clocks::Clocks;
 use crate::control::Control;
-use crate::edge::View;
-use crate::hottest::Hottest;
-use crate::intake;
-use crate::link::Link;
-use crate::member::CatchUp;
-use crate::message::Message;
-pub(crate) use crate::outbox::{BUSY_RETRY_MS, Notice, Outbox, Recipient};
-use crate::reads::Reads;
+use crate::edge::{Creators, View};
+use crate::job::Work;
 use crate::restore::Restore;
-use crate::spaces::Spaces;
-use crate::storage::Storage;
-use crate::upkeep::Upkeep;
-use crate::uplink::Sounding;
-use crate::{Counters, LeaderChanges, Now, Output, Tuning};
-use keelway_format::{Directory, Head, NodeInfo, Prefix, PublicKey, SecretKey, Ticket, Time};
-use keelway_peer::ToGateway;
-use keelway_raft::StartId;
-use keelway_store::{Growth, Pos};
-use rand::rngs::ChaCha8Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use crate::{Job, Output, intake};
+use keelway_format::{Ticket, Write};
+use keelway_member::Effect;
+use keelway_member::admission::Apps;
+use keelway_member::link::{Link, uplink};
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
 
+/// It stands in for the member's host. Name `member` where that is borrowed beside another field.
 pub(crate) struct Host {
-    pub key: SecretKey,
-    pub start: StartId,
-    pub tuning: Tuning,
-    pub now: Now,
-    pub clocks: Clocks,
-    pub random: ChaCha8Rng,
-    pub directory: Directory,
-    /// The committees whose charters have changed since the node last looked.
-    pub learned: BTreeSet<Prefix>,
-    /// Newborn committees that have committed an entry, and whose births can now be certified.
-    pub viable: BTreeSet<Prefix>,
-    /// The address book.
-    pub nodes: BTreeMap<PublicKey, NodeInfo>,
+    pub member: keelway_member::host::Host,
     pub control: Control,
-    pub draining: bool,
     pub restore: Restore,
-    pub out: Outbox,
-    pub storage: Storage,
-    pub spaces: Spaces,
-    pub reads: Reads,
-    pub catch_up: CatchUp,
-    pub link: Link,
-    pub upkeep: Upkeep,
-    pub apps: Apps,
-    pub counters: Counters,
-    pub leader_changes: LeaderChanges,
-    pub hottest: Hottest,
+    /// This poll's jobs that are not the member's. Each has a place among the outputs.
+    pub jobs: VecDeque<Work>,
+}
+
+impl Deref for Host {
+    type Target = keelway_member::host::Host;
+
+    fn deref(&self) -> &Self::Target {
+        &self.member
+    }
+}
+
+impl DerefMut for Host {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.member
+    }
 }
 
 impl Host {
-    pub fn context(&self) -> keelway_gateway::Context<'_> {
-        keelway_gateway::Context { now: self.now.elapsed, directory: &self.directory, nodes: &self.nodes }
-    }
-
     /// What the edge may read, and what it and an intake may change.
     pub fn for_edge(&mut self) -> (View<'_>, intake::Context<'_>) {
-        let Self { directory, nodes, apps, tuning, out, counters, .. } = self;
-        let now = self.now.elapsed;
+        let keelway_member::host::Host { directory, nodes, apps, tuning, out, counters, now, .. } =
+            &mut self.member;
+        let now = now.elapsed;
         let network = keelway_gateway::Context { now, directory, nodes };
         (View { network, creators: apps }, intake::Context { now, tuning, out, counters })
     }
 
-    /// Takes in committed entries. Their extent is relative to `batch`, which stands at `at` in the journal.
-    pub fn apply(&mut self, growth: Growth, batch: &[u8], at: Pos) {
-        if growth.ns == self.directory.network() {
-            let folded = &mut self.control.folded;
-            folded.held_size = growth.tree.size();
-            folded.readings.applied(growth.extent, batch, folded.roster.size);
-        }
-        self.counters.entries_applied += u64::from(growth.extent.count);
-        self.spaces.apply(&growth);
-        if let Some(tip) = self.spaces.tip(growth.ns) {
-            self.apps.settle(tip);
-            if let Some(policy) = tip.log.policy().filter(|_| self.apps.has_tickets()) {
-                self.apps.charge(policy.creator(), &growth);
+    pub fn job(&mut self, work: Work) {
+        self.jobs.push_back(work);
+        self.out.outputs.push(keelway_member::Output::Job(None));
+    }
+
+    /// Brings the other parts up to date with what the member has done. It must come before any of them acts.
+    pub fn carry_out_effects(&mut self) {
+        for effect in std::mem::take(&mut self.out.effects) {
+            match effect {
+                Effect::News => self.control.folded.news = true,
+                Effect::RosterGrew { size, unread } => {
+                    self.control.folded.held_size = size;
+                    self.control.folded.readings.applied(unread);
+                }
+                Effect::Left(committee) => self.restore.leave(&committee),
+                Effect::ForgetOnceServed(committee) => self.leave_once_served(committee),
+                Effect::Cleared { range, next } => self.restore.decrees.cleared(range, next),
             }
         }
-        self.note_wishes(growth.ns, &growth.policy);
-        self.upkeep.heed(growth.ns, &growth.policy, &mut self.storage);
-        self.storage.grow(growth, batch, at);
     }
 
-    /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
-    pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
-        let is_wanted = self.apps.is_news(&ticket) && self.is_operator(&ticket.operator);
-        !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.offer(ticket, &mut self.storage)
-    }
-
-    /// A ticket from far ahead could not be replaced by the next one. This node's clock may be the wrong one, so
-    /// all the others that it knows must agree.
-    fn is_far_ahead(&self, time: Time) -> bool {
-        const AHEAD_MS: u64 = 600_000;
-        let is_behind = |clock: Time| clock.plus_ms(AHEAD_MS) < time;
-        let others = self.nodes.keys().filter(|node| **node != self.out.me);
-        let mut clocks = others.filter_map(|node| self.clocks.of(*node, self.now));
-        let is_alone = self.nodes.len() < 2 || !keelway_marks::rule("core.tickets_go_by_all_clocks");
-        is_behind(self.now.wall)
-            && (is_alone || (clocks.next().is_some_and(is_behind) && clocks.all(is_behind)))
-    }
-
-    /// The epoch at which the index will hold an applied head. It is hurried there if need be.
-    pub fn epoch_of(&mut self, head: &Head) -> u64 {
-        let is_indexed = self.spaces.is_indexed(head.ns, head.size);
-        if is_indexed || !keelway_marks::rule("core.ranges_wait_for_the_index") {
-            0
-        } else {
-            self.storage.hurry()
+    /// Hands the driver this poll's outputs. Unless they are the node's last, those for readers wait for room on the link.
+    pub fn release(&mut self, are_last: bool, sent: &mut Vec<Output>) {
+        let keelway_member::host::Host { now, out, directory, link, .. } = &mut self.member;
+        let (now, Link { watchdog, strain, uplink, favours, .. }) = (now.elapsed, link);
+        let mut issue = |work: Option<_>| {
+            let work = work.map(Work::Member).or_else(|| self.jobs.pop_front());
+            let job = Job(work.expect("each place has its job"), now);
+            watchdog.issued(job.lane(), now);
+            job
+        };
+        let outputs = out.outputs.drain(..).map(|output| output.map_job(&mut issue));
+        if are_last {
+            return sent.extend(outputs);
         }
-    }
-
-    fn is_operator(&self, key: &PublicKey) -> bool {
-        self.control.folded.roster.operators.contains_key(key)
-    }
-
-    pub fn is_nearly_full(&self) -> bool {
-        self.upkeep.free_bytes.is_some_and(|free| free < self.tuning.reserve_bytes)
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.upkeep.free_bytes.is_some_and(|free| free < self.tuning.reserve_bytes / 2)
-    }
-
-    /// Hands the driver this poll's outputs, as far as the link has room for those that are for readers.
-    pub fn release(&mut self, sent: &mut Vec<Output>) {
-        let (now, me, directory) = (self.now.elapsed, self.out.me, &self.directory);
-        let cx = crate::uplink::Context { now, patience: self.link.strain.patience(now), me, directory };
-        self.link.uplink.pass(&mut self.out.outputs, sent, cx);
-        self.link.favours.polled();
-    }
-
-    pub fn sounded(&mut self, from: PublicKey, sounding: Sounding) {
-        self.link.uplink.sounded(
-            from,
-            sounding,
-            self.link.strain.patience(self.now.elapsed),
-            self.now.elapsed,
+        uplink.pass(
+            outputs,
+            sent,
+            uplink::Context { now, patience: strain.patience(now), me: out.me, directory },
         );
+        favours.polled();
+    }
+}
+
+impl Creators for Apps {
+    fn is_blocked(&self, write: &Write) -> bool {
+        self.blocks_creation(write)
     }
 
-    /// Sends the notices that this poll has gathered, each once.
-    pub fn send_notices(&mut self) {
-        for (node, notice) in std::mem::take(&mut self.out.notices) {
-            match notice {
-                Notice::Reask(committee) => {
-                    self.out.send(node, Message::Gateway(ToGateway::Reask(committee)))
-                }
-                Notice::Chain(committee) if self.may_oblige(node) => {
-                    let chain = self.chain(&committee);
-                    if !chain.is_empty() {
-                        self.oblige(node, Message::Chain(chain));
-                    }
-                }
-                Notice::Chain(_) => {}
-            }
-        }
+    fn tickets_for(&self, write: &Write) -> Vec<Ticket> {
+        Apps::tickets_for(self, write)
     }
 }

@@ -6,12 +6,12 @@
 //! A decree may have replaced a node's committees while it was off. So its first round is made at once, and it signs no
 //! batch until that is over. Later rounds take one turn in each review, and speed up where peers are silent.
 
-use crate::Output;
-use crate::committees::Committees;
 use crate::host::Host;
-use crate::message::Message;
 use keelway_format::{Era, PublicKey};
 use keelway_marks::{mark, rule};
+use keelway_member::Output;
+use keelway_member::committees::Committees;
+use keelway_member::messages::peer::Message;
 use keelway_roster::placement::{salt, scramble};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,11 +46,6 @@ pub(crate) struct Canvass {
 }
 
 impl Canvass {
-    /// Whether this node has done what it can to hear of a decree since it started.
-    pub fn lets_sign(&self) -> bool {
-        self.has_made_first_round
-    }
-
     pub fn deadline(&self) -> Duration {
         self.due
     }
@@ -84,6 +79,7 @@ impl Host {
             let failures = failures + awaited.len();
             self.control.canvass =
                 Canvass { has_made_first_round: true, due, turns, failures, ..Canvass::default() };
+            self.view.may_sign = true;
             committees.visit(|_| true);
         }
     }
@@ -110,13 +106,13 @@ impl Host {
         }
         let canvass = &mut self.control.canvass;
         let is_due = canvass.due <= now;
-        let lacks_decree = canvass.rumoured.iter().any(|era| self.directory.decree(*era).is_none());
+        let lacks_decree = canvass.rumoured.iter().any(|era| self.member.directory.decree(*era).is_none());
         let last_turn = if lacks_decree { RUMOUR_TURNS } else { FIRST_TURNS.max(canvass.asked_in + 2) };
         if is_due && canvass.turns >= last_turn {
             mark("core.start_gives_up_on_silent_peers");
             return true;
         } else if is_due {
-            (canvass.turns, canvass.due) = (canvass.turns + 1, now + self.tuning.listen / FIRST_TURNS);
+            (canvass.turns, canvass.due) = (canvass.turns + 1, now + self.member.tuning.listen / FIRST_TURNS);
         }
         let wanted = match ENOUGH.saturating_sub(canvass.answers) {
             1.. if canvass.turns >= FIRST_TURNS && rule("core.starts_ask_everybody") => usize::MAX,
@@ -133,11 +129,12 @@ impl Host {
     }
 
     fn take_later_turn(&mut self) {
-        let (now, canvass) = (self.now.elapsed, &mut self.control.canvass);
+        let (now, canvass) = (self.member.now.elapsed, &mut self.control.canvass);
         if now < canvass.due {
             return;
         }
-        (canvass.turns, canvass.due) = (canvass.turns.wrapping_add(1), now + self.tuning.repair.review_every);
+        (canvass.turns, canvass.due) =
+            (canvass.turns.wrapping_add(1), now + self.member.tuning.repair.review_every);
         let turn = canvass.turns as usize;
         let unheard = std::mem::take(&mut canvass.awaited).len() + std::mem::take(&mut canvass.failures);
         let count = 1 + 2 * unheard;
@@ -161,7 +158,7 @@ impl Host {
     /// A node that is retired or unlisted takes no link, so it gets the decree with an introduction. Any informed node
     /// may be the only one that reaches it, so all call it until it has answered.
     fn call_retired(&mut self, turn: usize) {
-        let (folded, decrees) = (&self.control.folded, self.directory.decrees().count());
+        let (folded, decrees) = (&self.control.folded, self.member.directory.decrees().count());
         let lost = self.directory.decrees().flat_map(|known| known.decree.lost.iter().copied());
         let is_due = |node: &PublicKey| {
             folded.last_known(node).is_some()
@@ -171,7 +168,7 @@ impl Host {
         };
         let due = Vec::from_iter(BTreeSet::from_iter(lost.filter(is_due)));
         let calls = in_turn(due, turn, ENOUGH).filter_map(|node| folded.last_known(&node));
-        self.out.outputs.extend(calls.map(|info| Output::Introduce(Box::new(info.clone()))));
+        self.member.out.outputs.extend(calls.map(|info| Output::Introduce(Box::new(info.clone()))));
     }
 
     fn begin_round(&mut self) {
@@ -197,7 +194,7 @@ impl Host {
     }
 
     fn ask_for_news(&mut self, node: PublicKey) {
-        self.out.send(node, Message::HowAreYou(self.control.folded.roster.size));
+        self.member.out.send(node, Message::HowAreYou(self.control.folded.roster.size));
     }
 }
 

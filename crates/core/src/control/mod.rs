@@ -1,15 +1,10 @@
 //! The roster, and the repairs that follow from it. Nothing here is on a write's path.
 
 mod canvass;
-pub(crate) mod mandates;
 pub(crate) mod repair;
 pub(crate) mod roster;
 
 pub(crate) struct Control {
     pub folded: roster::Folded,
-    pub reports: repair::Reports,
     pub canvass: canvass::Canvass,
-    pub meter: repair::Meter,
-    pub wishes: repair::Wishes,
-    pub mandates: mandates::Mandates,
 }

@@ -1,18 +1,18 @@
 //! The side of a node that faces its clients: their requests' intake, and the gateway.
 //!
 //! It knows no replica, disk or policy. It sees the rest of the node through a [`View`], and what it wants of it is a
-//! [`Call`]. Replies, jobs and messages to other nodes go straight to the outbox.
+//! [`Call`]. Replies and messages to other nodes go straight to the outbox.
 
 mod deferred;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
-use crate::message::Message;
-use crate::outbox::is_errand;
 use deferred::{Deferred, Waiting};
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
+use keelway_member::messages::peer::Message;
+use keelway_member::outbox::is_errand;
 use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, request_bytes};
 use std::time::Duration;
 
@@ -131,7 +131,7 @@ impl Edge {
     }
 
     /// Hands out checks, among them those of the backlogs whose stocks run low.
-    pub fn dispatch(&mut self, view: &View, cx: &mut intake::Context) {
+    pub fn dispatch(&mut self, view: &View, cx: &mut intake::Context) -> Vec<intake::Work> {
         let mut due = Vec::from_iter(self.gateway.take_eased().filter(|ns| self.deferred.has(*ns)));
         // A write that is turned away never eases a stock.
         if self.intake.queue.is_idle() || self.recounted_at + CHECK_WITHIN <= cx.now {
@@ -140,9 +140,8 @@ impl Edge {
             self.recounted_at = cx.now;
         }
         due.into_iter().for_each(|ns| self.restock(ns, view, cx));
-        self.intake.dispatch(cx.tuning, cx.out, |session, write| {
-            self.gateway.spares_check(session, write, view.network)
-        });
+        self.intake
+            .dispatch(cx.tuning, |session, write| self.gateway.spares_check(session, write, view.network))
     }
 
     fn restock(&mut self, ns: NsId, view: &View, cx: &mut intake::Context) {

@@ -6,10 +6,10 @@ mod lines;
 mod quarantine;
 mod queue;
 
-use crate::outbox::Outbox;
 use crate::{Counters, Tuning};
 use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
+use keelway_member::outbox::Outbox;
 use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
 use quarantine::Quarantine;
 use queue::Queue;
@@ -81,6 +81,34 @@ pub(crate) enum Checked {
     Cancel(Asker, Tag),
 }
 
+pub(crate) struct Work {
+    side: Side,
+    /// The job's place in the queue. The quarantine's jobs have none.
+    ticket: Option<u64>,
+    requests: Vec<Unchecked>,
+}
+
+pub(crate) struct Outcome {
+    pub side: Side,
+    ticket: Option<u64>,
+    requests: Vec<Checked>,
+}
+
+impl Work {
+    pub fn signatures(&self) -> usize {
+        // Suspects are never worth a turn of the node's own thread.
+        if self.ticket.is_none() {
+            return usize::MAX;
+        }
+        let signatures = self.requests.iter().filter(|request| !request.is_spared).count();
+        keelway_member::job::cost(signatures, self.requests.iter().map(|request| request.bytes).sum())
+    }
+
+    pub fn run(self) -> Outcome {
+        Outcome { side: self.side, ticket: self.ticket, requests: check(self.requests) }
+    }
+}
+
 pub(crate) struct Intake {
     side: Side,
     pub queue: Queue,
@@ -135,18 +163,25 @@ impl Intake {
         Some(all)
     }
 
-    /// `spares` picks the writes whose signatures are left to their leaders.
+    /// The checks to start now. `spares` picks the writes whose signatures are left to their leaders.
     pub fn dispatch(
         &mut self,
         tuning: &Tuning,
-        out: &mut Outbox,
         mut spares: impl FnMut(Session, &Write) -> bool,
-    ) {
-        self.queue.dispatch(self.side, tuning, out, |one| {
+    ) -> Vec<Work> {
+        let mut jobs = self.queue.dispatch(self.side, tuning, |one| {
             one.is_spared =
                 matches!(&one.request, Request::Write { write, .. } if spares(one.asker.session, write));
         });
-        self.quarantine.dispatch(self.side, out);
+        jobs.extend(self.quarantine.dispatch(self.side));
+        jobs
+    }
+
+    pub fn done(&mut self, Outcome { ticket, requests, .. }: Outcome) {
+        match ticket {
+            Some(ticket) => self.queue.done(ticket, requests),
+            None => self.quarantine.done(requests),
+        }
     }
 }
 
@@ -167,7 +202,7 @@ fn is_in_scope(asked: &Question, asker: Asker) -> bool {
 }
 
 /// The worker's part.
-pub(crate) fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
+fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
     let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared }| {
         let (tag, what) = match request {
             Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),

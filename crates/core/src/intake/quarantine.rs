@@ -6,9 +6,8 @@
 //! A gateway passes some writes on unchecked until it hears of a forgery. So at first a leader blames only the connection
 //! that the forgery came from, and it blames the gateway if forgeries go on.
 
+use super::Work;
 use super::{Checked, Sender, Side, Unchecked};
-use crate::job::Work;
-use crate::outbox::Outbox;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::PublicKey;
@@ -98,11 +97,11 @@ impl Quarantine {
         self.waiting.push(request);
     }
 
-    pub fn dispatch(&mut self, side: Side, out: &mut Outbox) {
-        if !self.is_checking && !self.waiting.is_empty() {
+    pub fn dispatch(&mut self, side: Side) -> Option<Work> {
+        (!self.is_checking && !self.waiting.is_empty()).then(|| {
             (self.is_checking, self.bytes) = (true, 0);
-            out.job(Work::CheckSuspects(side, std::mem::take(&mut self.waiting)));
-        }
+            Work { side, ticket: None, requests: std::mem::take(&mut self.waiting) }
+        })
     }
 
     pub fn done(&mut self, checked: Vec<Checked>) {

@@ -4,11 +4,10 @@
 //! whole batch, so the cost of each request falls as the load rises.
 //! Up to a job's worth wait in order of arrival. Any more wait in [`Lines`], and take turns.
 
+use super::Work;
 use super::lines::{Lines, Place};
 use super::{Checked, Sender, Side, Unchecked};
 use crate::Tuning;
-use crate::job::Work;
-use crate::outbox::Outbox;
 use keelway_format::wire::Request;
 use keelway_marks::mark;
 use std::collections::VecDeque;
@@ -75,14 +74,14 @@ impl Queue {
         &mut self,
         side: Side,
         tuning: &Tuning,
-        out: &mut Outbox,
         mut prepare: impl FnMut(&mut Unchecked),
-    ) {
+    ) -> Vec<Work> {
+        let mut started = Vec::new();
         while self.running < tuning.workers {
             let waiting = self.next.len() + self.lines.len();
             let is_free = self.running < tuning.workers.div_ceil(2);
             if waiting < if is_free { 1 } else { tuning.signatures_per_job.div_ceil(2) } {
-                return;
+                break;
             }
             let jobs = waiting.div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
             let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
@@ -100,13 +99,10 @@ impl Queue {
             }
             (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
             requests.iter_mut().for_each(&mut prepare);
-            out.job(Work::CheckRequests {
-                side,
-                ticket: self.first_ticket + self.jobs.len() as u64,
-                requests,
-            });
+            started.push(Work { side, ticket: Some(self.first_ticket + self.jobs.len() as u64), requests });
             self.jobs.push_back((bytes, None));
         }
+        started
     }
 
     pub fn done(&mut self, ticket: u64, requests: Vec<Checked>) {

@@ -2,15 +2,15 @@
 
 use super::Node;
 use super::requests::show_ticket;
-use crate::doubts::Doubt;
 use crate::edge::{Call, with_tickets};
-use crate::frontend::Forward;
-use crate::host::Notice;
 use crate::intake::Unchecked;
-use crate::message::{Envelope, MemberMessage, Message};
 use keelway_format::wire::{Query, Request};
 use keelway_format::{NsId, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
+use keelway_member::doubts::Doubt;
+use keelway_member::frontend::Forward;
+use keelway_member::messages::peer::{Envelope, MemberMessage, Message};
+use keelway_member::outbox::Notice;
 use keelway_peer::{Ask, Asker, Forwarded, NAMESPACES_PER_SEEK, ToMember};
 
 fn namespace(request: &Forwarded) -> Option<NsId> {
@@ -26,7 +26,7 @@ impl Node {
         let now = self.host.now.elapsed;
         let (view, mut cx) = self.host.for_edge();
         for call in self.edge.take_calls(&view, &mut cx) {
-            let (liveness, tuning) = (&mut self.host.link.liveness, &self.host.tuning);
+            let (liveness, tuning) = (&mut self.host.member.link.liveness, &self.host.member.tuning);
             match call {
                 Call::Ask(committee, ask) => self.on_local_ask(committee, ask),
                 Call::Member(message) => self.on_gateway_message(self.host.out.me, message),
@@ -56,7 +56,7 @@ impl Node {
         let Self { host, committees, .. } = self;
         match message {
             ToMember::Ask { committee, requests } => {
-                host.link.tick.request(host.now.elapsed);
+                host.member.link.tick.request(host.member.now.elapsed);
                 self.on_ask(gateway, committee, requests)
             }
             ToMember::Who(committee) => {
@@ -65,7 +65,12 @@ impl Node {
                 replica.frontend.seek(gateway);
                 // The gateway may have noticed a silence that an idle follower has not.
                 if let Some(leader) = replica.raft.leader() {
-                    host.link.liveness.doubt(leader.node, host.now.elapsed, &host.tuning, &mut host.out);
+                    host.member.link.liveness.doubt(
+                        leader.node,
+                        host.member.now.elapsed,
+                        &host.member.tuning,
+                        &mut host.member.out,
+                    );
                     let silence = host.link.liveness.suspected_for(&leader.node, host.now.elapsed);
                     let spared = silence.map(|_| Doubt::Leader(keelway_raft::Vacancy::Silence));
                     if let Some(doubt) = self.doubts.take_leader(committee, leader.node).or(spared) {
@@ -116,7 +121,7 @@ impl Node {
         let Some(replica) = replica.and_then(|replica| replica.admit(gateway, host).then_some(replica))
         else {
             for ns in requests.iter().filter_map(namespace) {
-                host.out.notify(gateway, Notice::Chain(host.directory.owner(ns).committee));
+                host.member.out.notify(gateway, Notice::Chain(host.member.directory.owner(ns).committee));
             }
             return host.out.notify(gateway, Notice::Reask(committee));
         };

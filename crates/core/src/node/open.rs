@@ -1,25 +1,28 @@
 //! Opens a node from its disk.
 
 use super::Node;
-use crate::admission::Apps;
-use crate::committees::Committees;
 use crate::control::Control;
+use crate::control::repair::Reviewer;
+use crate::control::roster::{Errands, Folded};
 use crate::edge::Edge;
-use crate::host::{Host, Outbox};
+use crate::host::Host;
 use crate::intake::{Intake, Side};
-use crate::record::Seat;
-use crate::recovery::recover;
-use crate::repair::Reviewer;
-use crate::replica::Birth;
+use crate::replay::recover;
 use crate::restore::Restore;
 use crate::restore::former::FormerMembers;
-use crate::roster::{Errands, Folded};
-use crate::storage::Storage;
-use crate::upkeep::Upkeep;
 use crate::{Config, Counters, Now};
 use keelway_format::{Directory, Prefix, Time};
 use keelway_gateway::Gateway;
 use keelway_marks::rule;
+use keelway_member::View;
+use keelway_member::admission::Apps;
+use keelway_member::committees::Committees;
+use keelway_member::messages::record::Seat;
+use keelway_member::outbox::Outbox;
+use keelway_member::replica::Birth;
+use keelway_member::steering::Steering;
+use keelway_member::storage::Storage;
+use keelway_member::upkeep::Upkeep;
 use keelway_raft::{Provenance, StartId};
 use keelway_recover::{Range, Unapplied};
 use keelway_store::{Disk, StoreError};
@@ -60,7 +63,7 @@ impl Node {
             StartId(last).next(provenance, now.wall.0 / 1000, entropy).0
         })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
-        let recovered =
+        let (recovered, decrees) =
             recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
@@ -69,28 +72,23 @@ impl Node {
         let mut apps =
             Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);
         apps.take_over(recovered.accounts, now);
-        let mut host = Host {
+        // Trap 18: a matching note keeps each gate as it was, open or closed.
+        let vouched = is_plain_restart && !rule("core.note_lifts_no_gate");
+        let member = keelway_member::host::Host {
             out: Outbox::new(config.key.public(), random.next_u64()),
-            clocks: crate::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,
+            clocks: keelway_member::clocks::Clocks::open(config.key.public(), now, uptime, disk)?,
             key: config.key,
             start: StartId(opened.start),
             tuning: config.tuning,
             now,
             random,
             nodes: folded.book(&directory),
-            control: Control {
-                folded,
-                reports: Default::default(),
-                canvass: Default::default(),
-                meter: Default::default(),
-                wishes: recovered.wishes,
-                mandates: Default::default(),
-            },
+            view: View { roster: folded.roster.clone(), may_sign: false, vouched, draining: false },
+            steering: Steering { wishes: recovered.wishes, ..Default::default() },
+            leaps: Default::default(),
             learned: recovered.replicas.keys().copied().collect(),
             directory,
             viable: Default::default(),
-            draining: false,
-            restore: Restore::default(),
             storage: Storage::new(opened.journal, opened.epoch, recovered.bodies, recovered.heads),
             spaces: Default::default(),
             reads: Default::default(),
@@ -102,11 +100,11 @@ impl Node {
             leader_changes: Default::default(),
             hottest: Default::default(),
         };
-        // Trap 18: a matching note keeps each gate as it was, open or closed.
-        host.restore.vouched = is_plain_restart && !rule("core.note_lifts_no_gate");
-        host.restore.decrees = recovered.decrees;
+        let control = Control { folded, canvass: Default::default() };
+        let mut host = Host { member, control, restore: Restore::default(), jobs: Default::default() };
+        host.restore.decrees = decrees;
         let Folded { readings, roster, held_size, .. } = &mut host.control.folded;
-        readings.open(disk, host.directory.network(), roster.size, *held_size)?;
+        readings.open(disk, host.member.directory.network(), roster.size, *held_size)?;
         host.spaces.skipped_0_3 = keelway_store::skipped_0_3(disk)?;
         host.inherit(disk)?;
         host.doubt_lost_roster();
@@ -129,6 +127,7 @@ impl Node {
             stopped: false,
         };
         node.take_founding_seats();
+        node.host.carry_out_effects();
         Ok(node)
     }
 

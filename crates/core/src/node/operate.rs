@@ -1,9 +1,9 @@
 //! What an operator sees of a node, and can ask of it.
 
 use super::Node;
-use crate::replica::Replica;
 use crate::{AppStatus, Charted, Children, Command, CommandError, Counters, Now, Status};
 use keelway_format::{Prefix, PublicKey};
+use keelway_member::replica::Replica;
 
 fn votes(replica: &Replica) -> bool {
     replica.raft.config().is_voter(replica.seat.member)
@@ -28,11 +28,11 @@ impl Node {
             node: host.out.me,
             ready: is_peer
                 && !self.stopped
-                && !host.draining
+                && !host.view.draining
                 && !host.is_shut_out()
-                && host.control.canvass.lets_sign()
+                && host.view.may_sign
                 && self.committees.iter().filter(|replica| votes(replica)).all(serves),
-            draining: host.draining,
+            draining: host.view.draining,
             namespaces_awake: host.spaces.len(),
             sessions: self.edge.gateway.sessions() - usize::from(self.errands.is_open()),
             disk_free_bytes: host.upkeep.free_bytes,
@@ -47,7 +47,11 @@ impl Node {
             traffic: host.hottest.report(now),
             retired: host.nodes.keys().copied().filter(is_retired).collect(),
             operators: host.control.folded.roster.operators.clone(),
-            replicas: self.committees.iter().map(|replica| replica.status(host)).collect(),
+            replicas: self
+                .committees
+                .iter()
+                .map(|replica| replica.status(host.restore.awaited(&replica.committee), host))
+                .collect(),
             unreached: outrun
                 .filter_map(|one| host.directory.latest(&one.committee))
                 .map(Charted::from)
@@ -62,17 +66,20 @@ impl Node {
 
     /// The answer to a stranger, which is then an [`crate::Input::Stranger`].
     pub fn rebuff(&mut self, from: PublicKey, introduction: &crate::Introduction) -> crate::Rebuff {
-        self.host.rebuff(from, introduction)
+        let rebuff = self.host.rebuff(from, introduction);
+        self.host.carry_out_effects();
+        rebuff
     }
 
     /// Takes the answer to this node's own introduction. Poll afterward.
     pub fn hear_rebuff(&mut self, from: PublicKey, rebuff: &crate::Rebuff) {
         self.host.hear_rebuff(from, rebuff);
+        self.host.carry_out_effects();
     }
 
     /// Until it has, the end of a link that a peer refused must be reported only after that peer's rebuff.
     pub fn has_asked_for_decrees(&self) -> bool {
-        self.host.control.canvass.lets_sign()
+        self.host.view.may_sign
     }
 
     /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with
@@ -119,10 +126,17 @@ impl Node {
     /// Starts on an operator's command. Poll afterward.
     pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
         self.host.now = now;
+        let result = self.on_command(command);
+        self.host.carry_out_effects();
+        result
+    }
+
+    fn on_command(&mut self, command: Command) -> Result<(), CommandError> {
+        let now = self.host.now;
         let Self { host, committees, .. } = self;
         let committee = match &command {
             Command::Drain => {
-                host.draining = true;
+                host.view.draining = true;
                 host.storage.sync();
                 committees.visit(|replica| replica.lead.is_some());
                 return Ok(());
@@ -143,11 +157,15 @@ impl Node {
                     copies += usize::from(!is_taken && votes);
                     true
                 });
-                host.restore.vouched |= copies == 0;
+                host.view.vouched |= copies == 0;
                 return if copies == 0 { Ok(()) } else { Err(CommandError::Copy(copies)) };
             }
             Command::PingColleagues => {
-                host.link.liveness.call_roll(committees.colleagues(), now.elapsed, &mut host.out);
+                host.member.link.liveness.call_roll(
+                    committees.colleagues(),
+                    now.elapsed,
+                    &mut host.member.out,
+                );
                 return Ok(());
             }
             Command::Join { entries, root, handovers } => {
@@ -162,7 +180,7 @@ impl Node {
                 return Ok(());
             }
             Command::Block { app, blocked } => {
-                host.apps.block(*app, *blocked, &mut host.storage);
+                host.member.apps.block(*app, *blocked, &mut host.member.storage);
                 return Ok(());
             }
             Command::Move { committee, .. }
@@ -180,7 +198,7 @@ impl Node {
         let result = match command {
             Command::Move { nodes, .. } => lead.move_to(&nodes, replica, host),
             Command::Consent { consents, .. } => {
-                host.control.mandates.offered.insert(committee, consents);
+                host.steering.mandates.offered.insert(committee, consents);
                 Ok(())
             }
             Command::Carve { prefix } => lead.carve(prefix, replica),

@@ -2,13 +2,15 @@
 
 use super::Node;
 use crate::edge::Edge;
-use crate::host::{Host, Notice};
+use crate::host::Host;
 use crate::intake::{Checked, Intake};
 use crate::restore::decrees::Desk;
-use crate::{Lane, Output, Session};
+use crate::{Lane, Session};
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{Decline, NsId, Prefix, Ticket};
 use keelway_marks::{mark, rule};
+use keelway_member::Output;
+use keelway_member::outbox::Notice;
 use keelway_peer::{Ask, Asker};
 
 pub(super) fn show_ticket(intake: &mut Intake, asker: Asker, ticket: Ticket, host: &mut Host) {
@@ -40,7 +42,7 @@ impl Node {
             mark("core.client_dismissed");
             return host.out.outputs.push(Output::Dismiss(session));
         }
-        host.link.tick.request(host.now.elapsed);
+        host.member.link.tick.request(host.member.now.elapsed);
         edge.gateway.greet(session);
         match request {
             Request::Ping => {
@@ -48,7 +50,9 @@ impl Node {
                 let (view, mut cx) = host.for_edge();
                 Edge::hello(session, time, &view, &mut cx);
             }
-            Request::Founding => host.out.reply(session, Reply::Founding(host.directory.founding().clone())),
+            Request::Founding => {
+                host.member.out.reply(session, Reply::Founding(host.member.directory.founding().clone()))
+            }
             Request::Recover { tag, call } => {
                 self.desk.call((session, tag), *call, &mut self.committees, host)
             }
@@ -113,7 +117,10 @@ impl Node {
             // The follower that forwarded it will learn that the term is over, and tell its gateways.
             None if ask.asker.via.is_some() => {}
             None => {
-                host.out.notify(ask.asker.gateway, Notice::Chain(host.directory.owner(ask.ns()).committee));
+                host.member.out.notify(
+                    ask.asker.gateway,
+                    Notice::Chain(host.member.directory.owner(ask.ns()).committee),
+                );
                 host.out.notify(ask.asker.gateway, Notice::Reask(committee));
             }
         }

@@ -5,12 +5,12 @@
 //! take a vouch for that one purpose.
 
 use super::Rounds;
-use crate::committees::Committees;
 use crate::host::Host;
-use crate::message::Message;
-use crate::replica::Replica;
 use keelway_format::{Member, Prefix, PublicKey};
 use keelway_marks::rule;
+use keelway_member::committees::Committees;
+use keelway_member::messages::peer::Message;
+use keelway_member::replica::Replica;
 use keelway_raft::StartId;
 use std::collections::BTreeSet;
 

@@ -1,18 +1,18 @@
 //! Begins a backup, and finds the committed entries that the index lacks, in a running node or a stopped folder.
 
 use super::salvage::{Batches, Salvage};
-use crate::admission::Standing;
-use crate::batch::{Batch, Op};
-use crate::committees::Committees;
+use crate::control::roster::Folded;
 use crate::host::Host;
-use crate::record::{Checkpoint, Row};
-use crate::recovery::recover;
-use crate::replica::{Replica, Saved};
-use crate::roster::Folded;
+use crate::replay::recover;
 use keelway_format::{
     DecreeProof, Directory, Entry, Era, FirstPolicy, Handover, NsId, Prefix, PublicKey, Time, decode,
 };
 use keelway_marks::rule;
+use keelway_member::admission::Standing;
+use keelway_member::committees::Committees;
+use keelway_member::messages::batch::{Batch, Op};
+use keelway_member::messages::record::{Checkpoint, Row};
+use keelway_member::replica::{Replica, Saved};
 use keelway_recover::backup::Note;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
 use keelway_store::{Disk, StoreError};
@@ -130,7 +130,7 @@ type Logs = (BTreeMap<Prefix, Batches>, Unapplied);
 fn replay(disk: &Disk, rows: Rows, directory: &mut Directory) -> Result<Logs, StoreError> {
     let (mut records, mut folded) = (Vec::new(), Folded::new(directory.genesis(), 0));
     keelway_store::journal_tail(disk, &mut records)?;
-    let mut recovered = recover(disk, u64::MAX, &rows, records, directory, &mut folded)?;
+    let (recovered, mut decrees) = recover(disk, u64::MAX, &rows, records, directory, &mut folded)?;
     let batches = |(committee, Saved { seat, origin, tail, commit, .. })| {
         let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
         let count = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
@@ -139,8 +139,8 @@ fn replay(disk: &Disk, rows: Rows, directory: &mut Directory) -> Result<Logs, St
         );
         (committee, Batches { era: seat.era(), doubted: committed.split_off(count), committed })
     };
-    recovered.decrees.unapplied.heads = recovered.heads;
-    Ok((recovered.replicas.into_iter().map(batches).collect(), recovered.decrees.unapplied))
+    decrees.unapplied.heads = recovered.heads;
+    Ok((recovered.replicas.into_iter().map(batches).collect(), decrees.unapplied))
 }
 
 /// Reads past damage.
@@ -154,7 +154,7 @@ fn salvage(disk: &Disk, mut rows: Rows, directory: &mut Directory) -> Result<Log
         }
     }
     keelway_store::salvage_tail(disk)?.into_iter().for_each(|record| salvage.replay(record, false));
-    let mut unapplied = recover(disk, u64::MAX, &rows, Vec::new(), directory, &mut folded)?.decrees.unapplied;
+    let mut unapplied = recover(disk, u64::MAX, &rows, Vec::new(), directory, &mut folded)?.1.unapplied;
     let logs;
     (logs, unapplied.heads) = salvage.finish();
     unapplied.has_gaps = true;

@@ -9,11 +9,11 @@ use super::Wait;
 use super::arrivals::Vouches;
 use super::roll_call::Call;
 use crate::Awaited;
+use crate::control::roster::readings::FreshRead;
 use crate::host::Host;
-use crate::replica::Replica;
-use crate::roster::readings::FreshRead;
 use keelway_format::{Member, Prefix};
 use keelway_marks::{mark, rule};
+use keelway_member::replica::Replica;
 use keelway_raft::StartId;
 
 pub(crate) struct Ask {

@@ -4,11 +4,12 @@
 //! They may then know none of the present members. So leaders tell their committees' former members of the latest
 //! charter, and call them again whenever a link breaks. Members that have no leader do so themselves.
 
-use crate::committees::Committees;
-use crate::host::{Host, Notice};
-use crate::message::Message;
+use crate::host::Host;
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
+use keelway_member::committees::Committees;
+use keelway_member::messages::peer::Message;
+use keelway_member::outbox::Notice;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

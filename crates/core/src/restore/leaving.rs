@@ -7,14 +7,14 @@
 use super::roll_call::{lost_in_turn, outsiders};
 use super::{Rounds, Wait, named};
 use crate::Awaited;
-use crate::committees::Committees;
+use crate::control::roster::readings::FreshRead;
+use crate::control::roster::turnover::in_service;
 use crate::host::Host;
-use crate::message::Message;
-use crate::replica::Replica;
-use crate::roster::readings::FreshRead;
-use crate::roster::turnover::in_service;
 use keelway_format::{Handover, Prefix, PublicKey, Time, era_of};
 use keelway_marks::{mark, rule};
+use keelway_member::committees::Committees;
+use keelway_member::messages::peer::Message;
+use keelway_member::replica::Replica;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -70,8 +70,11 @@ impl Leaving {
     fn post(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Awaited> {
         let is_posted =
             host.control.folded.is_posted(replica.committee, self.generation) && !host.lacks_own_decree();
-        let (folded, now) = (&mut host.control.folded, host.now.elapsed);
-        if replica.owns(host.directory.network()) || is_posted || !rule("core.joint_charters_are_read_back") {
+        let (folded, now) = (&mut host.control.folded, host.member.now.elapsed);
+        if replica.owns(host.member.directory.network())
+            || is_posted
+            || !rule("core.joint_charters_are_read_back")
+        {
             return None;
         }
         replica.wake_by(now + LOOK_EVERY);
@@ -91,7 +94,7 @@ impl Leaving {
                 .get(&node)
                 .is_some_and(|one| one.standing != keelway_roster::Standing::Retired)
         };
-        if !serves(host.out.me) && rule("core.retired_leaders_hand_over_their_moves") {
+        if !serves(host.member.out.me) && rule("core.retired_leaders_hand_over_their_moves") {
             let voters = replica.raft.config().voters.iter().copied();
             let heard_at = |voter: &_| replica.raft.progress(*voter).map(|progress| progress.heard_at);
             if let Some(heir) = voters.filter(|voter| serves(voter.node)).max_by_key(heard_at) {
@@ -165,7 +168,7 @@ pub(crate) fn keep(from: PublicKey, committee: Prefix, generation: u64, chain: &
     {
         let Keeping { charters, owed } = &mut host.restore.keeping;
         if charters.get(&committee).is_none_or(|(kept, _)| *kept < generation) {
-            charters.insert(committee, (generation, host.storage.sync()));
+            charters.insert(committee, (generation, host.member.storage.sync()));
         }
         owed.insert((committee, from));
     }
@@ -175,11 +178,11 @@ pub(crate) fn keep(from: PublicKey, committee: Prefix, generation: u64, chain: &
 pub(crate) fn answer_leaders(host: &mut Host) {
     let Keeping { charters, owed } = &mut host.restore.keeping;
     let is_kept = |(committee, _): &(Prefix, PublicKey)| {
-        charters[committee].1 <= host.storage.synced || !rule("core.charters_are_kept_on_disk")
+        charters[committee].1 <= host.member.storage.synced || !rule("core.charters_are_kept_on_disk")
     };
     for (committee, leader) in owed.extract_if(.., is_kept) {
         mark("core.joint_charter_kept");
-        host.out.send(leader, Message::Kept(committee, charters[&committee].0));
+        host.member.out.send(leader, Message::Kept(committee, charters[&committee].0));
     }
 }
 

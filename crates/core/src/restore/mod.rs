@@ -5,24 +5,23 @@ pub(crate) mod backup;
 pub(crate) mod cold;
 pub(crate) mod decrees;
 pub(crate) mod former;
-pub(crate) mod leaps;
 pub(crate) mod leaving;
 pub(crate) mod roll_call;
+mod salvage;
 pub(crate) mod successors;
 mod waits;
 
 use crate::Awaited;
-use crate::committees::Committees;
 use crate::host::Host;
-use keelway_format::Prefix;
+use keelway_format::{NsId, Prefix};
+use keelway_member::committees::Committees;
+use keelway_member::{Leftovers, RangeId};
 use std::collections::BTreeMap;
 use waits::{Rounds, Wait, named};
 
 #[derive(Default)]
 pub(crate) struct Restore {
-    pub vouched: bool,
     pub decrees: decrees::Decrees,
-    pub leaps: leaps::Leaps,
     pub successors: successors::Successors,
     /// The replicas that wait for a clearance, and the leaders that wait to leave a joint charter.
     asks: BTreeMap<Prefix, cold::Ask>,
@@ -41,10 +40,23 @@ impl Restore {
 
     /// The replica of `committee` has gone.
     pub fn leave(&mut self, committee: &Prefix) {
-        self.leaps.leave(committee);
         self.asks.remove(committee);
         self.leaving.remove(committee);
         self.arrivals.remove(committee);
+    }
+}
+
+impl Leftovers for Restore {
+    fn next_to_clear(&self, indexed: u64) -> Option<(RangeId, NsId)> {
+        self.decrees.next_to_clear(indexed)
+    }
+
+    fn is_settled(&self, range: RangeId) -> bool {
+        self.decrees.is_done(range)
+    }
+
+    fn unproved_under(&self, committee: Prefix) -> impl Iterator<Item = Prefix> {
+        self.successors.under(committee)
     }
 }
 
@@ -59,4 +71,3 @@ pub(crate) fn wake_waiting(committees: &mut Committees, host: &mut Host) {
         }
     }
 }
-mod salvage;

@@ -6,16 +6,16 @@
 
 use super::{Rounds, named};
 use crate::Awaited;
-use crate::committees::Committees;
+use crate::control::roster::turnover::in_service;
 use crate::host::Host;
-use crate::message::Message;
-use crate::messages::cold::RollCall;
-use crate::replica::{Replica, proven};
-use crate::roster::turnover::in_service;
 use keelway_format::{
     Certified, Directory, DiskId, Head, Member, NodeInfo, Prefix, PublicKey, Statement, era_of,
 };
 use keelway_marks::{mark, rule};
+use keelway_member::committees::Committees;
+use keelway_member::messages::cold::RollCall;
+use keelway_member::messages::peer::Message;
+use keelway_member::replica::{Replica, proven};
 use keelway_roster::Roster;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -84,7 +84,7 @@ impl Call {
             true => folded
                 .readings
                 .as_of_log(&folded.roster, &replica.unapplied_entries(host.directory.network())),
-            false => folded.roster.clone(),
+            false => Roster::clone(&folded.roster),
         };
         let halves = [&config.voters, &config.outgoing].into_iter().filter(|half| !half.is_empty());
         let lost = lost_in_turn(config.generation, &roster, &host.directory).pop().unwrap_or_default();
@@ -103,8 +103,8 @@ impl Call {
         };
         // Retired and lost nodes do not count, but they too may hold a proof.
         let is_other = |node: &&PublicKey| !lists.iter().any(|list| list.contains(node));
-        for node in host.nodes.keys().filter(is_other) {
-            host.out.send(*node, Message::RollCall(question));
+        for node in host.member.nodes.keys().filter(is_other) {
+            host.member.out.send(*node, Message::RollCall(question));
         }
         Self {
             question,
@@ -157,7 +157,7 @@ pub(crate) fn answer(from: PublicKey, call: RollCall, disk: DiskId, host: &mut H
     let is_later = |signed: &Statement| {
         (signed.committee, signed.era()) == (committee, era_of(call.generation))
             && !proven(signed).is_reached(call.generation, call.last_term, call.last_index)
-            && !super::leaps::has_leapt(signed.term, call.last_term)
+            && !keelway_member::has_leapt(signed.term, call.last_term)
     };
     let moved =
         directory.latest(&committee).and_then(|latest| directory.handover(&committee, latest.generation));

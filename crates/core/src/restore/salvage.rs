@@ -3,10 +3,10 @@
 //! A lost record may have replaced entries that are still to be read. So across a loss only terms count: an entry is
 //! committed if a later one of its own term is.
 
-use crate::batch::Batch;
-use crate::record::{BatchHeads, Checkpoint, Record, Step};
 use borsh::BorshDeserialize;
 use keelway_format::{Era, Prefix};
+use keelway_member::messages::batch::Batch;
+use keelway_member::messages::record::{BatchHeads, Checkpoint, Record, Step};
 use keelway_raft::{Index, Term};
 use keelway_recover::UnfiledHeads;
 use keelway_store::{Disk, Salvaged, StoreError};

@@ -5,13 +5,13 @@
 //! forgets the committee only once a majority has certified them all.
 
 use super::decrees::Task;
-use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
 use crate::{Input, Session};
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{NsId, Prefix};
 use keelway_marks::{mark, rule};
+use keelway_member::committees::Committees;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -43,13 +43,13 @@ impl Host {
     /// Forgets the namespaces of a committee that has gone on without this node, once they are known to be served.
     pub fn leave_once_served(&mut self, committee: Prefix) {
         if !rule("core.former_members_await_proof") {
-            return self.upkeep.leave(committee, self.storage.sync());
+            return self.member.upkeep.leave(committee, self.member.storage.sync());
         }
         let successors = &mut self.restore.successors;
         successors
             .left
             .insert(committee, Left { listed: BTreeSet::new(), rest: Some(*committee.ids().start()) });
-        (successors.round_at, successors.wait) = (Some(self.now.elapsed), SHORTEST_WAIT);
+        (successors.round_at, successors.wait) = (Some(self.member.now.elapsed), SHORTEST_WAIT);
     }
 }
 
@@ -79,10 +79,10 @@ impl Successors {
 
 /// Takes the gateway's replies, and returns what to feed the node.
 pub(crate) fn poll(committees: &mut Committees, host: &mut Host) -> Vec<Input> {
-    let (now, successors) = (host.now.elapsed, &mut host.restore.successors);
-    for (_, reply) in host.out.own_replies.extract_if(.., |(to, _)| *to == SESSION) {
+    let (now, successors) = (host.member.now.elapsed, &mut host.restore.successors);
+    for (_, reply) in host.member.out.own_replies.extract_if(.., |(to, _)| *to == SESSION) {
         if let Reply::Policy { page, .. } = reply
-            && host.directory.verify_item(&page.head).is_ok()
+            && host.member.directory.verify_item(&page.head).is_ok()
         {
             successors.left.values_mut().for_each(|left| _ = left.listed.remove(&page.head.item.ns));
             successors.wait = SHORTEST_WAIT;
@@ -117,15 +117,15 @@ fn round(committees: &mut Committees, host: &mut Host) -> Vec<Input> {
             }
         }
     }
-    if !unlisted.is_empty() {
-        successors.is_listing = true;
-        host.out.job(Work::Recovery(Task::List(unlisted)));
-    }
-    successors.round_at = (!successors.left.is_empty()).then_some(host.now.elapsed + successors.wait);
+    successors.round_at = (!successors.left.is_empty()).then_some(host.member.now.elapsed + successors.wait);
     if !inputs.is_empty() {
         (successors.is_open, successors.wait) = (true, LONGEST_WAIT.min(2 * successors.wait));
     } else if successors.left.is_empty() && std::mem::take(&mut successors.is_open) {
         inputs.push(Input::Closed(SESSION));
+    }
+    if !unlisted.is_empty() {
+        host.restore.successors.is_listing = true;
+        host.job(Work::Recovery(Task::List(unlisted)));
     }
     served.into_iter().for_each(|committee| committees.forget(committee, host));
     inputs

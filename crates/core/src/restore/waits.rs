@@ -1,9 +1,9 @@
 //! What cold starts and moves share while they wait for nodes outside their committees.
 
 use crate::host::Host;
-use crate::replica::Replica;
 use crate::{Awaited, Event};
 use keelway_format::PublicKey;
+use keelway_member::replica::Replica;
 use std::mem::discriminant;
 use std::time::Duration;
 

@@ -2,28 +2,19 @@
 //!
 //! Each reason yields to those before it, so leadership does not go back and forth.
 
+use super::Review;
 use super::seats::is_calm;
-use super::{Report, Review};
 use crate::host::Host;
-use crate::lead::Lead;
-use crate::replica::Replica;
 use keelway_format::Member;
 use keelway_marks::{mark, rule};
+use keelway_member::lead::Lead;
+use keelway_member::replica::Replica;
+use keelway_member::steering::heirs::{Heir, heirs};
 use keelway_roster::Site;
 
-/// A disk is slow if its flushes take this many times as long as another member's, and this much longer.
-const SLOW_FACTOR: u32 = 4;
-const SLOW_MARGIN_US: u32 = 5_000;
 /// How many committees fewer a member must lead to be handed one for evenness.
 const LEADS_GAP: u32 = 2;
 const UNEVEN: &str = "this node leads more than its share";
-
-struct Heir<'a> {
-    member: Member,
-    report: &'a Report,
-    site: Site<'a>,
-    has_slow_disk: bool,
-}
 
 impl Review<'_> {
     /// Returns whether it is handing over.
@@ -33,7 +24,7 @@ impl Review<'_> {
             return false;
         }
         // Since its last report, the heir may have been given other leads, or have begun to hang.
-        if host.control.reports.fresh(&to.node, host).is_none() && rule("core.heirs_are_asked_first") {
+        if host.steering.reports.fresh(&to.node, host).is_none() && rule("core.heirs_are_asked_first") {
             self.awaited.insert(to.node);
             return false;
         }
@@ -42,37 +33,9 @@ impl Review<'_> {
         }
         self.has_evened_leads |= why == UNEVEN;
         mark("core.leadership_moved");
-        host.control.reports.expect_handover(replica.committee, host.out.me, to.node);
+        host.member.steering.reports.expect_handover(replica.committee, host.member.out.me, to.node);
         true
     }
-}
-
-/// The voters that could lead, those that lead least first.
-fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
-    let fit = |member: &Member| {
-        let listing =
-            host.control.folded.roster.nodes.get(&member.node).filter(|one| one.standing.may_sit())?;
-        let report = host.control.reports.within(
-            &member.node,
-            2 * host.tuning.repair.review_every,
-            host.now.elapsed,
-        )?;
-        let is_ready = *member == replica.seat.member || replica.raft.is_caught_up(*member);
-        let heir = Heir { member: *member, report, site: Site(&listing.info.site), has_slow_disk: false };
-        (is_ready && !report.declines && !host.control.reports.is_silent(&member.node, host)).then_some(heir)
-    };
-    let mut heirs: Vec<Heir> = replica.raft.config().voters.iter().filter_map(fit).collect();
-    heirs.sort_by_key(|heir| heir.report.leads(replica.committee));
-    let quickest =
-        heirs.iter().map(|heir| heir.report.flush_us).filter(|us| *us > 0).min().unwrap_or(u32::MAX);
-    let slow_us = quickest.saturating_mul(SLOW_FACTOR).max(quickest.saturating_add(SLOW_MARGIN_US));
-    heirs.iter_mut().for_each(|heir| heir.has_slow_disk = heir.report.flush_us > slow_us);
-    heirs
-}
-
-/// Whether a review would leave the lead with `member`.
-pub(crate) fn is_fit_to_lead(member: Member, replica: &Replica, host: &Host) -> bool {
-    heirs(replica, host).iter().any(|heir| heir.member == member && !heir.has_slow_disk)
 }
 
 fn successor(lead: &mut Lead, replica: &Replica, host: &Host) -> Option<(Member, &'static str)> {

@@ -1,34 +1,26 @@
 //! Self-repair, with no master: each leader reviews its own committees.
 //!
-//! A review comes every few seconds, and sooner while there is work. It asks the members how they are
-//! (`reports`), looks at the load (`meter`), and takes at most one step for each committee: in `seats` a
+//! A review comes every few seconds, and sooner while there is work. It asks the members how they are,
+//! looks at the load ([`keelway_member::steering`]), and takes at most one step for each committee: in `seats` a
 //! split, a carve-out or a change of members, in `leaders` a change of leader. Every step is one that an
 //! operator could have commanded, so a wrong one costs time and never a promise.
 //!
 //! Needs are always met: a member that is dead, drained or on a new disk, and a namespace's placement.
 //! Mere evenness waits while a member is silent, and never disturbs a busy namespace.
 
-mod handover;
 mod leaders;
 mod learners;
-mod meter;
-mod reports;
 mod seats;
 mod wishes;
 
-pub(crate) use handover::{Handovers, Placements};
-pub(crate) use leaders::is_fit_to_lead;
-pub(crate) use meter::{Care, Meter};
-pub(crate) use reports::{Report, Reports, announce, answer, warn};
-pub(crate) use wishes::Wishes;
-
-use crate::committees::Committees;
+use crate::control::roster::Errands;
 use crate::host::Host;
-use crate::lead::Lead;
-use crate::replica::Replica;
-use crate::roster::Errands;
 use keelway_format::{Member, Prefix, PublicKey};
 use keelway_marks::rule;
+use keelway_member::committees::Committees;
+use keelway_member::lead::Lead;
+use keelway_member::replica::Replica;
+use keelway_member::steering::{Report, is_shared};
 use keelway_roster::Site;
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
@@ -82,7 +74,7 @@ impl Census {
 
     fn has_run(&self, node: &PublicKey, host: &Host) -> bool {
         self.proven.contains(node)
-            || host.control.reports.has_answered(node)
+            || host.steering.reports.has_answered(node)
             || !rule("core.only_running_nodes_count")
     }
 
@@ -104,7 +96,7 @@ impl Census {
         let (known, unknown): (Vec<&PublicKey>, Vec<_>) =
             self.by_shares.iter().partition(|node| self.has_run(node, host));
         for node in
-            known.into_iter().chain(unknown).filter(|node| !host.control.reports.is_silent(node, host))
+            known.into_iter().chain(unknown).filter(|node| !host.steering.reports.is_silent(node, host))
         {
             let info = &host.control.folded.roster.nodes[node].info;
             let stands_for_group = has_room(&mut sites, Site(&info.site), SHORTLIST_GROUPS)
@@ -113,10 +105,6 @@ impl Census {
         }
         shortlist
     }
-}
-
-pub(crate) fn is_shared(committee: Prefix) -> bool {
-    committee.bit_len() < Prefix::WHOLE_ID_BITS
 }
 
 /// One review's view, and what it has decided so far.
@@ -173,9 +161,9 @@ impl Reviewer {
         if std::mem::take(&mut host.control.folded.news) {
             self.census = None;
         }
-        host.control.meter.roll(now, host.counters.entries_applied, &repair);
-        host.control.reports.forget(now, &repair);
-        host.control.mandates.forget_before(now.saturating_sub(2 * repair.review_every));
+        host.member.steering.meter.roll(now, host.member.counters.entries_applied, &repair);
+        host.steering.reports.forget(now, &repair);
+        host.steering.mandates.forget_before(now.saturating_sub(2 * repair.review_every));
         Report::own(committees, host);
         if self.learners_ask_at <= now {
             self.learners_ask_at = now + repair.review_every;
@@ -247,19 +235,19 @@ impl Reviewer {
         let mut answering = 0;
         for node in census.scrambled.iter().take(WITNESSES).filter(|node| **node != host.out.me) {
             review.members.extend((answering < GOSSIPS).then_some(*node));
-            answering += usize::from(!host.control.reports.is_silent(node, host));
+            answering += usize::from(!host.steering.reports.is_silent(node, host));
         }
         if !led.is_empty() {
             let (silent, unasked): (Vec<&PublicKey>, Vec<_>) = census
                 .scrambled
                 .iter()
                 .filter(|node| !census.has_run(node, host))
-                .partition(|node| host.control.reports.owes(node));
+                .partition(|node| host.steering.reports.owes(node));
             let again = silent.into_iter().sample(&mut host.random, WITNESSES);
             review.members.extend(unasked.into_iter().take(STRANGERS_PER_REVIEW).chain(again));
         }
         // A follower keeps count too, since it must approve the repair, and may lead by then.
-        let (reports, listings) = (&host.control.reports, &host.control.folded.roster.nodes);
+        let (reports, listings) = (&host.steering.reports, &host.control.folded.roster.nodes);
         let is_counted = |node: &PublicKey| reports.owes(node) || rule("core.followers_count_silence");
         let colleagues = BTreeSet::from_iter(committees.colleagues().filter(is_counted));
         // Whether the repair is fair turns on the nodes that could take the seat, which may have died with it.
@@ -285,7 +273,13 @@ impl Reviewer {
         }
         for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
             nodes.iter().for_each(|node| {
-                host.control.reports.ask(*node, every, size, host.now.elapsed, &mut host.out)
+                host.member.steering.reports.ask(
+                    *node,
+                    every,
+                    size,
+                    host.member.now.elapsed,
+                    &mut host.member.out,
+                )
             });
         }
         (review.unfinished, !review.awaited.is_empty())
@@ -299,16 +293,16 @@ impl Review<'_> {
         self.members.extend(config.members().map(|member| member.node));
         let may_have_new_disk = |member: &Member| {
             host.nodes.get(&member.node).is_some_and(|listed| listed.disk != member.disk)
-                && host.control.reports.latest(&member.node).is_none()
-                && !host.control.reports.is_silent(&member.node, host)
+                && host.steering.reports.latest(&member.node).is_none()
+                && !host.steering.reports.is_silent(&member.node, host)
         };
         self.awaited.extend(config.members().filter(may_have_new_disk).map(|member| member.node));
-        if config.members().any(|member| host.control.reports.is_silent(&member.node, host)) {
+        if config.members().any(|member| host.steering.reports.is_silent(&member.node, host)) {
             self.members.extend(&self.witnesses);
         }
         // A leader that hears too few may be the one that is cut off, and what it has missed counts for nothing.
         let answers =
-            config.voters.iter().filter(|member| !host.control.reports.is_silent(&member.node, host));
+            config.voters.iter().filter(|member| !host.steering.reports.is_silent(&member.node, host));
         if 2 * answers.count() <= config.voters.len() {
             replica.steady_since = now;
             // An idle leader has no other reason to find out that it cannot save a write.

@@ -1,12 +1,13 @@
 //! Which IDs a committee keeps, and which nodes it sits on.
 
-use super::{Care, Review, is_shared};
+use super::Review;
 use crate::host::Host;
-use crate::lead::Lead;
-use crate::replica::Replica;
 use crate::{CommandError, Event};
 use keelway_format::{DiskId, Member, NodeInfo, Placement, Prefix, PublicKey, era_of, first_generation};
 use keelway_marks::{mark, rule};
+use keelway_member::lead::Lead;
+use keelway_member::replica::Replica;
+use keelway_member::steering::{Care, is_shared};
 use keelway_roster::Site;
 use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
@@ -63,7 +64,7 @@ impl Review<'_> {
         let is_calm = is_calm(lead, replica, host);
         let split = placement::next_split(committee, self.prefix_bits, |half| replica.carved.has(half));
         let crowder =
-            host.control.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
+            host.steering.meter.crowder(repair.lasting).filter(|ns| repair.balance && replica.owns(*ns));
         let carve = match crowder {
             Some(ns) if is_shared(committee) => Some((Prefix::whole(ns), "it crowds its neighbours")),
             _ => split.filter(|_| is_calm).map(|half| (half, "the network has grown")),
@@ -73,12 +74,12 @@ impl Review<'_> {
         {
             mark(if is_shared(prefix) { "core.prefix_split" } else { "core.crowder_carved_out" });
             host.out.event(Event::Carving { prefix, why });
-            crowder.inspect(|_| host.control.meter.relieved());
+            crowder.inspect(|_| host.steering.meter.relieved());
             return true;
         }
         let moves = moves_in_era(replica.raft.config().generation).min(ROOM_DOUBLINGS);
         let needs_room =
-            crowder.is_some() && host.control.meter.crowder(repair.lasting * (1 << moves)).is_some();
+            crowder.is_some() && host.steering.meter.crowder(repair.lasting * (1 << moves)).is_some();
         let scale = match is_shared(committee) {
             true => Scale::Shares,
             false if needs_room && !replica.ledger.pinned => Scale::Room(lead.care.writes_per_s(&repair)),
@@ -180,7 +181,7 @@ impl Review<'_> {
             replica.steady_since.max(if carries_over { Duration::ZERO } else { lead.care.leads_since });
         // An operator's choice stands, since the data may be meant for those nodes alone.
         let is_full_newcomer = |member: &Member| {
-            host.control.reports.is_nearly_full(&member.node)
+            host.steering.reports.is_nearly_full(&member.node)
                 && !replica.raft.config().is_voter(*member)
                 && !replica.ledger.pinned
         };
@@ -189,8 +190,9 @@ impl Review<'_> {
             lead.care.stuck.iter().any(|(stuck, _, since)| stuck == member && is_due(*since))
                 && !replica.ledger.pinned
         };
-        let is_dead =
-            |member: &Member| host.control.reports.is_dead(&member.node, &self.witnesses, steady_since, host);
+        let is_dead = |member: &Member| {
+            host.steering.reports.is_dead(&member.node, &self.witnesses, steady_since, host)
+        };
         // A recovered roster may have lost a member's listing, and nobody can then retire it.
         let is_gone = |member: &&Member| {
             let is_named = || host.directory.decrees().any(|known| known.decree.lost.contains(&member.node));
@@ -204,7 +206,7 @@ impl Review<'_> {
             };
             // This node's copy of the roster may be older than the one that the member was chosen from.
             let runs_on =
-                |disk| host.control.reports.latest(&member.node).is_some_and(|report| report.disk == disk);
+                |disk| host.steering.reports.latest(&member.node).is_some_and(|report| report.disk == disk);
             if !listing.standing.may_sit() {
                 Some("a member is drained or retired")
             } else if listing.info.disk != member.disk && runs_on(listing.info.disk) {
@@ -299,11 +301,12 @@ impl Review<'_> {
 
     /// By the node's own recent word, or else by the directory.
     fn load(&self, node: &PublicKey, scale: Scale, host: &Host) -> u32 {
-        let report = host.control.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
+        let report =
+            host.steering.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
         let listed = self.census.shares.get(node).copied().unwrap_or(0);
         match scale {
             Scale::Shares => report.map_or(listed, |report| report.shares),
-            Scale::Seats => host.control.reports.latest(node).map_or(listed, |report| report.seats),
+            Scale::Seats => host.steering.reports.latest(node).map_or(listed, |report| report.seats),
             Scale::Room(_) => report.map_or(0, |report| report.writes_per_s),
         }
     }
@@ -317,7 +320,8 @@ impl Review<'_> {
         host: &'h Host,
     ) -> Option<Seat<'h>> {
         let (listing, load) = (host.control.folded.roster.nodes.get(node)?, self.load(node, scale, host));
-        let report = host.control.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
+        let report =
+            host.steering.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
         let is_fit = report.is_none_or(|report| {
             !report.declines && report.disk == listing.info.disk && report.version >= replica.ledger.version()
         });
@@ -331,7 +335,7 @@ impl Review<'_> {
         let is_swamped = report.is_some_and(|report| report.catching_up as usize >= scale.moves_at_once())
             && super::learners::is_slow(node, host);
         let (load, reluctant) = if is_swamped { (SWAMPED_LOAD, true) } else { (load, reluctant) };
-        (is_fit && !is_seated && listing.standing.may_sit() && !host.control.reports.is_silent(node, host))
+        (is_fit && !is_seated && listing.standing.may_sit() && !host.steering.reports.is_silent(node, host))
             .then_some(Seat { node: &listing.info, load, reluctant, is_absent: false, is_outgrown: false })
     }
 
@@ -347,7 +351,7 @@ impl Review<'_> {
     ) {
         let at_once = scale.moves_at_once();
         let is_free = |node: &PublicKey| {
-            let report = host.control.reports.fresh(node, host);
+            let report = host.steering.reports.fresh(node, host);
             report.is_some_and(|report| (report.catching_up as usize) < at_once)
         };
         if self.moving >= at_once && !replica.is_moving() {
@@ -362,20 +366,20 @@ impl Review<'_> {
         self.moving += 1;
         let shared = u32::from(is_shared(replica.committee));
         for node in &plan.newcomers {
-            host.control.reports.expect(node, |report| {
+            host.steering.reports.expect(node, |report| {
                 report.seats = report.seats.saturating_add(1);
                 report.shares = report.shares.saturating_add(shared);
                 report.catching_up += 1;
             });
         }
         for member in replica.aimed_at().iter().filter(|member| !plan.members.contains(&member.node)) {
-            host.control.reports.expect(&member.node, |report| {
+            host.steering.reports.expect(&member.node, |report| {
                 report.seats = report.seats.saturating_sub(1);
                 report.shares = report.shares.saturating_sub(shared);
             });
         }
         if let Scale::Room(_) = scale {
-            host.control.meter.relieved();
+            host.steering.meter.relieved();
         }
     }
 }
@@ -387,8 +391,8 @@ fn moves_in_era(generation: u64) -> u64 {
 
 /// Whether the member does not help just now, as far as this leader has heard.
 fn is_absent(member: &Member, replica: &Replica, host: &Host) -> bool {
-    let has_reported = host.control.reports.latest(&member.node).is_some()
-        && !host.control.reports.is_silent(&member.node, host);
+    let has_reported = host.steering.reports.latest(&member.node).is_some()
+        && !host.steering.reports.is_silent(&member.node, host);
     *member != replica.seat.member && !(has_reported && replica.raft.is_caught_up(*member))
 }
 
@@ -398,13 +402,13 @@ fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
     let stuck = |voter: &Member| {
         let matched = replica.raft.progress(*voter)?.matched;
         let known = lead.care.stuck.iter().find(|(member, at, _)| (member, *at) == (voter, matched));
-        (matched < replica.raft.commit() && host.control.reports.is_nearly_full(&voter.node))
+        (matched < replica.raft.commit() && host.steering.reports.is_nearly_full(&voter.node))
             .then(|| known.copied().unwrap_or((*voter, matched, host.now.elapsed)))
     };
     lead.care.stuck = replica.raft.config().voters.iter().filter_map(stuck).collect();
     let Care { stuck, outgrown, .. } = &mut lead.care;
     let learners =
-        replica.raft.config().learners.iter().filter(|one| host.control.reports.is_nearly_full(&one.node));
+        replica.raft.config().learners.iter().filter(|one| host.steering.reports.is_nearly_full(&one.node));
     let full = stuck.iter().map(|(voter, ..)| voter).chain(learners);
     outgrown.retain(|_, (_, until)| host.now.elapsed < *until);
     outgrown.extend(full.map(|member| (member.node, (member.disk, host.now.elapsed + OUTGROWN_FOR))));
@@ -414,8 +418,8 @@ fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
 pub(super) fn is_calm(lead: &Lead, replica: &Replica, host: &Host) -> bool {
     let (repair, now) = (&host.tuning.repair, host.now.elapsed);
     let answers = |member: &Member| {
-        host.control.reports.within(&member.node, 2 * repair.review_every, now).is_some()
-            && !host.control.reports.is_silent(&member.node, host)
+        host.steering.reports.within(&member.node, 2 * repair.review_every, now).is_some()
+            && !host.steering.reports.is_silent(&member.node, host)
     };
     repair.balance
         && now >= lead.care.leads_since + repair.review_every

@@ -150,7 +150,7 @@ impl Errands {
         let mut client = Client::new(config, trust, host.random.random());
         client.handle(now(host), client::Input::Command(ERRAND, command));
         self.sessions += 1;
-        let session = Session(u64::MAX - self.sessions % crate::outbox::ERRAND_SESSIONS);
+        let session = Session(u64::MAX - self.sessions % keelway_member::outbox::ERRAND_SESSIONS);
         (self.open, self.due) =
             (Some(Box::new(Errand { client, session, conn: Conn(0), draft })), host.now.elapsed);
     }
@@ -192,7 +192,7 @@ impl Errand {
                         let mut place = Place::new(host.control.folded.cursor(host.directory.network()));
                         if let Some(last) = batch.entries.last() {
                             place.advance(&batch.page, last.seq);
-                            host.control.folded.readings.keep(&batch.page.head, &mut host.storage);
+                            host.control.folded.readings.keep(&batch.page.head, &mut host.member.storage);
                             host.take_roster(&batch.entries, place.cursor().root);
                         }
                         let consumed = Command::Consumed { bytes: batch.weight() };

@@ -8,8 +8,8 @@
 
 use super::Folded;
 use crate::host::Host;
-use crate::record::Row;
 use keelway_format::{Entry, Hash, NodeInfo, NsId, PublicKey, Seq};
+use keelway_member::messages::record::Row;
 use keelway_protocol::Cursor;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -103,7 +103,7 @@ impl Host {
         (self.control.folded.history, self.control.folded.newcomers) = (lost.history, lost.newcomers);
         self.control.folded.readings = lost.readings;
         self.fold_roster(&entries);
-        for (node, listing) in lost.roster.nodes {
+        for (node, listing) in std::sync::Arc::unwrap_or_clone(lost.roster).nodes {
             if self
                 .control
                 .folded

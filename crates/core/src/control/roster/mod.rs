@@ -17,25 +17,27 @@ pub(crate) mod turnover;
 
 pub(crate) use errands::Errands;
 
-use crate::Output;
 use crate::host::Host;
-use crate::message::Message;
-use crate::record::Row;
 use history::History;
 use keelway_format::{
     DecodeError, Directory, Entry, Genesis, Handover, NodeInfo, Prefix, PublicKey, Seq, decode,
 };
 use keelway_marks::{mark, rule};
+use keelway_member::Output;
+use keelway_member::messages::peer::Message;
+use keelway_member::messages::record::Row;
 use keelway_roster::{Listing, Roster, Standing};
 use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 use std::time::Duration;
 
 const HANDOVERS_PER_POST: usize = 32;
 
 pub(crate) struct Folded {
-    pub roster: Roster,
+    /// The member shares it, and is shown each change by [`Host::show_roster`].
+    pub roster: Arc<Roster>,
     /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
     refold: Option<Box<Roster>>,
     history: History,
@@ -57,7 +59,7 @@ pub(crate) struct Folded {
 impl Folded {
     pub fn new(genesis: &Genesis, held_size: Seq) -> Self {
         Self {
-            roster: Roster::founded(genesis),
+            roster: Roster::founded(genesis).into(),
             refold: None,
             history: History::default(),
             admission_rows: BTreeSet::new(),
@@ -74,18 +76,19 @@ impl Folded {
     }
 
     pub fn restore(&mut self, row: Row, value: &[u8], genesis: &Genesis) -> Result<(), DecodeError> {
+        let roster = Arc::make_mut(&mut self.roster);
         match row {
             Row::Roster => {
-                (self.roster.size, self.roster.operators) = decode(value)?;
+                (roster.size, roster.operators) = decode(value)?;
                 self.refold = Some(Box::new(Roster::founded(genesis)));
             }
             Row::RosterRoot => self.history.root = decode(value)?,
             Row::Admission(seq) => {
                 self.admission_rows.insert(seq);
-                self.roster.admissions.take(&decode(value)?);
+                roster.admissions.take(&decode(value)?);
             }
-            Row::Fallen => (self.roster.admissions.fallen, self.refold) = (decode(value)?, None),
-            Row::Listing(node) => drop(self.roster.nodes.insert(node, decode(value)?)),
+            Row::Fallen => (roster.admissions.fallen, self.refold) = (decode(value)?, None),
+            Row::Listing(node) => drop(roster.nodes.insert(node, decode(value)?)),
             Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
             Row::RosterHead => self.readings.head = Some(decode(value)?),
             Row::Turnover(seq) => drop(self.turnover.entries.insert(seq, decode(value)?)),
@@ -195,11 +198,12 @@ impl Host {
     /// Returns what has changed in the fold that is in use.
     fn fold_entry(&mut self, entry: &Entry) -> keelway_roster::Folded {
         let Folded { roster, refold, admission_rows, .. } = &mut self.control.folded;
+        let roster = Arc::make_mut(roster);
         let mut folded = refold.as_deref_mut().unwrap_or(roster).fold(entry);
         folded.is_kept &= rule("core.admissions_are_stored");
         if folded.is_kept {
             admission_rows.insert(entry.seq.to_be_bytes());
-            self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
+            self.member.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
         }
         let caught_up = refold.take_if(|refold| refold.size == roster.size);
         if refold.is_some() {
@@ -218,7 +222,7 @@ impl Host {
             *roster = *new;
         }
         if has_news {
-            self.storage.put(Row::Fallen, &roster.admissions.fallen);
+            self.member.storage.put(Row::Fallen, &roster.admissions.fallen);
         }
         folded
     }
@@ -227,14 +231,20 @@ impl Host {
     /// the verified `policy` shows, since no trim drops those.
     fn keep_older_fold(&mut self, policy: &[Entry]) {
         let Folded { roster, refold, news, history, admission_rows, .. } = &mut self.control.folded;
+        let roster = Arc::make_mut(roster);
         (*refold, *news, history.is_doubted, history.replacement) = (None, true, false, None);
         let (kept, retired) =
             roster.readmit(if rule("core.trimmed_rosters_have_admissions") { policy } else { &[] });
-        kept.iter().for_each(|entry| self.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry));
+        kept.iter().for_each(|entry| self.member.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry));
         admission_rows.extend(kept.iter().map(|entry| entry.seq.to_be_bytes()));
-        retired.iter().for_each(|node| self.storage.put(Row::Listing(*node), &roster.nodes[node]));
-        self.storage.put(Row::Roster, &(roster.size, &roster.operators));
-        self.storage.put(Row::Fallen, &roster.admissions.fallen);
+        retired.iter().for_each(|node| self.member.storage.put(Row::Listing(*node), &roster.nodes[node]));
+        self.member.storage.put(Row::Roster, &(roster.size, &roster.operators));
+        self.member.storage.put(Row::Fallen, &roster.admissions.fallen);
+        self.show_roster();
+    }
+
+    fn show_roster(&mut self) {
+        self.view.roster = self.control.folded.roster.clone();
     }
 
     /// Folds in those of these verified entries that come next.
@@ -244,24 +254,24 @@ impl Host {
             self.control.folded.turnover.before_fold(&self.control.folded.roster);
             let folded = self.fold_entry(entry);
             let Folded { turnover, roster, readings, .. } = &mut self.control.folded;
-            turnover.note(entry, &folded.nodes, roster, &mut self.storage);
+            turnover.note(entry, &folded.nodes, roster, &mut self.member.storage);
             readings.folded(roster.size);
             for node in folded.nodes {
                 let listing = &self.control.folded.roster.nodes[&node];
-                self.storage.put(Row::Listing(node), listing);
+                self.member.storage.put(Row::Listing(node), listing);
                 // A drain or a new disk says nothing of where the node is.
                 let is_at = |info: &NodeInfo| info.address == listing.info.address;
                 let is_placed = !self.nodes.get(&node).is_some_and(is_at)
                     || self.control.folded.history.lost.get(&node).is_some_and(is_at);
                 if is_placed && self.control.folded.history.lost.remove(&node).is_some() {
-                    self.storage.delete(Row::LostListing(node));
+                    self.member.storage.delete(Row::LostListing(node));
                 }
-                if self.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {
-                    self.control.reports.renewed(node, self.now.elapsed);
+                if self.member.nodes.get(&node).is_some_and(|known| known.disk != listing.info.disk) {
+                    self.member.steering.reports.renewed(node, self.member.now.elapsed);
                 }
                 if listing.standing != Standing::Retired {
                     book_changed |=
-                        self.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);
+                        self.member.nodes.insert(node, listing.info.clone()).as_ref() != Some(&listing.info);
                 }
             }
             for proof in folded.decrees {
@@ -275,20 +285,22 @@ impl Host {
                 if is_later && self.directory.charter(&item.committee, item.generation) == Some(item) {
                     let posted = self.control.folded.posted.entry(item.committee).or_default();
                     posted.note(item.generation);
-                    self.storage.put(Row::Posted(item.committee), posted);
-                    self.apps.allowances.reward(&entry.write, &self.control.folded.roster);
+                    self.member.storage.put(Row::Posted(item.committee), posted);
+                    self.member.apps.allowances.reward(&entry.write, &self.control.folded.roster);
                 }
             }
         }
+        self.show_roster();
         let roster = &self.control.folded.roster;
         if roster.size > before && self.control.folded.refold.is_none() {
-            self.storage.put(Row::Roster, &(roster.size, &roster.operators));
-            self.storage.put(Row::RosterRoot, &self.control.folded.history.root);
+            self.member.storage.put(Row::Roster, &(roster.size, &roster.operators));
+            self.member.storage.put(Row::RosterRoot, &self.control.folded.history.root);
             self.control.folded.news = true;
-            self.control
+            self.member
+                .steering
                 .reports
                 .answering()
-                .for_each(|node| self.out.send(node, self.control.folded.news_of_size()));
+                .for_each(|node| self.member.out.send(node, self.control.folded.news_of_size()));
         }
         if book_changed {
             self.announce_book();
@@ -297,8 +309,11 @@ impl Host {
 
     pub fn announce_book(&mut self) {
         let newcomers =
-            self.control.folded.newcomers.infos().filter(|info| !self.nodes.contains_key(&info.key));
-        self.out.outputs.push(Output::Nodes(self.nodes.values().chain(newcomers).cloned().collect()));
+            self.control.folded.newcomers.infos().filter(|info| !self.member.nodes.contains_key(&info.key));
+        self.member
+            .out
+            .outputs
+            .push(Output::Nodes(self.member.nodes.values().chain(newcomers).cloned().collect()));
     }
 
     pub fn is_peer(&self, node: &PublicKey) -> bool {
@@ -312,19 +327,19 @@ impl Host {
         if (!*news && leaving.is_empty()) || former(roster, history).next().is_none() {
             return;
         }
-        let (now, before) = (self.now.elapsed, self.nodes.len());
-        let seated: BTreeSet<PublicKey> = seated(&self.directory).chain(colleagues).collect();
+        let (now, before) = (self.member.now.elapsed, self.member.nodes.len());
+        let seated: BTreeSet<PublicKey> = seated(&self.member.directory).chain(colleagues).collect();
         let mut changed = false;
         for info in former(roster, history) {
             if seated.contains(&info.key) && rule("core.seated_nodes_stay_peers") {
                 leaving.remove(&info.key);
-                changed |= self.nodes.insert(info.key, info.clone()).is_none();
-            } else if self.nodes.contains_key(&info.key)
-                && now >= *leaving.entry(info.key).or_insert(now) + 2 * self.tuning.repair.review_every
+                changed |= self.member.nodes.insert(info.key, info.clone()).is_none();
+            } else if self.member.nodes.contains_key(&info.key)
+                && now >= *leaving.entry(info.key).or_insert(now) + 2 * self.member.tuning.repair.review_every
             {
                 mark("core.retired_node_forgotten");
                 leaving.remove(&info.key);
-                self.nodes.remove(&info.key);
+                self.member.nodes.remove(&info.key);
             }
         }
         if changed || self.nodes.len() != before {

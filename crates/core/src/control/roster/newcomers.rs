@@ -7,13 +7,13 @@
 //! only a hint, because a link proves the key at its other end.
 
 use super::seated;
-use crate::committees::Committees;
 use crate::host::Host;
-use crate::message::Message;
 use crate::{Introduction, Rebuff};
 use keelway_flow::{Budget, Rate};
 use keelway_format::{Decree, DecreeProof, Handover, NodeInfo, Prefix, PublicKey, Reach, encode};
 use keelway_marks::{mark, rule};
+use keelway_member::committees::Committees;
+use keelway_member::messages::peer::Message;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -178,7 +178,7 @@ impl Host {
                 && rule("core.long_decrees_are_fetched")
                 && self.control.folded.newcomers.questions.take(QUESTIONS, self.now.elapsed)
             {
-                self.out.outputs.push(crate::Output::Introduce(Box::new(info)));
+                self.out.outputs.push(keelway_member::Output::Introduce(Box::new(info)));
             }
             return;
         }
@@ -222,7 +222,7 @@ impl Host {
             &mut self.control.folded;
         let before = known.len();
         if before > 0 {
-            for node in seated(&self.directory).chain(needed.iter().copied()) {
+            for node in seated(&self.member.directory).chain(needed.iter().copied()) {
                 known.entry(node).and_modify(|(_, at)| *at = now);
             }
             known.retain(|node, (_, at)| now < *at + keep_for && !roster.nodes.contains_key(node));
@@ -238,10 +238,11 @@ impl Host {
         let unlisted: Vec<PublicKey> = unlisted.copied().collect();
         let has_peers = self.is_listed(&self.out.me) || self.nodes.contains_key(&self.out.me);
         if !unlisted.is_empty() && has_peers && rule("core.newcomers_are_asked_after") {
-            let listed = needed.into_iter().filter(|node| self.nodes.contains_key(node));
-            let mut peers = listed.sample(&mut self.random, PEERS_ASKED);
-            let others = self.nodes.keys().filter(|node| **node != self.out.me && !peers.contains(node));
-            peers.extend(others.copied().sample(&mut self.random, PEERS_ASKED));
+            let listed = needed.into_iter().filter(|node| self.member.nodes.contains_key(node));
+            let mut peers = listed.sample(&mut self.member.random, PEERS_ASKED);
+            let others =
+                self.member.nodes.keys().filter(|node| **node != self.member.out.me && !peers.contains(node));
+            peers.extend(others.copied().sample(&mut self.member.random, PEERS_ASKED));
             self.ask_about(&unlisted, peers);
         }
     }

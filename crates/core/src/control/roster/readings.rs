@@ -1,12 +1,12 @@
 //! What cold starts and moves need of the roster beyond this node's copy: a read that is known to be fresh, and the
 //! entries that the node holds as a member but has not read.
 
-use crate::record::Row;
-use crate::storage::Storage;
-use bytes::Bytes;
-use keelway_format::{Certified, DecodeError, Entry, Head, NsId, Prefix, Run, Seq};
+use keelway_format::{Certified, Entry, Head, NsId, Prefix, Seq};
+use keelway_member::messages::record::Row;
+use keelway_member::replica::entries_of;
+use keelway_member::storage::Storage;
 use keelway_roster::Roster;
-use keelway_store::{Disk, Extent, StoreError};
+use keelway_store::{Disk, StoreError};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Names the first read of the roster that begins after it was asked for.
@@ -39,7 +39,7 @@ impl Readings {
                 runs => runs?,
             };
             for run in runs {
-                let entries = entries(&run, first).map_err(|why| StoreError::Damaged(why.to_string()))?;
+                let entries = entries_of(&run, first).map_err(|why| StoreError::Damaged(why.to_string()))?;
                 self.unread.extend(entries.into_iter().map(|entry| (entry.seq, entry)));
                 first += Seq::from(run.count);
             }
@@ -47,11 +47,9 @@ impl Readings {
         Ok(())
     }
 
-    /// The node has applied these entries of the roster, and its copy has `size`.
-    pub fn applied(&mut self, extent: Extent, batch: &[u8], size: Seq) {
-        if extent.last() > size {
-            self.unread.extend(entries_in(extent, batch).into_iter().map(|entry| (entry.seq, entry)));
-        }
+    /// The node has applied these entries of the roster, which go past its copy.
+    pub fn applied(&mut self, entries: Vec<Entry>) {
+        self.unread.extend(entries.into_iter().map(|entry| (entry.seq, entry)));
     }
 
     pub(super) fn folded(&mut self, size: Seq) {
@@ -96,14 +94,4 @@ impl Readings {
         storage.put(Row::RosterHead, head);
         self.head = Some(head.clone());
     }
-}
-
-/// The entries of a batch that has been checked. The extent is relative to it.
-pub(crate) fn entries_in(extent: Extent, batch: &[u8]) -> Vec<Entry> {
-    let writes = Bytes::copy_from_slice(&batch[extent.at.0 as usize..][..extent.len as usize]);
-    entries(&Run { time: extent.time, count: extent.count, writes }, extent.first).expect("it was checked")
-}
-
-fn entries(run: &Run, first: Seq) -> Result<Vec<Entry>, DecodeError> {
-    Ok((first..).zip(run.decode()?).map(|(seq, write)| Entry { seq, time: run.time, write }).collect())
 }

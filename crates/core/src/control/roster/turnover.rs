@@ -2,9 +2,9 @@
 //!
 //! Changes that a release before 0.5.0 folded are not on record, and count as made at the founding.
 
-use crate::record::Row;
-use crate::storage::Storage;
 use keelway_format::{Entry, PublicKey, Time};
+use keelway_member::messages::record::Row;
+use keelway_member::storage::Storage;
 use keelway_roster::{Roster, Standing};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -9,17 +9,17 @@ use super::surveyor::Surveyor;
 use super::tasks::{Task, TaskDone};
 use super::{RangeId, decreed};
 use crate::Session;
-use crate::candidate::Part;
-use crate::committees::Committees;
 use crate::host::Host;
 use crate::job::Work;
-use crate::messages::record::Progress;
 use bytes::Bytes;
 use keelway_flow::{Budget, Rate};
 use keelway_format::recovery::{Answer, Call, SignedAnswer, Stage, Step};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, DiskId, Era, Hash, Hashed, Prefix, Stewardship, decode};
 use keelway_marks::{mark, rule};
+use keelway_member::candidate::Part;
+use keelway_member::committees::Committees;
+use keelway_member::messages::record::Progress;
 use keelway_recover::{Range, SeedPart};
 use std::time::Duration;
 
@@ -241,7 +241,7 @@ impl Desk {
         if let Some((_, waiting)) = &mut self.working
             && let Some((_, task)) = waiting.take_if(|(epoch, _)| *epoch <= host.storage.indexed)
         {
-            host.out.job(Work::Recovery(task));
+            host.job(Work::Recovery(task));
         }
         self.archivist.poll(host);
         clearing::finish_forgetting(committees.disk, host);
@@ -277,7 +277,7 @@ impl Desk {
             } else if !has_roster || self.has_roster_of == Some(id) || !rule("core.seeds_give_the_roster") {
                 seeding::take_seat(id, time, committees, host);
             } else if !std::mem::replace(&mut self.is_reading_roster, true) {
-                host.out.job(Work::Recovery(Task::Roster(id, network)));
+                host.job(Work::Recovery(Task::Roster(id, network)));
             }
         }
     }

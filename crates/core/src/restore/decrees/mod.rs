@@ -17,23 +17,22 @@ mod surveyor;
 mod tasks;
 mod unsettled;
 
-pub(crate) use clearing::{Forget, Forgot, Selection, next_to_forget, on_forgot};
 pub(crate) use desk::Desk;
 pub(crate) use tasks::{Task, TaskDone};
-pub(crate) use unsettled::Unsettled;
+use unsettled::Unsettled;
 
 use crate::host::Host;
-use crate::messages::record::{Progress, Row};
-use keelway_format::{Decreed, Directory, DiskId, Era, Member, NsId, Prefix, PublicKey};
+use keelway_format::{DecodeError, Decreed, Directory, DiskId, Era, Member, NsId, Prefix, PublicKey, decode};
 use keelway_marks::{mark, rule};
+use keelway_member::RangeId;
+use keelway_member::committees::Committees;
+use keelway_member::messages::record::{Progress, Row};
+use keelway_member::upkeep::Selection;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A first member that is offered its seat waits this long for the courier, and then copies from its leader instead.
 const COURIER_WAIT: Duration = Duration::from_secs(10);
-
-/// A decreed committee, which stands for the namespaces that it begins with.
-pub(crate) type RangeId = (Era, Prefix);
 
 #[derive(Default)]
 pub(crate) struct Decrees {
@@ -44,14 +43,14 @@ pub(crate) struct Decrees {
     /// When each range's first member was offered its seat, unless the courier has called since.
     offered_at: BTreeMap<RangeId, Duration>,
     /// The decrees whose replaced replicas have yet to be stopped.
-    pub fresh: Vec<Era>,
+    fresh: Vec<Era>,
     /// The epoch at which the index holds every decree.
     stored_at: u64,
     /// The peers that have been told which decrees this node holds.
     told: BTreeSet<PublicKey>,
     /// Whether the operator has been told of a decree by former stewards.
     has_refused_one: bool,
-    pub unsettled: Unsettled,
+    unsettled: Unsettled,
     /// What the replaced replicas had yet to apply.
     pub unapplied: keelway_recover::Unapplied,
 }
@@ -67,8 +66,25 @@ struct Range {
 
 impl Decrees {
     /// Takes in a row of the index.
-    pub fn restore(&mut self, id: RangeId, progress: Progress) {
-        self.set(id, progress, 0);
+    pub fn restore(&mut self, row: Row, value: &[u8]) -> Result<(), DecodeError> {
+        match row {
+            Row::Range(era, committee) => self.set((era, committee), decode(value)?, 0),
+            Row::Unsettled(era, committee, _) => _ = self.unsettled.add(era, committee, decode(value)?),
+            Row::Unapplied(..) => self.unapplied.add(decode(value)?),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Forgetting the range goes on at `next`.
+    pub fn cleared(&mut self, id: RangeId, next: Option<NsId>) {
+        self.ranges.entry(id).and_modify(|range| range.forget_from = next);
+    }
+
+    /// A range whose forgetting may go on, now that the index has reached epoch `indexed`.
+    pub(super) fn next_to_clear(&self, indexed: u64) -> Option<(RangeId, NsId)> {
+        let mut due = self.at(Progress::Forgetting).filter(|(_, range)| range.epoch <= indexed);
+        due.find_map(|(id, range)| Some((id, range.forget_from?)))
     }
 
     fn set(&mut self, id: RangeId, progress: Progress, epoch: u64) {
@@ -84,7 +100,7 @@ impl Decrees {
         self.ranges.get(&id).map(|range| range.progress)
     }
 
-    fn is_done(&self, id: RangeId) -> bool {
+    pub(super) fn is_done(&self, id: RangeId) -> bool {
         self.progress(id) == Some(Progress::Done)
     }
 
@@ -120,17 +136,17 @@ fn first_seat(decreed: &Decreed, node: PublicKey, disk: DiskId) -> Option<Member
 }
 
 impl Host {
-    /// The era of the committee that orders `ns`, by the decrees that this node knows.
-    pub fn era_of(&self, ns: NsId) -> Era {
-        self.directory.era_at(&Prefix::whole(ns))
-    }
-
-    /// Whether a decree has taken `ns` from the history of `committee`, whose replica must then leave it alone. A
-    /// parent that lags may still have a replaced child's first entries before it.
-    pub fn is_decreed_away(&self, ns: NsId, committee: Prefix) -> bool {
-        self.directory.decrees().next().is_some()
-            && self.era_of(ns) > self.directory.era_at(&committee)
-            && rule("core.parents_leave_later_eras_alone")
+    /// Drops the replicas that new decrees replace, in the update that stores the decrees. Their namespaces stay in
+    /// the index.
+    pub fn stop_replaced(&mut self, committees: &mut Committees) {
+        for era in std::mem::take(&mut self.restore.decrees.fresh) {
+            for committee in committees.begin_era(era, self) {
+                mark("core.replica_replaced");
+                Unsettled::keep(committees.get(&committee).expect("it was listed"), self);
+                committees.remove(committee, self);
+            }
+            committees.leave_to_era(era, self);
+        }
     }
 
     /// The range's IDs, and what the replaced replicas had yet to apply there.
@@ -144,10 +160,12 @@ impl Host {
     /// Whether this node may take an empty seat on `committee`. If it may not yet, this starts the work toward that.
     pub fn makes_room_for(&mut self, committee: Prefix, disk: DiskId) -> bool {
         let era = self.directory.era_at(&committee);
-        let mut committees = self.directory.decree(era).into_iter().flat_map(|one| &one.decree.committees);
+        let mut committees =
+            self.member.directory.decree(era).into_iter().flat_map(|one| &one.decree.committees);
         let Some(decreed) = committees.find(|one| one.replaces(&committee)) else { return true };
-        let (id, now, decrees) = ((era, decreed.committee), self.now.elapsed, &mut self.restore.decrees);
-        let awaits_courier = first_seat(decreed, self.out.me, disk).is_some()
+        let (id, now, decrees) =
+            ((era, decreed.committee), self.member.now.elapsed, &mut self.restore.decrees);
+        let awaits_courier = first_seat(decreed, self.member.out.me, disk).is_some()
             && now < *decrees.offered_at.entry(id).or_insert(now) + COURIER_WAIT;
         match decrees.ranges.get(&id).map(|range| (range.progress, range.epoch)) {
             // The new replica's first record must not outlast the forgetting.

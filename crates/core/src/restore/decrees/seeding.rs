@@ -4,15 +4,15 @@
 //! passed over, so a part may be loaded twice.
 
 use super::{RangeId, decreed, first_seat};
-use crate::batch::{Batch, Header, Op, Section, Writes};
-use crate::candidate::{Candidate, Check, Part};
-use crate::committees::Committees;
 use crate::host::Host;
-use crate::messages::record::{Progress, Record, Seat};
-use crate::replica::Birth;
-use crate::upkeep;
 use keelway_format::{Hash, Hashed, NsId, Prefix, Seq, Time, first_generation};
 use keelway_marks::{mark, rule};
+use keelway_member::candidate::{Candidate, Check, Part};
+use keelway_member::committees::Committees;
+use keelway_member::messages::batch::{Batch, Header, Op, Section, Writes};
+use keelway_member::messages::record::{Progress, Record, Seat};
+use keelway_member::replica::Birth;
+use keelway_member::upkeep;
 use keelway_raft::{Config, StartId};
 use keelway_recover::{Piece, SeedPart};
 use keelway_store::Remains;
@@ -53,7 +53,7 @@ impl Loading {
                 Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
                 Piece::Leave { ns, entries } => leaves.push((ns, entries)),
                 Piece::Pin => {}
-                Piece::Ticket(ticket) => _ = host.apps.keep(*ticket, &mut host.storage),
+                Piece::Ticket(ticket) => _ = host.member.apps.keep(*ticket, &mut host.member.storage),
             }
         }
         let range = decreed(&host.directory, id).expect("a range has its decree");
@@ -68,7 +68,13 @@ impl Loading {
         }
         leaves.into_iter().for_each(|(ns, leave)| host.storage.keep_leave(ns, leave));
         for part in &remains {
-            host.spaces.want(part.ns, id.1, part.time, host.now.elapsed, &mut host.storage);
+            host.member.spaces.want(
+                part.ns,
+                id.1,
+                part.time,
+                host.member.now.elapsed,
+                &mut host.member.storage,
+            );
         }
         let then = if part.next == Hash::default() {
             if is_pinned { Progress::Pinned { time } } else { Progress::Loaded { time } }
@@ -124,11 +130,13 @@ impl Loading {
             let placed = host.storage.append(&Record::Import, data.clone());
             growths.into_iter().for_each(|growth| host.apply(growth, data, placed.body));
         }
-        self.floors.iter().for_each(|(ns, floor)| host.upkeep.trim_to_agreed(*ns, *floor, &mut host.storage));
-        let now = host.clocks.own(host.now);
-        self.claimed
+        self.floors
             .iter()
-            .for_each(|(ns, floor)| host.upkeep.take_floor((*ns, *floor, now), &mut host.storage));
+            .for_each(|(ns, floor)| host.member.upkeep.trim_to_agreed(*ns, *floor, &mut host.member.storage));
+        let now = host.clocks.own(host.now);
+        self.claimed.iter().for_each(|(ns, floor)| {
+            host.member.upkeep.take_floor((*ns, *floor, now), &mut host.member.storage)
+        });
         mark("core.seed_part_loaded");
         host.advance(self.id, self.then);
         Ok(true)
@@ -138,7 +146,7 @@ impl Loading {
 /// Files what is left of trimmed entries, or gives it back if it must wait. The plan has checked the right to trim them.
 fn file(part: Remains, committee: Prefix, host: &mut Host) -> Option<Remains> {
     let (ns, size, now) = (part.ns, part.tree.size(), host.now.elapsed);
-    let tip = host.spaces.want(ns, committee, part.time, now, &mut host.storage);
+    let tip = host.member.spaces.want(ns, committee, part.time, now, &mut host.member.storage);
     let Some((applied, app)) = tip.map(|tip| (tip.applied, tip.log.policy().map(|policy| policy.creator())))
     else {
         return Some(part);
@@ -154,13 +162,13 @@ fn file(part: Remains, committee: Prefix, host: &mut Host) -> Option<Remains> {
     mark("core.seed_remains_filed");
     let mut setters = Vec::new();
     part.policy.iter().for_each(|entry| upkeep::keep_setter(&mut setters, entry));
-    host.upkeep.heed(ns, &setters, &mut host.storage);
+    host.member.upkeep.heed(ns, &setters, &mut host.member.storage);
     host.note_wishes(ns, &part.policy);
     if part.next.is_none() {
-        host.upkeep.trim(ns, size + 1, &mut host.storage);
+        host.member.upkeep.trim(ns, size + 1, &mut host.member.storage);
     }
     host.apps.charge_remains(app, applied, &part);
-    host.storage.file(part, host.apps.has_tickets());
+    host.member.storage.file(part, host.member.apps.has_tickets());
     None
 }
 

@@ -5,15 +5,12 @@
 
 use crate::Event;
 use crate::host::Host;
-use crate::message::{Envelope, Message};
-use crate::record::Row;
 use keelway_format::{Decree, DecreeProof, Era, ProofError, ProvenDecree, PublicKey};
 use keelway_marks::{mark, rule};
+use keelway_member::messages::peer::{Envelope, Message};
+use keelway_member::messages::record::Row;
 use std::cmp::Ordering;
 use std::sync::Arc;
-
-/// A peer is asked for no more decrees than this at once.
-const ASKED_AT_ONCE: usize = 64;
 
 impl Host {
     /// Stores a decree that the roster holds. The replaced replicas stop before any of them is driven again.
@@ -30,9 +27,9 @@ impl Host {
         self.doubt_lost_roster();
         let decrees = &mut self.restore.decrees;
         decrees.fresh.push(decree.era);
-        decrees.stored_at = self.storage.sync();
+        decrees.stored_at = self.member.storage.sync();
         decrees.told.clear();
-        Vec::from_iter(self.control.reports.answering()).into_iter().for_each(|node| self.tell_eras(node));
+        Vec::from_iter(self.steering.reports.answering()).into_iter().for_each(|node| self.tell_eras(node));
         Ok(())
     }
 
@@ -74,7 +71,7 @@ impl Host {
             && rule("core.decrees_spread")
             && self.restore.decrees.told.insert(node)
         {
-            self.out.send(node, self.eras());
+            self.member.out.send(node, self.eras());
         }
     }
 
@@ -87,16 +84,9 @@ impl Host {
         Message::Eras(self.directory.decrees().map(|known| known.decree.era).collect())
     }
 
-    pub fn ask_for_decrees(&mut self, node: PublicKey, mut eras: Vec<Era>) {
-        eras.retain(|era| self.directory.decree(*era).is_none());
-        if self.may_oblige(node) {
-            eras.into_iter().take(ASKED_AT_ONCE).for_each(|era| self.oblige(node, Message::WhichDecree(era)));
-        }
-    }
-
     pub fn send_decree(&mut self, node: PublicKey, era: Era) {
-        if let Some(known) = self.directory.decree(era).filter(|_| self.may_oblige(node)) {
-            self.oblige(node, Message::Decree(known.proof.clone()));
+        if let Some(known) = self.member.directory.decree(era).filter(|_| self.may_oblige(node)) {
+            self.member.oblige(node, Message::Decree(known.proof.clone()));
         }
     }
 
@@ -124,7 +114,8 @@ impl Host {
             _ if !rule("core.eras_do_not_mix") => return true,
             Ordering::Greater => self.ask_for_decrees(node, vec![envelope.era]),
             Ordering::Less if self.may_oblige(node) && rule("core.decrees_spread") => {
-                self.oblige(node, self.eras())
+                let eras = self.eras();
+                self.oblige(node, eras)
             }
             Ordering::Less => {}
         }

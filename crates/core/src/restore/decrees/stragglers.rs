@@ -7,12 +7,12 @@ use super::RangeId;
 use super::tasks::{Sought, Task};
 use crate::host::Host;
 use crate::job::Work;
-use crate::messages::record::Progress;
 use crate::restore::successors::ask_for_head;
 use crate::{Input, Session};
 use keelway_format::NsId;
 use keelway_format::wire::Reply;
 use keelway_marks::{mark, rule};
+use keelway_member::messages::record::Progress;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -85,7 +85,7 @@ impl Stragglers {
 
     fn seek(&mut self, id: RangeId, from: NsId, host: &mut Host) {
         self.is_seeking = true;
-        host.out.job(Work::Recovery(Task::Seek(id, host.leftovers(id), from)));
+        host.job(Work::Recovery(Task::Seek(id, host.leftovers(id), from)));
     }
 
     pub(super) fn sought(&mut self, id: RangeId, sought: Sought, host: &mut Host) {

@@ -3,12 +3,12 @@
 //! An idle leader may not have noticed that its followers are gone. So the fellow members are pinged first, and a
 //! committee counts as led only if a majority of them have just answered.
 
-use crate::committees::Committees;
 use crate::host::Host;
-use crate::replica::Replica;
 use keelway_format::recovery::{Answer, Seat, Survey};
 use keelway_format::{Prefix, PublicKey};
 use keelway_marks::rule;
+use keelway_member::committees::Committees;
+use keelway_member::replica::Replica;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ impl Surveyor {
         self.pinged_at.take_if(|at| *at + PING_WAIT + STANDS_FOR <= now);
         let since = now - *self.pinged_at.get_or_insert(now);
         if since < PING_WAIT {
-            host.link.liveness.call_roll(committees.colleagues(), now, &mut host.out);
+            host.member.link.liveness.call_roll(committees.colleagues(), now, &mut host.member.out);
         }
         let is_recent = |(_, ms): &(_, u64)| Duration::from_millis(*ms) <= since + PING_WAIT;
         let answered =
@@ -44,7 +44,8 @@ impl Surveyor {
     pub fn survey(&mut self, from: Prefix, committees: &Committees, host: &mut Host) -> Answer {
         let Some(present) = self.present(committees, host) else { return Answer::Wait };
         let seat = |replica: &Replica| {
-            let (status, has_leader) = (replica.status(host), is_led(replica, &present));
+            let (status, has_leader) =
+                (replica.status(host.restore.awaited(&replica.committee), host), is_led(replica, &present));
             let is_certified = host.directory.charter(&replica.committee, status.generation).is_some();
             Seat {
                 committee: replica.committee,

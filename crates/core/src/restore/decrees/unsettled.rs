@@ -4,15 +4,15 @@
 //! namespaces until these are forgotten. Of the others, some may have been saved, and some may be a deposed leader's.
 //! No seed takes them, since nothing here tells which, so they become a file in the archive.
 
-use crate::batch::Batch;
 use crate::host::Host;
-use crate::record::Row;
-use crate::replica::Replica;
 use crate::restore::backup::unapplied_by;
 use bytes::Bytes;
 use keelway_format::json::EntryJson;
 use keelway_format::{Entry, Era, NsId, Prefix};
 use keelway_marks::rule;
+use keelway_member::messages::batch::Batch;
+use keelway_member::messages::record::Row;
+use keelway_member::replica::Replica;
 use keelway_store::{Disk, StoreError};
 use serde::Serialize;
 use std::collections::BTreeMap;

@@ -1,0 +1,18 @@
+//! Decides what a node takes on. None of it bears on what a namespace accepts: followers never repeat
+//! it, and its answers are "busy" or "not yet", never a refusal. `docs/limits.md` lists the limits.
+
+mod allowances;
+mod apps;
+mod loans;
+mod rates;
+mod recall;
+mod tickets;
+mod urgency;
+
+pub(crate) use crate::messages::notes::TicketCursor;
+pub use apps::AppStatus;
+pub use apps::Apps;
+pub(crate) use apps::Told;
+pub(crate) use rates::Pending;
+pub use tickets::Standing;
+pub(crate) use urgency::Urgency;

@@ -1,0 +1,63 @@
+//! How often a leader makes batches, and how often it lets gateways and followers send to it.
+//!
+//! Each message costs its machines a packet and a wake-up, whatever it holds. So every hop waits a small part of the
+//! time that a batch takes anyway, and sends what has gathered together. A lone write never waits.
+
+use crate::host::Host;
+use crate::link::beat::Load;
+use crate::messages::batch::Batch;
+use std::time::Duration;
+
+/// After a batch of the largest size over this, the next does not wait for the beat, which would limit the committee's rate.
+const LARGE_BATCH_DIVISOR: usize = 4;
+/// A sender's pace is half a beat, or the quickest flight over this if that is longer.
+const SENDS_PER_FLIGHT: u32 = 10;
+/// A shorter wait would cost more in timers than it saves in packets.
+const LEAST_PACE: Duration = Duration::from_micros(250);
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    last_batch_at: Duration,
+    was_large: bool,
+    /// A running mean of the time from a batch to its certificate.
+    pub flight_time: Duration,
+    load: Load,
+}
+
+impl Pacing {
+    pub fn proposed(&mut self, batch: &Batch, members: usize, host: &mut Host) {
+        let (writes, tuning, now) = (batch.write_count(), &host.tuning, host.now.elapsed);
+        host.link.beat.proposed(writes, members, tuning, now);
+        self.was_large = batch.data.len() >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
+        self.load.add(writes, tuning, now);
+        self.last_batch_at = now;
+    }
+
+    pub fn landed(&mut self, proposed_at: Duration, host: &mut Host) {
+        host.link.beat.certified(proposed_at);
+        let took = host.now.elapsed - proposed_at;
+        self.flight_time = (7 * self.flight_time + took) / 8;
+    }
+
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.load.is_busy(now)
+    }
+
+    /// When the next batch may be made. While others are in flight over a long distance the batches are spread out,
+    /// or they would all go at once and then stall.
+    pub fn next_batch_at(&self, has_flights: bool, host: &Host) -> Duration {
+        let (tuning, now) = (&host.tuning, host.now.elapsed);
+        let beat = if self.was_large { now } else { host.link.beat.next_at(now) };
+        let spread = self.flight_time * 4 / (3 * tuning.batches_in_flight as u32);
+        let gap = (self.flight_time * 5 / 6).min(tuning.pace.max(spread));
+        if has_flights { beat.max(self.last_batch_at + gap) } else { beat }
+    }
+
+    /// See [`keelway_peer::Throttle::pace_us`].
+    pub fn senders_pace_us(&self, quickest: Option<Duration>, host: &Host) -> Option<u16> {
+        let (for_distance, now) = (quickest.unwrap_or_default() / SENDS_PER_FLIGHT, host.now.elapsed);
+        let pace = for_distance.max(host.link.beat.length() / 2).min(host.tuning.senders_pace);
+        let pace = if pace < LEAST_PACE { Duration::ZERO } else { pace };
+        self.is_busy(now).then(|| u16::try_from(pace.as_micros()).unwrap_or(u16::MAX))
+    }
+}

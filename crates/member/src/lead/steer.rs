@@ -1,0 +1,309 @@
+//! Changes to the committee itself: carve-outs and moves.
+//!
+//! Each step follows from replicated state alone, so a new leader carries on where the last stopped.
+//! A move goes: aim, learners, joint charter, new charter. Each charter is certified and then recorded
+//! in the log before the next step, so the chain of handovers has no gap.
+
+use super::Lead;
+use crate::CommandError;
+use crate::approval::Approvals;
+use crate::host::Host;
+use crate::messages::batch::Op;
+use crate::messages::peer::MemberMessage;
+use crate::replica::{Replica, charter};
+use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
+use keelway_marks::{mark, rule};
+use std::time::Duration;
+
+/// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
+const BIRTHS_AT_ONCE: usize = 128;
+/// Past this, a namespace waits for a later review.
+const MAX_EXPECTANT: usize = 1 << 17;
+/// How soon a pin that waits for a member's version is looked at again.
+const PIN_WAIT: Duration = Duration::from_millis(20);
+
+/// How a replica stands before it makes batches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Steered {
+    /// It does not lead, or may propose nothing now.
+    Idle,
+    Ready,
+    /// It is ready, and its joint charter is certified. It may [leave](Replica::leave_joint) that once the charter is
+    /// known outside the committee.
+    AtEndOfMove,
+}
+
+impl Replica {
+    pub fn leave_joint(&mut self, host: &mut Host) {
+        if self.raft.leave_joint(host.now.elapsed).is_ok() {
+            self.changed_members(host);
+        }
+    }
+
+    fn changed_members(&mut self, host: &mut Host) {
+        mark("core.members_changed");
+        self.perform_effects(host);
+        self.wake_by(host.now.elapsed);
+    }
+}
+
+impl Lead {
+    pub fn carve(&mut self, prefix: Prefix, replica: &Replica) -> Result<(), CommandError> {
+        if replica.committee == prefix || replica.carved.has(&prefix) {
+            return Err(CommandError::AlreadyCarved);
+        }
+        if self.carve_if_possible(prefix, replica) { Ok(()) } else { Err(CommandError::Busy) }
+    }
+
+    /// Gives `ns` a committee of its own, now or in its turn. Until then this one orders it.
+    pub fn carve_in_turn(&mut self, ns: NsId, replica: &Replica) {
+        if replica.committee != Prefix::whole(ns) && self.expectant.len() < MAX_EXPECTANT {
+            self.expectant.insert(ns);
+            self.start_births(replica);
+        }
+    }
+
+    /// A change of members waits for all births, so none starts during one.
+    fn start_births(&mut self, replica: &Replica) {
+        let unfinished = replica.ledger.births.len() + replica.carved.pending_count();
+        while !self.expectant.is_empty()
+            && unfinished + self.ops.len() < BIRTHS_AT_ONCE
+            && !replica.is_moving()
+        {
+            let ns = self.expectant.pop_first().expect("it is not empty");
+            self.carve_if_possible(Prefix::whole(ns), replica);
+        }
+    }
+
+    fn carve_if_possible(&mut self, prefix: Prefix, replica: &Replica) -> bool {
+        let possible = replica.can_carve(&prefix, replica.raft.last_index());
+        self.ops.extend(possible.then_some(Op::Carve(prefix)));
+        possible
+    }
+
+    /// Aims at a repair's choice.
+    pub fn aim(
+        &mut self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
+        if self.held_aim.is_some() {
+            return Err(CommandError::Busy);
+        }
+        self.amend_aim(self.seats(nodes, replica, host)?, replica, host);
+        Ok(())
+    }
+
+    fn amend_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.owes_pin = false;
+        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
+            self.keep_aim(members, replica, host);
+        } else {
+            self.ops.push(Op::Aim(members));
+        }
+    }
+
+    /// Numbers come from the applied state, so no other aim may be on its way.
+    fn may_aim(&self, replica: &Replica) -> bool {
+        replica.is_checked() && self.unapplied_aim(replica).is_none()
+    }
+
+    /// The latest aim that it has taken on, until that is applied. A change of leader may still lose it.
+    pub(crate) fn coming_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
+        self.held_aim.as_deref().or_else(|| self.unapplied_aim(replica))
+    }
+
+    fn unapplied_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
+        let aim = |op: &'a Op| if let Op::Aim(members) = op { Some(&members[..]) } else { None };
+        replica.unapplied_ops().chain(&self.ops).filter_map(aim).last()
+    }
+
+    fn seats(
+        &self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &Host,
+    ) -> Result<Vec<Member>, CommandError> {
+        let distinct = nodes.iter().enumerate().all(|(at, node)| !nodes[..at].contains(node));
+        if !distinct || !(1..=limits::MEMBERS).contains(&nodes.len()) {
+            return Err(CommandError::BadMembers);
+        }
+        if !self.may_aim(replica) {
+            return Err(CommandError::Busy);
+        }
+        let config = replica.raft.config();
+        let mut numbers = replica.ledger.next_number..;
+        let seat = |node: &PublicKey| {
+            let disk = host.nodes.get(node).ok_or(CommandError::UnknownNode(*node))?.disk;
+            let mut staying = config.voters.iter().chain(&config.learners).copied();
+            let seated = staying.find(|member| (member.node, member.disk) == (*node, disk));
+            Ok(seated.unwrap_or_else(|| Member {
+                number: numbers.next().unwrap_or(u32::MAX),
+                node: *node,
+                disk,
+            }))
+        };
+        nodes.iter().map(seat).collect()
+    }
+
+    /// Aims at an operator's choice, which is then kept.
+    pub fn move_to(
+        &mut self,
+        nodes: &[PublicKey],
+        replica: &Replica,
+        host: &mut Host,
+    ) -> Result<(), CommandError> {
+        self.care.look_up_placement(replica, host);
+        let is_own = replica.committee.bit_len() == Prefix::WHOLE_ID_BITS;
+        let usual = usize::from(host.directory.genesis().settings.members);
+        let wrong = match &self.care.placement {
+            None if is_own => return Err(CommandError::Busy),
+            Some(Placement { members: Some(asked), .. }) => {
+                Some(usize::from(*asked)).filter(|asked| *asked != nodes.len())
+            }
+            // A young network may have fewer nodes than it asks for.
+            _ => (nodes.len() < usual.min(replica.raft.config().voters.len())).then_some(usual),
+        };
+        if let Some(size) = wrong.filter(|_| rule("core.moves_keep_the_size")) {
+            return Err(CommandError::WrongSize(size));
+        }
+        let is_leaving =
+            |node: &&PublicKey| host.view.roster.nodes.get(*node).is_some_and(|one| !one.standing.may_sit());
+        if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
+            return Err(CommandError::Drained(*node));
+        }
+        let members = self.seats(nodes, replica, host)?;
+        replica.judge_move(nodes, host)?;
+        self.owes_pin &= rule("core.repeated_moves_wait_once");
+        self.keep_aim(members, replica, host);
+        Ok(())
+    }
+
+    /// Aims at `members`, and has that pinned.
+    fn keep_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
+        self.held_aim = Some(members);
+        if !std::mem::replace(&mut self.owes_pin, true) {
+            self.care.pin_asked_at = host.now.elapsed;
+        }
+        self.pin(replica, host);
+    }
+
+    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member that may have
+    /// restarted since it gave its version is asked first. If it stays silent, its last word counts, or else the default.
+    fn pin(&mut self, replica: &Replica, host: &mut Host) {
+        let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
+        let version =
+            |node| if node == me { Some(host.tuning.version) } else { host.steering.reports.version(&node) };
+        let nodes = || replica.raft.config().members().map(|member| member.node);
+        // A repair does not wait for the silent member that it replaces.
+        let is_renewal = replica.ledger.pinned && rule("core.pins_are_renewed_at_once");
+        let is_awaited = |node: &PublicKey| {
+            let is_current = host.steering.reports.latest(node).is_some()
+                || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
+            let is_given_up = is_renewal
+                && (host.steering.reports.is_silent(node, host) || !rule("core.renewed_pins_ask_the_living"));
+            !is_given_up && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
+        };
+        let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
+        let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
+        let may_pin = !(is_held_back && rule("core.new_kinds_wait_for_all"));
+        self.owes_pin = may_pin && !awaited.is_empty() && rule("core.pins_wait_for_reports");
+        let is_due = !(self.owes_pin && rule("core.aims_wait_for_their_pins"));
+        self.ops.extend(self.held_aim.take_if(|_| is_due).map(Op::Aim));
+        self.ops.extend((may_pin && awaited.is_empty()).then_some(Op::Pin));
+        for node in awaited.into_iter().filter(|_| may_pin) {
+            host.steering.reports.ask(node, soon, host.view.roster.size, now, &mut host.out);
+        }
+    }
+
+    pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) -> Steered {
+        // A learner never takes its number again, so it is told only once no later leader can still list it.
+        let committed = replica.raft.config_at(replica.raft.commit());
+        let is_final = |learner: &mut Member| {
+            !committed.is_member(*learner) || !rule("core.dismissals_wait_for_the_commit")
+        };
+        for learner in self.dismissed.extract_if(.., is_final) {
+            host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
+        }
+        if self.owes_pin {
+            self.pin(replica, host);
+            replica.wake_by(host.now.elapsed + PIN_WAIT);
+        }
+        let committee = replica.committee;
+        let config = replica.raft.config();
+        if host.directory.charter(&committee, config.generation).is_none() {
+            self.certify(charter(committee, config));
+            return Steered::Ready;
+        }
+        self.certifying.retain(|one| *one != committee && replica.ledger.births.contains_key(one));
+        for child in replica.ledger.births.keys() {
+            match host.directory.birth(child) {
+                Some(_) if self.certifying.insert(*child) => {
+                    self.ops.push(Op::Record(host.directory.chain_end(child, limits::CHAIN_BYTES)))
+                }
+                None if host.viable.contains(child) || !rule("core.child_commits_first") => {
+                    self.certify(charter(committee, config).of_child(*child));
+                }
+                _ => {}
+            }
+        }
+        self.start_births(replica);
+        let carving =
+            replica.carved.pending_count() > 0 || self.ops.iter().any(|op| matches!(op, Op::Carve(_)));
+        // It names members as they sit now, and one that is removed meanwhile could not take that seat again.
+        let aiming = self.ops.iter().any(|op| matches!(op, Op::Aim(_) | Op::Pin))
+            && rule("core.queued_aims_hold_a_move");
+        // This leader may leave with the move, and a pin that is not in the log would go with it.
+        if replica.ledger.births.is_empty() && !carving && !aiming && !self.owes_pin {
+            return move_on(replica, &mut self.dismissed, &mut self.approvals, host);
+        }
+        Steered::Ready
+    }
+
+    fn certify(&mut self, charter: Charter) {
+        if self.certifying.insert(charter.committee) {
+            self.ops.push(Op::Certify(charter));
+        }
+    }
+}
+
+/// Takes the next step toward the aim, if it can be taken now.
+fn move_on(
+    replica: &mut Replica,
+    dismissed: &mut Vec<Member>,
+    approvals: &mut Approvals,
+    host: &mut Host,
+) -> Steered {
+    let (now, config, aim) = (host.now.elapsed, replica.raft.config(), &replica.ledger.aim);
+    if !replica.is_moving() {
+        return Steered::Ready;
+    }
+    // The applied aim may be stale while another is on its way, and name members that have left.
+    if replica.unapplied_ops().any(|op| matches!(op, Op::Aim(_))) {
+        return Steered::Ready;
+    }
+    let newcomers: Vec<Member> =
+        aim.iter().copied().filter(|member| !config.voters.contains(member)).collect();
+    let dropped: Vec<Member> =
+        config.learners.iter().copied().filter(|one| !newcomers.contains(one)).collect();
+    let stepped = if config.is_joint() {
+        return Steered::AtEndOfMove;
+    } else if newcomers != config.learners {
+        let stepped = replica.raft.set_learners(now, newcomers);
+        dismissed.extend(dropped.into_iter().filter(|_| stepped.is_ok()));
+        stepped
+    } else if let aim = aim.clone()
+        && let Some(body) = approvals.gather(replica, host)
+        && replica.raft.muster(now, &aim)
+    {
+        replica.raft.enter_joint(now, aim, body)
+    } else {
+        replica.wake_by(now + host.tuning.raft.step_down);
+        return Steered::Ready;
+    };
+    if stepped.is_ok() {
+        replica.changed_members(host);
+    }
+    Steered::Ready
+}

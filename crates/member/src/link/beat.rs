@@ -1,0 +1,164 @@
+//! The beat on which a node's leaders make their batches, and the tick on which it may read requests.
+//!
+//! Whatever it holds, a batch costs each member a flush and a signature, and each gateway a message. So after a round of
+//! batches, the leaders here wait for as long as that round takes of one processor. Then all of them go in one turn, and
+//! share its flush and its packets. Leaders that have few writes between them never wait.
+
+use crate::Tuning;
+use keelway_flow::Budget;
+use keelway_format::PublicKey;
+use std::time::Duration;
+
+/// What a batch costs for each member, and a round for each gateway that it answers.
+const MEMBER_COST: Duration = Duration::from_micros(300);
+const GATEWAY_COST: Duration = Duration::from_micros(150);
+/// After a round with no more writes than this, the wait ends with its first certificate. So writers that each wait for
+/// a receipt before they go on are not slowed down.
+const FEW_WRITES: usize = 3;
+/// A leader's pace holds for this many times its length.
+const PACES_HELD: u32 = 8;
+
+/// Whether there are more writes than [`Tuning::busy_writes`].
+#[derive(Default)]
+pub(crate) struct Load {
+    /// It is busy from when this is spent until it is whole again.
+    writes: Budget,
+    is_busy: bool,
+}
+
+impl Load {
+    pub fn add(&mut self, writes: usize, tuning: &Tuning, now: Duration) {
+        let was_busy = self.is_busy(now);
+        self.writes.spend_many(u32::try_from(writes).unwrap_or(u32::MAX), tuning.busy_writes, now);
+        self.is_busy = was_busy || self.writes.is_spent(tuning.busy_writes, now);
+    }
+
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.is_busy && !self.writes.is_whole(now)
+    }
+}
+
+#[derive(Default)]
+pub struct Beat {
+    load: Load,
+    round: Round,
+    /// Of the last whole round.
+    length: Duration,
+    /// A bit for each gateway that has asked since the last batch. Those that share a bit count once.
+    gateways: u128,
+}
+
+/// The batches of one turn.
+#[derive(Default)]
+struct Round {
+    at: Duration,
+    cost: Duration,
+    writes: usize,
+}
+
+impl Beat {
+    pub fn asked(&mut self, gateway: PublicKey) {
+        self.gateways |= 1 << (gateway.0[0] % 128);
+    }
+
+    pub(crate) fn proposed(&mut self, writes: usize, members: usize, tuning: &Tuning, now: Duration) {
+        self.load.add(writes, tuning, now);
+        if self.round.at != now {
+            self.length = std::mem::replace(&mut self.round, Round { at: now, ..Round::default() }).cost;
+        }
+        let cost =
+            MEMBER_COST * members as u32 + GATEWAY_COST * std::mem::take(&mut self.gateways).count_ones();
+        self.round.cost = tuning.longest_beat.min(self.round.cost + cost);
+        self.round.writes += writes;
+    }
+
+    pub(crate) fn certified(&mut self, proposed_at: Duration) {
+        if self.round.at == proposed_at && self.round.writes <= FEW_WRITES {
+            self.round.cost = Duration::ZERO;
+        }
+    }
+
+    /// When a leader here may next make a batch.
+    pub fn next_at(&self, now: Duration) -> Duration {
+        if self.round.at == now || !self.load.is_busy(now) {
+            now
+        } else {
+            now.max(self.round.at + self.round.cost)
+        }
+    }
+
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+}
+
+/// Whether requests may wait unread, so that one wake-up serves several.
+#[derive(Default)]
+pub struct Tick {
+    /// The pace of a busy committee of which this node is a member, and when it was heard.
+    pace: Option<(Duration, Duration)>,
+    last_request_at: Duration,
+    /// A running mean of the time between requests.
+    gap: Duration,
+}
+
+impl Tick {
+    pub(crate) fn hear_pace(&mut self, pace: Option<Duration>, now: Duration) {
+        self.pace = pace.map(|pace| (pace, now)).or(self.pace);
+    }
+
+    /// A client's request has come, or a gateway's bundle.
+    pub fn request(&mut self, now: Duration) {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_request_at, now));
+        self.gap = Duration::from_nanos((15 * self.gap.as_nanos() as u64 + gap.as_nanos() as u64) / 16);
+    }
+
+    /// Zero unless a leader has lately called its committee busy, and a tick would gather more than one request.
+    /// `sent` is the pace at which the gateway here last sent to a busy committee, and when.
+    pub fn length(&self, sent: Option<(Duration, Duration)>, now: Duration) -> Duration {
+        let fresh = |(pace, at)| (now < at + PACES_HELD * pace).then_some(pace);
+        // A beat is two paces. A gateway's tick is a little longer, so that the next receipts end it.
+        let length = self.pace.and_then(fresh).or(sent.and_then(fresh).map(|pace: Duration| pace * 5 / 2));
+        length
+            .filter(|length| self.gap < *length && now < self.last_request_at + PACES_HELD * *length)
+            .unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn the_wait_follows_what_a_round_costs_and_a_lone_writer_has_none() {
+        let wait_after = |earlier_writes, committees: usize, gateways: u8| {
+            let mut beat = Beat::default();
+            beat.load.add(earlier_writes, &Tuning::default(), MS);
+            (0..gateways).for_each(|gateway| beat.asked(PublicKey([gateway; 32])));
+            for _ in 0..committees {
+                assert_eq!(beat.next_at(MS), MS);
+                beat.proposed(gateways.into(), 3, &Tuning::default(), MS);
+            }
+            beat.certified(MS);
+            beat.next_at(MS + MS / 2) - (MS + MS / 2)
+        };
+        let wait = |committees, gateways| wait_after(1000, committees, gateways);
+        assert!(wait(1, 1).is_zero() && wait_after(0, 4, 4).is_zero());
+        assert!(!wait(1, 4).is_zero() && wait(1, 4) < wait(1, 20) && wait(1, 4) < wait(4, 4));
+        assert_eq!(wait(100, 100), Tuning::default().longest_beat - MS / 2);
+    }
+
+    #[test]
+    fn requests_wait_only_on_a_leaders_word_and_while_they_are_dense() {
+        let after_requests = |gap: Duration| {
+            let mut tick = Tick::default();
+            (0..=100).for_each(|at| tick.request(at * gap));
+            let (sent, now) = (Some((2 * MS, 100 * gap)), 100 * gap);
+            [tick.length(None, now), tick.length(sent, now), tick.length(sent, now + 100 * MS)]
+        };
+        assert_eq!(after_requests(MS), [Duration::ZERO, 5 * MS, Duration::ZERO]);
+        assert_eq!(after_requests(30 * MS), [Duration::ZERO; 3]);
+    }
+}

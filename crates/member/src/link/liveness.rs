@@ -1,0 +1,241 @@
+//! Notices that a leader, or a member that this gateway asks, has gone silent. That costs one exchange
+//! for each pair of nodes, however many committees they share.
+//!
+//! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
+//! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect. So do
+//! several in a row from a peer that keeps talking, since it may be deaf.
+//!
+//! Overload is not death. The wait for an answer stretches with this node's own stalls (`strain`), and
+//! with how late that peer's recent answers were.
+
+use crate::Tuning;
+use crate::host::Outbox;
+use crate::link::strain::Peak;
+use crate::messages::peer::Message;
+use foldhash::HashMap;
+use keelway_format::PublicKey;
+use keelway_marks::{mark, rule};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How often a driver says that a long message is still coming in.
+pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
+/// How long after traffic a peer counts as busy.
+const BUSY_FOR: Duration = Duration::from_secs(2);
+/// Other messages put off a ping's time-out by at most this.
+const MAX_REPRIEVE: Duration = Duration::from_secs(1);
+/// This many pings in a row without an answer make a suspect, whatever else is heard.
+const DEAF_AFTER_PINGS: u8 = 3;
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A peer gets this many times as long as its slowest recent answer took.
+const LATE_ANSWERS: u32 = 4;
+/// Anybody may ask for a roll call, so there is at most one in this time.
+const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+/// How long an answer is reported.
+const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Peer {
+    watchers: usize,
+    heard_at: Duration,
+    busy_until: Duration,
+    pinged_at: Option<Duration>,
+    /// When the first of the unanswered pings went.
+    owes_since: Duration,
+    unanswered: u8,
+    answered_at: Option<Duration>,
+    /// When it became a suspect, if it has answered no ping since.
+    suspected_at: Option<Duration>,
+    /// Falls at once and at most doubles, so that it follows distance and not a stall.
+    round_trip: Option<Duration>,
+    slowest_answer: Peak,
+    /// Its ping has timed out, but nodes are slow just now.
+    spared_until: Duration,
+    /// When it last said that a long message from this node was coming in.
+    receiving_at: Duration,
+}
+
+impl Peer {
+    fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+        (self.watchers > 0).then(|| match self.pinged_at {
+            Some(pinged_at) => {
+                let round_trip = self.round_trip.unwrap_or_default();
+                let timeout = (tuning.ping_timeout + round_trip).max(4 * round_trip);
+                self.spared_until.max(self.silent_since(pinged_at) + timeout)
+            }
+            None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,
+            None => self.heard_at + tuning.ping_idle,
+        })
+    }
+
+    fn silent_since(&self, pinged_at: Duration) -> Duration {
+        self.heard_at.clamp(pinged_at, pinged_at + MAX_REPRIEVE)
+    }
+
+    fn ping(&mut self, key: PublicKey, now: Duration, out: &mut Outbox) {
+        if self.pinged_at.replace(now).is_none() {
+            self.owes_since = now;
+        }
+        self.unanswered = self.unanswered.saturating_add(1);
+        out.send(key, Message::Ping);
+    }
+}
+
+#[derive(Default)]
+pub struct Liveness {
+    peers: HashMap<PublicKey, Peer>,
+    /// No later than any peer's deadline.
+    due: Option<Duration>,
+    next_roll_call: Duration,
+}
+
+impl Liveness {
+    /// Moves one watcher's attention from the peer in `watched` to `peer`.
+    pub fn watch(
+        &mut self,
+        watched: &mut Option<PublicKey>,
+        peer: Option<PublicKey>,
+        now: Duration,
+        tuning: &Tuning,
+    ) {
+        if *watched == peer {
+            return;
+        }
+        if let Some(old) = std::mem::replace(watched, peer).and_then(|old| self.peers.get_mut(&old)) {
+            old.watchers -= 1;
+        }
+        if let Some(peer) = peer {
+            self.change(peer, tuning, |peer| {
+                if peer.watchers == 0 {
+                    (peer.heard_at, peer.pinged_at, peer.unanswered) = (now, None, 0);
+                    peer.suspected_at = None;
+                }
+                peer.watchers += 1;
+            });
+        }
+    }
+
+    /// Somebody is counting on `peer` now, so even a short silence matters.
+    pub fn expect(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
+        self.change(peer, tuning, |peer| peer.busy_until = now + BUSY_FOR);
+    }
+
+    /// Somebody cannot reach `peer`. Hearing from it is no proof that it hears, so it is pinged.
+    pub fn doubt(&mut self, key: PublicKey, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+        self.expect(key, now, tuning);
+        self.change(key, tuning, |peer| {
+            if peer.watchers > 0 && peer.pinged_at.is_none() {
+                peer.ping(key, now, out);
+            }
+        });
+    }
+
+    pub fn heard(&mut self, peer: PublicKey, now: Duration) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.heard_at = now;
+        }
+    }
+
+    /// The answer to any ping waits behind the long message that is coming in from `key`, and so do this node's answers
+    /// to what follows it.
+    pub fn receiving(&mut self, key: PublicKey, now: Duration, out: &mut Outbox) {
+        if let Some(peer) = self.peers.get_mut(&key).filter(|_| rule("core.long_messages_show_life")) {
+            (peer.heard_at, peer.unanswered) = (now, 0);
+            peer.pinged_at = peer.pinged_at.map(|_| now);
+        }
+        out.send(key, Message::Receiving);
+    }
+
+    pub fn is_receiving(&mut self, key: PublicKey, now: Duration) {
+        if rule("core.leaders_wait_for_long_messages") {
+            self.peers.entry(key).or_default().receiving_at = now;
+        }
+    }
+
+    pub(crate) fn receiving_at(&self, key: &PublicKey) -> Option<Duration> {
+        self.peers.get(key).map(|peer| peer.receiving_at)
+    }
+
+    pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
+        self.change(peer, tuning, |peer| {
+            (peer.unanswered, peer.answered_at, peer.suspected_at) = (0, Some(now), None);
+            // One that was replaced meanwhile had failed, which says nothing of its pace.
+            if peer.pinged_at.take().is_some() && peer.watchers > 0 {
+                let took = now.saturating_sub(peer.owes_since);
+                if rule("core.late_answers_stretch_waits") {
+                    peer.slowest_answer.note(took, now);
+                }
+                let ceiling = peer.round_trip.map_or(MAX_ROUND_TRIP, |known| MAX_ROUND_TRIP.min(2 * known));
+                peer.round_trip = Some(took.min(ceiling));
+            }
+        });
+    }
+
+    /// How long a watched peer has been a suspect, if it is one.
+    pub fn suspected_for(&self, key: &PublicKey, now: Duration) -> Option<Duration> {
+        Some(now.saturating_sub(self.peers.get(key).filter(|peer| peer.watchers > 0)?.suspected_at?))
+    }
+
+    /// Pings these peers, watched or not. None becomes a suspect by it.
+    pub fn call_roll(&mut self, peers: impl Iterator<Item = PublicKey>, now: Duration, out: &mut Outbox) {
+        if now >= self.next_roll_call {
+            self.next_roll_call = now + ROLL_CALL_EVERY;
+            BTreeSet::from_iter(peers).into_iter().for_each(|peer| out.send(peer, Message::Ping));
+        }
+    }
+
+    pub fn answered_ms_ago(&self, now: Duration) -> BTreeMap<PublicKey, u64> {
+        let ages =
+            self.peers.iter().filter_map(|(key, peer)| Some((*key, now.saturating_sub(peer.answered_at?))));
+        ages.filter(|(_, age)| *age < ANSWER_SHOWN_FOR)
+            .map(|(key, age)| (key, age.as_millis() as u64))
+            .collect()
+    }
+
+    /// Sends the pings that are due, and returns the peers that have failed to answer, each for at least `patience`.
+    pub fn tick(
+        &mut self,
+        now: Duration,
+        patience: Duration,
+        tuning: &Tuning,
+        out: &mut Outbox,
+    ) -> Vec<PublicKey> {
+        if self.due.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        let is_due =
+            |(_, peer): &(&PublicKey, &mut Peer)| peer.deadline(tuning).is_some_and(|due| due <= now);
+        let mut due: Vec<_> = self.peers.iter_mut().filter(is_due).collect();
+        due.sort_unstable_by_key(|(key, _)| **key);
+        let mut silent = Vec::new();
+        for (key, peer) in due {
+            let patience = patience.max(LATE_ANSWERS * peer.slowest_answer.get(now));
+            if let Some(until) =
+                peer.pinged_at.map(|at| peer.silent_since(at) + patience).filter(|at| now < *at)
+            {
+                mark("core.slow_peer_spared");
+                // Patience fades, so it is weighed again.
+                peer.spared_until = until.min(now + tuning.ping_timeout);
+                continue;
+            }
+            let is_mute = peer.pinged_at.is_some_and(|pinged_at| peer.heard_at <= pinged_at);
+            if is_mute || peer.unanswered >= DEAF_AFTER_PINGS {
+                peer.suspected_at.get_or_insert(now);
+                silent.push(*key);
+            }
+            peer.ping(*key, now, out);
+        }
+        self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
+        silent
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.due
+    }
+
+    fn change(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
+        let peer = self.peers.entry(peer).or_default();
+        change(peer);
+        self.due = self.due.into_iter().chain(peer.deadline(tuning)).min();
+    }
+}

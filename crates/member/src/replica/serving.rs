@@ -1,0 +1,147 @@
+//! Joins a replica's batches to its [`Frontend`](crate::frontend::Frontend).
+
+use super::Replica;
+use crate::frontend::{CERTIFICATE_WAIT, Manifest, Progress};
+use crate::host::Host;
+use crate::lead::Lead;
+use crate::messages::peer::MemberMessage;
+use keelway_format::{Member, NsId, PublicKey, Time};
+use keelway_marks::rule;
+use keelway_raft::Index;
+
+impl Replica {
+    fn checked_index(&self) -> Index {
+        self.applied + self.checked as Index
+    }
+
+    /// Tells the frontend whom Raft follows. A member that is catching up sees only some of the batches.
+    /// If it took gateways on between two rounds, their requests would make the batches that call for the next round.
+    pub(super) fn update_frontend(&mut self, host: &mut Host) {
+        let me = self.seat.member;
+        let is_adrift = self.raft.is_adrift() && rule("core.members_serve_once_back_in_the_log");
+        let follows = self.raft.config().is_voter(me) && self.import.is_none() && !is_adrift;
+        let can_serve = self.raft.is_leader() || follows;
+        let leadership = self.raft.leader().filter(|_| can_serve).map(|leader| (self.raft.term(), leader));
+        self.frontend.serve_under(leadership, host);
+    }
+
+    /// Takes on a gateway's requests. False if this member cannot serve.
+    pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
+        self.update_frontend(host);
+        self.frontend.admit(gateway, host)
+    }
+
+    /// Takes a manifest from the leader, which may be this member.
+    pub fn expect(&mut self, mut manifest: Manifest, host: &mut Host) {
+        if manifest.term == self.raft.term() {
+            self.update_frontend(host);
+            self.certifier.expect(manifest.index, std::mem::take(&mut manifest.assemblers), &self.raft);
+            self.frontend.expect(manifest, self.checked_index(), host);
+        }
+    }
+
+    /// Answers for the batches that have their certificates, in order. Returns whether there were any.
+    pub(super) fn deliver(&mut self, host: &mut Host) -> bool {
+        let (network, mut has_delivered) = (host.directory.network(), false);
+        loop {
+            let certificate = self
+                .frontend
+                .awaited()
+                .find_map(|awaited| self.certifier.assemble(awaited, &self.raft, network));
+            let Some(certificate) = certificate else { break };
+            self.raft.learn_commit(certificate.statement.index, certificate.statement.term);
+            self.apply(host);
+            self.certifier.heads.certified(certificate.clone(), true, host);
+            let awaited = self.frontend.deliver(
+                &certificate,
+                self.time_at_certificate(host),
+                self.is_link_full(host),
+                host,
+            );
+            if let Some(lead) = &mut self.lead {
+                lead.certified(&certificate, &awaited, host);
+            }
+            has_delivered = true;
+        }
+        has_delivered
+    }
+
+    /// A leader whose host has been paused stamps too early. Another member's log time has run on meanwhile, and the
+    /// signers' clocks seem to have leapt to a member that was paused too.
+    fn time_at_certificate(&self, host: &Host) -> Time {
+        let (now, config) = (host.now, self.raft.config());
+        let has_leapt = host.clocks.leapt_at(config).is_some_and(|at| now.elapsed < at + CERTIFICATE_WAIT);
+        let run_on = rule("core.answers_heed_the_members_log_time")
+            .then(|| self.clock.read_within(host.clocks.own(now), now.elapsed));
+        run_on.max(has_leapt.then(|| host.clocks.latest(config, now))).unwrap_or_default()
+    }
+
+    /// Whether this member leads, and its batches or its readers wait for its link. Slow disks and slow checks delay a
+    /// certificate just as much, and then moving readers to the followers gains nothing.
+    fn is_link_full(&self, host: &Host) -> bool {
+        let (now, tuning) = (host.now.elapsed, &host.tuning);
+        let waits =
+            |lead: &Lead| lead.is_strained(tuning) || host.link.uplink.backlog(now) > tuning.member_lag;
+        self.lead.as_ref().is_some_and(|lead| waits(lead))
+            && (host.link.uplink.is_slow(now) || !rule("core.echoes_show_a_full_link"))
+    }
+
+    /// Measures the round trips to the other voters, for the leader.
+    pub(crate) fn measure_distances(&self, host: &mut Host) {
+        let now_us = host.now.elapsed.as_micros() as u64;
+        for voter in self.raft.config().all_voters().filter(|voter| voter.number > self.seat.member.number) {
+            host.out.post(self.envelope(voter), MemberMessage::Echo(now_us));
+        }
+    }
+
+    pub(super) fn on_echoed(&mut self, from: Member, sent_us: u64, host: &mut Host) {
+        let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
+        if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
+            // A round trip to a busy leader passes its full queue, so whoever leads would seem far from all.
+            let took_us = if leader == from || self.raft.is_leader() {
+                let recalled = self.trips.recall(from, host.now.elapsed);
+                recalled
+                    .filter(|_| rule("core.leaders_recall_their_distances"))
+                    .unwrap_or(took_us)
+                    .min(took_us)
+            } else {
+                self.trips.remember(from, took_us, host.now.elapsed);
+                took_us
+            };
+            host.out.post(self.envelope(leader), MemberMessage::Distance(from, took_us));
+        }
+    }
+
+    pub(super) fn drive_heads(&mut self, host: &mut Host) {
+        let may_ask = self.raft.leader().is_some() && self.applied > 0 && self.import.is_none();
+        if let Some(at) = self.certifier.heads.drive(self.committee, may_ask, host) {
+            self.wake_by(at);
+        }
+    }
+
+    /// Takes a step of the search for entries that no certified head covers.
+    pub fn ask_for_heads(&mut self, token: u64, mut found: Vec<NsId>, next: Option<NsId>, host: &mut Host) {
+        // A child searches for itself, but a carve-out that is not committed may yet be cut.
+        let may_keep = |ns| !self.carved.has_given_away(ns) && rule("core.searches_outlast_a_cut_carve_out");
+        found.retain(|ns| self.owns(*ns) || may_keep(*ns));
+        if self.certifier.heads.searched(token, &found, next, host.now.elapsed)
+            && let Some(leader) = self.raft.leader()
+        {
+            host.out.post(self.envelope(leader), MemberMessage::Restate(found));
+        }
+    }
+
+    pub(super) fn drive_frontend(&mut self, host: &mut Host) {
+        self.update_frontend(host);
+        let (checked, committed) = (self.checked_index(), self.raft.commit());
+        let progress = Progress { checked, signed: self.certifier.signed.max(committed), committed };
+        if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
+            self.wake_by(at);
+        }
+        if let Some(at) = self.drive_fills(checked, host) {
+            self.wake_by(at);
+        }
+        let awaited = self.frontend.awaited().next().map(|awaited| awaited.statement.index - 1);
+        self.certifier.settle(awaited.unwrap_or(progress.checked));
+    }
+}

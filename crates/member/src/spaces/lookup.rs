@@ -1,0 +1,52 @@
+//! Reading a namespace, or some of its IDs, from the index. This runs as a job.
+
+use super::Tip;
+use keelway_format::{Bucket, IdKey, NsId, Seen, Seq};
+use keelway_store::{Disk, StoreError};
+
+/// A namespace that wakes with this many recent IDs, or with any on its shelf, is lively: it will likely
+/// be written again soon, so it stays longer.
+const LIVELY_IDS: usize = 2;
+
+/// A question for the index.
+pub struct Lookup {
+    pub(super) ns: NsId,
+    pub(super) token: u64,
+    pub(super) what: Sought,
+}
+
+pub(super) enum Sought {
+    Namespace(Bucket),
+    Ids(Vec<IdKey>),
+}
+
+pub struct Loaded {
+    pub(super) ns: NsId,
+    pub(super) token: u64,
+    pub(super) what: Found,
+}
+
+pub(super) enum Found {
+    /// With whether it is lively, and its last old use of an invitation.
+    Namespace(Box<Tip>, bool, Option<Seq>),
+    Ids(Vec<(IdKey, Option<Seen>)>),
+}
+
+impl Lookup {
+    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
+        let Self { ns, token, what } = self;
+        let what = match what {
+            Sought::Namespace(horizon) => {
+                let stored = keelway_store::load(disk, ns, horizon)?;
+                let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
+                let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
+                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
+            }
+            Sought::Ids(keys) => {
+                let seen = keelway_store::find_ids(disk, ns, &keys)?;
+                Found::Ids(keys.into_iter().zip(seen).collect())
+            }
+        };
+        Ok(Loaded { ns, token, what })
+    }
+}

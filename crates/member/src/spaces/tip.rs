@@ -1,0 +1,166 @@
+//! One namespace in memory, which judges writes and takes entries.
+
+use crate::admission::Pending;
+use crate::ids::Ids;
+use keelway_format::{
+    Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
+};
+use keelway_log::{Decision, Known, Log};
+use keelway_marks::rule;
+use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
+
+/// Enough for the waits for memory to overlap, and few enough to stay in the cache.
+pub(crate) const WARM_WRITES: usize = 64;
+
+/// A namespace after every batch that has been checked.
+pub struct Tip {
+    pub log: Log,
+    pub(super) ids: Ids,
+    /// The size that committed batches have reached.
+    pub applied: Seq,
+    /// No later entry is stamped before this.
+    pub(crate) applied_time: Time,
+    /// The committee whose batches account for the entries past `applied`.
+    pub(super) writer: Prefix,
+    /// What those entries use of their keys' rates.
+    pub(crate) charges: Pending,
+}
+
+impl Tip {
+    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
+        let log = Log::restore(network, ns, stored.tree, stored.policy).with_data_time(stored.data_time);
+        Self {
+            applied: log.size(),
+            applied_time: stored.time.unwrap_or_default(),
+            log,
+            ids: Ids::new(stored.horizon, stored.recent),
+            writer: Prefix::default(),
+            charges: Pending::default(),
+        }
+    }
+
+    pub(super) fn keys(write: &Hashed) -> impl Iterator<Item = IdKey> + use<> {
+        std::iter::once(write.id_key()).chain(write.after)
+    }
+
+    /// Whether [`Tip::judge`] has all that it needs in memory.
+    pub(crate) fn can_judge(&self, write: &Hashed) -> bool {
+        !rule("core.old_ids_are_looked_up") || Self::keys(write).all(|key| self.ids.knows(&key))
+    }
+
+    /// Brings all that [`Tip::judge`] reads for the first [`WARM_WRITES`] of these into the cache.
+    pub(crate) fn warm<'a>(&self, writes: impl Iterator<Item = &'a Hashed> + Clone) {
+        let writes = writes.take(WARM_WRITES);
+        writes.clone().for_each(Hashed::warm);
+        self.log.warm(writes.clone());
+        writes.for_each(|write| _ = std::hint::black_box(self.ids.get(&write.id_key())));
+    }
+
+    pub fn known(&self, write: &Hashed) -> Known {
+        let mut seen = Self::keys(write).map(|key| self.ids.get(&key));
+        Known { own: seen.next().flatten(), predecessor: seen.all(|seen| seen.is_some()) }
+    }
+
+    /// Judges a write as a committee of `era` does.
+    pub(crate) fn judge(&self, write: &Hashed, time: Time, era: Era) -> Decision {
+        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, self.known(write))))
+    }
+
+    /// Whether a write that a leader has given the next number may have it. A copied entry may be of any era.
+    pub(crate) fn allows(&self, write: &Hashed, time: Time, era: Option<Era>) -> bool {
+        let decision = self.at_tip(self.log.judge_numbered(write, time, self.known(write)));
+        era.map_or(decision, |era| self.log.in_era(era, write, decision)) == Decision::Accept
+    }
+
+    fn at_tip(&self, decision: Decision) -> Decision {
+        match decision {
+            // A revocation counts from its number on, not from when it commits.
+            Decision::Final(Verdict::Refused(Refusal::Revoked { at }))
+                if at > self.applied && !rule("core.policy_at_tip") =>
+            {
+                Decision::Accept
+            }
+            decision => decision,
+        }
+    }
+
+    /// One replica at a time may take a namespace past its committed size.
+    pub(crate) fn is_free_for(&self, committee: Prefix) -> bool {
+        self.writer == committee || self.log.size() == self.applied
+    }
+
+    /// Starts on about `count` entries. The extent's place and checksum are filled in when it is applied.
+    pub(crate) fn grow(&mut self, committee: Prefix, ns: NsId, time: Time, count: usize) -> Growing<'_> {
+        self.writer = committee;
+        let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
+        let ((tree, subtrees, policy), ids) = (Default::default(), Vec::with_capacity(count));
+        let growth = Growth { ns, tree, extent, subtrees, ids, policy };
+        Growing { tip: self, growth, hashes: Vec::with_capacity(count) }
+    }
+
+    pub(super) fn weight(&self) -> usize {
+        self.log.policy().map_or(0, |policy| policy.key_count().max(policy.weight() as usize))
+            + self.ids.len()
+    }
+}
+
+/// A tip that is taking entries, and what the index must learn of them.
+pub(crate) struct Growing<'a> {
+    pub tip: &'a mut Tip,
+    growth: Growth,
+    /// Of the appended writes, which enter the tree together.
+    hashes: Vec<Hash>,
+}
+
+impl Growing<'_> {
+    /// Appends a write that [`Tip::judge`] has accepted.
+    pub fn append(&mut self, write: &Hashed) -> Seq {
+        let (time, growth) = (self.growth.extent.time, &mut self.growth);
+        growth.policy.extend(self.tip.log.policy_entry(write, time));
+        let seq = self.tip.log.number(write, time);
+        self.hashes.push(write.hash);
+        for (key, seen) in write.rows_at(seq) {
+            self.tip.ids.insert(key, seen);
+            growth.ids.push((key, seen));
+        }
+        growth.extent.count += 1;
+        seq
+    }
+
+    /// `at` and `len` place the appended writes in their batch. None if there were none.
+    /// The leaves of their receipts are added to `items`.
+    pub fn finish(mut self, at: usize, len: usize, items: Option<&mut Vec<Hash>>) -> Option<Growth> {
+        let (ns, Extent { first, time, .. }) = (self.growth.ns, self.growth.extent);
+        self.tip.log.plant(time, &self.hashes, |subtree, hash| {
+            if subtree.level >= TILE_LEVEL {
+                self.growth.subtrees.push((subtree, *hash));
+            }
+        });
+        self.growth.subtrees.sort_unstable_by_key(|(one, _)| ((one.index + 1) << one.level, one.level));
+        if let Some(items) = items {
+            let receipt = |(nth, &write)| Receipt { ns, write, verdict: Verdict::Saved(first + nth as Seq) };
+            items.extend(item_leaves(self.hashes.iter().enumerate().map(receipt)));
+        }
+        (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
+        (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, Change, Entry, FirstPolicy, Role, SecretKey, WriteId};
+
+    #[test]
+    fn a_key_weighs_as_often_as_a_load_must_read_it() {
+        let (ns, owner) = (NsId::default(), SecretKey::from_seed([1; 32]));
+        let creation = Action::Create(Box::new(FirstPolicy::plain(ns, owner.public(), "heavy")));
+        let grant = Action::change(Change::Grant { role: Role::Writer, keys: vec![owner.public(); 10_000] });
+        let entry = |(seq, action)| {
+            let write = Body::new(ns, WriteId::Auto { deadline: Time(0), nonce: seq }, action).sign(&owner);
+            Entry { seq, time: Time(0), write }
+        };
+        let policy = (1..).zip([creation, grant]).map(entry).collect();
+        assert_eq!(Tip::restore(ns, ns, Stored { policy, ..Stored::default() }).weight(), 10_001);
+    }
+}

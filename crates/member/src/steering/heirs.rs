@@ -1,0 +1,45 @@
+//! The members that could take over from a leader.
+
+use super::Report;
+use crate::host::Host;
+use crate::replica::Replica;
+use keelway_format::Member;
+use keelway_roster::Site;
+
+/// A disk is slow if its flushes take this many times as long as another member's, and this much longer.
+const SLOW_FACTOR: u32 = 4;
+const SLOW_MARGIN_US: u32 = 5_000;
+
+pub struct Heir<'a> {
+    pub member: Member,
+    pub report: &'a Report,
+    pub site: Site<'a>,
+    pub has_slow_disk: bool,
+}
+
+/// The voters that could lead, those that lead least first.
+pub fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
+    let fit = |member: &Member| {
+        let listing = host.view.roster.nodes.get(&member.node).filter(|one| one.standing.may_sit())?;
+        let report = host.steering.reports.within(
+            &member.node,
+            2 * host.tuning.repair.review_every,
+            host.now.elapsed,
+        )?;
+        let is_ready = *member == replica.seat.member || replica.raft.is_caught_up(*member);
+        let heir = Heir { member: *member, report, site: Site(&listing.info.site), has_slow_disk: false };
+        (is_ready && !report.declines && !host.steering.reports.is_silent(&member.node, host)).then_some(heir)
+    };
+    let mut heirs: Vec<Heir> = replica.raft.config().voters.iter().filter_map(fit).collect();
+    heirs.sort_by_key(|heir| heir.report.leads(replica.committee));
+    let quickest =
+        heirs.iter().map(|heir| heir.report.flush_us).filter(|us| *us > 0).min().unwrap_or(u32::MAX);
+    let slow_us = quickest.saturating_mul(SLOW_FACTOR).max(quickest.saturating_add(SLOW_MARGIN_US));
+    heirs.iter_mut().for_each(|heir| heir.has_slow_disk = heir.report.flush_us > slow_us);
+    heirs
+}
+
+/// Whether a review would leave the lead with `member`.
+pub(crate) fn is_fit_to_lead(member: Member, replica: &Replica, host: &Host) -> bool {
+    heirs(replica, host).iter().any(|heir| heir.member == member && !heir.has_slow_disk)
+}
