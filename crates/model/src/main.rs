@@ -4,11 +4,12 @@ use std::fmt::Debug;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use keelway_model::network::checks::{WALKS, WIDE};
+use keelway_model::network::checks::{COLD_STARTS, RECOVERIES, WALKS};
 use keelway_model::{Search, committee, network, search};
 
 const USAGE: &str = "Usage: keelway-model THREADS committee [NAME]
        keelway-model THREADS network [BOUNDS]
+       keelway-model THREADS cold-starts
        keelway-model THREADS walks COUNT [BOUNDS]";
 
 fn main() -> ExitCode {
@@ -30,10 +31,9 @@ fn run(args: &[&str]) -> Result<(), String> {
             .chain(committee::checks::wide())
             .filter(|(own, ..)| own.contains(&name.join(" ")))
             .try_for_each(|(name, bounds, promises)| report(name, || search(bounds, promises, threads))),
-        ("network", given) => given_or(given, WIDE).try_for_each(|text| {
-            let bounds: network::Bounds = text.parse()?;
-            report(&text, || search(bounds, network::PROMISES, threads))
-        }),
+        ("network", given) => given_or(given, &[COLD_STARTS, RECOVERIES].concat())
+            .try_for_each(|text| search_network(&text, threads)),
+        ("cold-starts", []) => COLD_STARTS.iter().try_for_each(|text| search_network(text, threads)),
         ("walks", [count, given @ ..]) => {
             let count = count.parse().map_err(|_| USAGE)?;
             let mut texts = given_or(given, WALKS).flat_map(|text| [text.clone() + " stepwise=1", text]);
@@ -43,9 +43,14 @@ fn run(args: &[&str]) -> Result<(), String> {
     }
 }
 
-fn given_or(given: &[&str], listed: &[&str]) -> impl Iterator<Item = String> {
+fn given_or(given: &[&str], listed: &[&str]) -> impl Iterator<Item = String> + use<> {
     let listed = Vec::from_iter(listed.iter().map(ToString::to_string));
     if given.is_empty() { listed } else { vec![given.join(" ")] }.into_iter()
+}
+
+fn search_network(text: &str, threads: usize) -> Result<(), String> {
+    let bounds: network::Bounds = text.parse()?;
+    report(text, || search(bounds, network::PROMISES, threads))
 }
 
 fn report<Step: Debug>(name: &str, search: impl FnOnce() -> Search<Step>) -> Result<(), String> {

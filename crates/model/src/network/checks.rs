@@ -1,4 +1,4 @@
-//! The searches that the tests run, and wider ones that are run by hand. [`Bounds`](super::Bounds) explains the text.
+//! The searches that the tests run, and wider ones that `keelway-model` runs. [`Bounds`](super::Bounds) explains the text.
 
 use super::Limit;
 use super::Rule::{self, *};
@@ -126,8 +126,8 @@ pub const LIMITS: &[(Limit, &str)] = &[
     (Limit::NamedLost, "nodes=5 founded=E,ABC heirs=1D recoveries=1 unheard=2"),
 ];
 
-/// Exhaustive searches that take too long for a test.
-pub const WIDE: &[&str] = &[
+/// Exhaustive searches of cold starts, which take too long for a test. CI runs them on a large machine.
+pub const COLD_STARTS: &[&str] = &[
     // A carve-out whose child moves away, a roster that is carved out, and a list of nodes that grows.
     "nodes=7 founded=G,ABC aims=2DEF victims=ABC carves=1 moves=1 images=3",
     "nodes=5 founded=A roster=1 aims=0B,1C carves=1 moves=2 images=3",
@@ -142,6 +142,10 @@ pub const WIDE: &[&str] = &[
     // Power cuts need no operator.
     "nodes=5 founded=ABC aims=0ABD,1BCE carves=1 moves=1 reboots=2 heals=1",
     "nodes=5 founded=ABC roster=1 aims=0ABD,1BCE carves=1 moves=1 reboots=2 heals=1",
+];
+
+/// Exhaustive searches of recoveries and retirements, which take longer still and are run by hand.
+pub const RECOVERIES: &[&str] = &[
     // One recovery, with survivors that are cut off and wrongly named lost.
     "nodes=6 founded=F,ABC heirs=1CDE victims=ABC writes=2 strays=1 deaths=2 images=2 recoveries=1 unheard=2",
     "nodes=6 founded=ABC heirs=0CDE victims=ABC writes=1 images=3 deaths=2 recoveries=1 unheard=2",
