@@ -155,6 +155,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 ### Measuring
 
+- [Figures of earlier releases](earlier-figures.md)
 - [A load generator that stays out of the measurement](load-generator.md)
 - [Giving the peers their best](comparing-with-peers.md)
 - [One command for a trial across machines](trials-across-machines.md)

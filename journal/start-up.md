@@ -78,7 +78,7 @@ A tiny namespace's policy is read from the journal, so those cold writes went to
 
 **The entries' p99 missed too, and proves little either way.** Single rounds of both sizes stalled for 75 to 150 ms, warm and cold alike, and I did not find out why. The best rounds had cold p99s of 6.1 and 8.3 ms.
 
-On `013b9dd` and a quiet host, with nodes that had run since before their fill, [every wait, start and memory figure](../docs/performance.md#size-and-time) grew by 40% or less. Recovery alone grew by 58 to 66%, or 13 ms.
+On `013b9dd` and a quiet host, with nodes that had run since before their fill, [every wait, start and memory figure](earlier-figures.md#size-and-time) grew by 40% or less. Recovery alone grew by 58 to 66%, or 13 ms.
 
 ## Memory
 
