@@ -51,6 +51,7 @@ These came from reasoning alone, and have no switch:
 ## The counts
 
 No search below breaks a promise outside the four limits. `keelway-model THREADS committee|network|walks COUNT` runs the long ones.
+CI runs the eleven wide searches of cold starts, which have 47 million states. All 28 of the network's took 24 minutes of processor time and 13 GB, and passed on `09b51ef6`.
 
 | Model | Search | States |
 |---|---|---|

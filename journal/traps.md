@@ -124,6 +124,28 @@ The other files in that folder hold scripts of the same form for self-repair, ov
   The rules are still needed, since an idle committee forwards nothing. So their scripts demand an election that no request prompts.
 - **A fresh head has no rule to remove.** A follower has no way to answer a query but from the leader's manifest. Two scripts hold a stale follower to it.
 
+## How much a passing trap shows
+
+`needs` accepts a rule that matters on one seed of eight, and some scripts remove a second rule. Both could hide a rule that guards nothing, so they were counted on the traps of `09b51ef6`,
+from the lines that `needs` prints under `--show-output`. 564 traps make 680 checks of 516 rules.
+
+| First seed | The rule mattered at once | It took more seeds | Most seeds taken |
+|---|---|---|---|
+| 0, as in CI | 676 | 4 | 8 |
+| 100 | 678 | 2 | 6 |
+| 200 | 678 | 2 | 2 |
+
+So the eight seeds are rarely used, and seven different traps used them. Only `a_members_own_readers_do_not_keep_it_catching_up` did so twice, and on CI's seeds it needs all eight. It is the one that an unrelated change will break next.
+With `STAGE_SEED=100`, `distance_alone_holds_no_reader_back` fails with every rule in place: a reader lacks the last bid 20 ms after it was saved. That has not been traced.
+
+42 checks name a second rule to remove. Each was run again on eight seeds with only its own rule removed.
+
+- In 39, the script then passed on all eight. Those traps show that the rule is a sound second guard, and not that the product needs it today. Nothing in them argues against deleting one of each pair.
+- In 3, it failed in the stated way on all eight, so the second removal hides nothing. They are `core.new_disks_deny_no_ticket`, `core.new_leaders_wait_for_room` and `gateway.ranges_wait_for_slow_disks`.
+
+Eleven more checks, in five traps, pass only because `needs` falls back to removing a gateway's two remedies as well. Their rules are `core.relays_have_pulses`, `core.broken_links_are_told`, `core.doubt_ends`,
+`core.hung_members_send_gateways_away` and `gateway.stalls_are_probed`. With the remedies in place, the loss of such a rule costs a wait of a second or two, and breaks no promise.
+
 ## What writing the scripts found
 
 Trap 31 was open. A gateway asked strangers where a committee had gone, but only about committees that it knew. If it had never heard of a carve-out and the parent's
