@@ -32,12 +32,6 @@ from worker import Verdict
 
 INSIDE = "RECORD_KIT_INSIDE"
 ALARMS = re.compile(r"panicked| ERROR |[Rr]eject|damage|fails its check|overflow|unexplained")
-# Checks that only an open bug in journal/bugs is known to break. They are printed, and fail a run with --strict.
-KNOWN = {
-    "keeps-lost-creation": "reader-keeps-lost-creation",
-    "late-extension": "proposed-extend-ignores-last-bid",
-    "mid-log-keeps-nothing": "mid-log-reader-keeps-nothing",
-}
 
 
 def options() -> argparse.Namespace:
@@ -100,7 +94,6 @@ def options() -> argparse.Namespace:
     )
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="judge a kept record again")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
-    parser.add_argument("--strict", action="store_true", help="fail for known bugs too")
     args = parser.parse_args()
     if args.power_cuts and args.full_disks:
         parser.error("--power-cuts and --full-disks need different disks")
@@ -165,15 +158,14 @@ def run(args: argparse.Namespace, cluster: Cluster) -> list[Verdict]:
     return [*order(weather), Verdict(nemesis.counts + cluster.counts, cluster.problems)]
 
 
-def report(verdicts: list[Verdict], label: str, strict: bool) -> bool:
+def report(verdicts: list[Verdict], label: str) -> int:
+    """Prints the verdicts, and gives the exit code. A record with no room for a planted fault proves nothing."""
     counts = sum((verdict.counts for verdict in verdicts), Counter[str]())
     violations = [violation for verdict in verdicts for violation in verdict.violations]
     print(json.dumps(dict(sorted(counts.items()))))
     for check in sorted({check for check, _ in violations}):
         examples = [what[:1500] for name, what in violations if name == check]
-        known = f", as in journal/bugs/{KNOWN[check]}.md" if check in KNOWN else ""
-        print(f"BROKEN {check}, {len(examples)} times{known}", *examples[: 1 if known else 4], sep="\n  ")
-    violations = [violation for violation in violations if strict or violation[0] not in KNOWN]
+        print(f"BROKEN {check}, {len(examples)} times", *examples[:4], sep="\n  ")
     tried = [item for verdict in verdicts for item in verdict.planted.items()]
     missed = sorted({name for name, was_caught in tried if not was_caught})
     caught = {name for name, _ in tried} - set(missed)
@@ -184,7 +176,7 @@ def report(verdicts: list[Verdict], label: str, strict: bool) -> bool:
         f"{counts['entries read']}+{counts['busy entries read']} entries read, {fault_count} faults, "
         f"{len(caught)} planted faults caught, missed {missed}"
     )
-    return not violations and not missed
+    return 1 if violations or missed else 0 if caught else 2
 
 
 def main() -> int:
@@ -198,7 +190,7 @@ def main() -> int:
         verdicts += [
             eras_judge.judge_all(*pickle.loads(path.read_bytes())) for path in args.judge.glob("eras-*.pickle")
         ]
-        return not report(verdicts, "judged again", args.strict)
+        return report(verdicts, "judged again")
     if "KEELWAY_BIN" not in os.environ:
         sys.exit("set KEELWAY_BIN to the keelway binary")
     if os.environ.get(INSIDE) != str(os.getpid()):
@@ -222,7 +214,7 @@ def main() -> int:
         print(f"the record, the faults and the nodes' logs are in {folder}")
     else:
         shutil.rmtree(folder)
-    return not report(verdicts, f"seed {args.seed}", args.strict)
+    return report(verdicts, f"seed {args.seed}")
 
 
 if __name__ == "__main__":
