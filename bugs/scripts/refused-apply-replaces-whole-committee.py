@@ -26,7 +26,8 @@ with Network(3, ("--no-tickets", "--members", "3"), repair(balance=False)) as ne
     time.sleep(1)
     cut_power(net.nodes)
     power_on(net.nodes, on_new_disks=net.nodes[1:3])
-    kept_children = [child for new in recover(net)["committees"] for child in new["keeps"]]
+    made = recover(net, flags=("--never-applied", "1"))
+    kept_children = [child for new in made["committees"] for child in new["keeps"]]
     kept = read_at(net, site[0], seconds=20) or {}
     written = net.run("write", "orders", "next", "--timeout", "20s")[1][0]
     print("orders is on", *net.ok("ns", "show", "orders")[0]["members"])

@@ -14,11 +14,10 @@ A decree that only a steward remembers counted as in force unless its committee 
 | If it is withdrawn in the roster | The roster is what is lost here |
 | **If the first two both hold** | Chosen |
 
-A home now notes whether it has only signed a plan. Plans that 0.5.0 kept, and those given with `--after`, count as perhaps applied. The test is `a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied`.
+A home now notes whether it has only signed a plan. Plans that 0.5.0 kept, and those given with `--after`, count as perhaps applied.
 
-That was unsafe where another steward had applied the plan, and nobody passed `--after`: one unmarked image was then enough. With several stewards it now takes most first members of one committee, so only the stated limits remain. The test is `with_several_stewards_one_members_disk_does_not_show_that_a_decree_was_dropped`. The cost is a needless freeze if most of those have lost their disks.
+That was unsafe where another steward had applied the plan, and nobody passed `--after`: one unmarked image was then enough. With several stewards it now takes most first members of one committee, so only the stated limits remain. The cost is a needless freeze if most of those have lost their disks.
 
 A plan also drops a decree that a living, older roster lacks, since no era begins before the roster holds it. That needs no home's word. The test is `a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tried_it`, which fails without the rule.
 
-If the roster is lost too, a sole steward who signs in one home, applies in another and plans in the first must still pass `--after`. That home and the nodes then hold the same bytes as in this bug's script.
-The ignored test is `a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force`.
+With the roster lost too, that guess still failed for a sole steward who signed in one home, applied in another and planned in the first. So the home's note and the rule about disks are gone, and [a plan asks](../earlier-plans.md). The test is `a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force`.

@@ -453,7 +453,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
         {
             return Ok(());
         }
-        plan_again(format!("most new members of committee {} have lost their disks", new.committee))
+        Err(Error::SeatsLost(new.committee))
     }
 
     /// A member that has begun to load keeps that data until it has taken its seat, and has learned of the move.

@@ -2,7 +2,7 @@
 
 use crate::backup::BackupError;
 use crate::frames::FileError;
-use keelway_format::{Era, NsId, Prefix, ProofError, PublicKey, Refusal};
+use keelway_format::{Decree, Era, NsId, Prefix, ProofError, PublicKey, Refusal};
 use std::{fmt, io};
 
 /// Some nodes, by key and name.
@@ -16,6 +16,17 @@ impl fmt::Display for Named {
             Vec::from_iter(self.0.iter().take(SHOWN).map(|(_, name)| name.escape_debug().to_string()));
         write!(f, "{}", names.join(", "))?;
         if self.0.len() > SHOWN { write!(f, " and {} more", self.0.len() - SHOWN) } else { Ok(()) }
+    }
+}
+
+/// Decrees that were signed, and of which nothing shows whether they were applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Doubts(pub Vec<Decree>);
+
+impl fmt::Display for Doubts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let eras = Vec::from_iter(self.0.iter().map(|decree| format!("era {}", decree.era)));
+        write!(f, "{}", eras.join(" and for "))
     }
 }
 
@@ -51,6 +62,22 @@ pub enum Error {
     Namesakes(String, Vec<String>),
     #[error("no committee has the prefix {0}: `keelway status` lists those that are stalled")]
     NoSuchCommittee(Prefix),
+    #[error(
+        "a plan was signed for {0}, and nothing shows whether it was applied. A wrong answer can lose saved writes, \
+         so ask all who had a copy. If none ran `recover apply` on it, or every run said that it is out of date, add \
+         --never-applied ERA. Otherwise add --after FILE"
+    )]
+    InDoubt(Doubts),
+    #[error(
+        "the plan for era {0} was applied, as a node, a backup, this home or --after shows: leave out \
+         --never-applied {0}"
+    )]
+    WasApplied(Era),
+    #[error(
+        "no plan can have had era {era}, since the last that is known is {last}: give --never-applied the era that \
+         `keelway sign` printed"
+    )]
+    NoSuchEra { era: Era, last: Era },
     #[error("committee {0} has a leader, so no decree may replace it")]
     Certifies(Prefix),
     #[error(
@@ -94,8 +121,13 @@ pub enum Error {
         "{needed} of the stewards must sign the plan, and it has {signed}: they run `keelway sign` on it"
     )]
     Unsigned { signed: usize, needed: usize },
+    /// The run that says so has told no node to forget or load anything.
     #[error("the plan is out of date, because {0}: plan again")]
     PlanAgain(String),
+    #[error(
+        "the plan's era has begun, but most new members of committee {0} have lost their disks: plan again"
+    )]
+    SeatsLost(Prefix),
     #[error(
         "the decree of era {era} has replaced this plan's committee {committee}: apply that plan instead"
     )]

@@ -9,11 +9,11 @@ use keelway_core::JournalTail;
 use keelway_format::recovery::Call;
 use keelway_format::wire::{Reply, Request};
 use keelway_format::{
-    Action, Change, DecreeProof, Entry, Era, NodeInfo, Prefix, PublicKey, Seq, Verdict, Write, decode, encode,
+    Action, Change, DecreeProof, Entry, Era, NodeInfo, Prefix, Seq, Verdict, Write, decode, encode,
 };
 use keelway_protocol::{Command, Outcome, Read, ReadError};
 use keelway_recover::backup::in_turn;
-use keelway_recover::{self as recover, Applied, Findings, Options, Stopped};
+use keelway_recover::{self as recover, Applied, Earlier, Findings, Options, Stopped};
 use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,8 +37,11 @@ pub struct PlanInputs {
     /// Nodes to name lost even if they answer.
     pub lost: Vec<usize>,
     pub replace: Vec<Prefix>,
+    /// The plans that were applied.
     pub earlier: Vec<Arc<DecreeProof>>,
-    pub only_signed: Vec<PublicKey>,
+    /// The other plans in the steward's home.
+    pub signed: Vec<Arc<DecreeProof>>,
+    pub never_applied: Vec<Era>,
     pub heir: Option<usize>,
 }
 
@@ -83,8 +86,11 @@ pub trait Scene {
             awaited_url: None,
             now: world.time(),
             replace: inputs.replace,
-            earlier: inputs.earlier,
-            only_signed: inputs.only_signed,
+            earlier: Earlier {
+                applied: inputs.earlier,
+                signed: inputs.signed,
+                never_applied: inputs.never_applied,
+            },
             spread: &in_turn,
         };
         let files = inputs.backups.into_iter().map(|kwb| (kwb.name, Cursor::new(kwb.bytes))).collect();

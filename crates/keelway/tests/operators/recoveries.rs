@@ -343,7 +343,11 @@ fn bad_files_and_a_second_plan_for_one_era_are_refused() {
     shell.fails(6, "keelway recover apply rival --seed plan.seed", "another plan");
     other.fails(6, &format!("keelway recover apply {}", shell.path("rival").display()), "not for this one");
     assert_eq!(shell.json(0, &plan)["era"], 2);
+    shell.fails(2, &format!("{plan} --after rival --never-applied 1"), "leave out --never-applied 1");
+    shell.fails(2, &format!("{plan} --never-applied 4000000"), "no plan can have had era 4000000");
+    assert_eq!(shell.json(0, &format!("{plan} --never-applied 1,2"))["era"], 3);
     shell.ok("keelway sign plan --key steward; keelway recover apply plan; keelway ns resume auction");
+    shell.ok("ls home/plans/*/era-3-*.begun && ! ls home/plans/*/era-1-*.begun");
 }
 
 #[test]

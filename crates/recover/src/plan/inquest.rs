@@ -3,7 +3,7 @@
 use crate::error::{Error, Named};
 use crate::network::{Caller, Network};
 use keelway_format::recovery::{Seat, Survey};
-use keelway_format::{Charter, Decree, Directory, Era, Member, NodeInfo, Prefix, PublicKey, era_of};
+use keelway_format::{Charter, Directory, Era, Member, NodeInfo, Prefix, PublicKey, era_of};
 use keelway_marks::rule;
 use keelway_roster::{Roster, Standing};
 use std::collections::{BTreeMap, BTreeSet};
@@ -114,22 +114,6 @@ impl Inquest {
         self.surveys.iter().map(|(key, survey)| (&self.nodes[key], survey))
     }
 
-    /// Whether enough first members of the decree have kept their disks, and so would hold it if its era had begun.
-    ///
-    /// One unmarked image passes for such a disk. So where another steward may have applied it, it takes most members of
-    /// some committee.
-    pub fn would_hold(&self, decree: &Decree, stewards: usize) -> bool {
-        let has_kept_its_disk = |member: &Member| {
-            self.surveys.get(&member.node).is_some_and(|Survey { disk, seats, .. }| {
-                *disk == member.disk && !seats.is_empty() && seats.iter().all(|seat| !seat.is_copy)
-            })
-        };
-        decree.charters().any(|first| match stewards {
-            1 => first.everyone().any(has_kept_its_disk),
-            _ => first.is_majority(has_kept_its_disk),
-        })
-    }
-
     /// The living committees that would not start by themselves, even if the roster answered.
     ///
     /// One starts if a majority of its latest charter answers with data that is no copy, and the best of those logs
@@ -198,30 +182,6 @@ fn stranger(key: PublicKey, url: &str) -> NodeInfo {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn with_several_stewards_one_members_disk_does_not_show_that_a_decree_was_dropped() {
-        let member = |number: u8| Member {
-            number: number.into(),
-            node: PublicKey([number; 32]),
-            disk: Default::default(),
-        };
-        let (committee, keeps, seed) = Default::default();
-        let members = (0..3).map(|at| (member(at), [0; 16])).collect();
-        let committees = vec![keelway_format::Decreed { committee, keeps, members, seed }];
-        let decree = Decree { era: 1, lost: Vec::new(), courier: Default::default(), committees };
-        fn zeroed<T: borsh::BorshDeserialize>() -> T {
-            T::deserialize(&mut &[0; 1024][..]).unwrap()
-        }
-        let would_hold = |kept: u8, stewards| {
-            let survey = Survey { disk: Default::default(), seats: vec![zeroed()], ..zeroed() };
-            let surveys = (0..kept).map(|at| (member(at).node, survey.clone())).collect();
-            let (nodes, retired, said_retired, tried) = Default::default();
-            Inquest { nodes, retired, said_retired, surveys, tried }.would_hold(&decree, stewards)
-        };
-        assert!(would_hold(1, 1) && would_hold(2, 3));
-        assert!(!would_hold(0, 1) && !would_hold(1, 3));
-    }
 
     #[test]
     fn a_node_whose_name_was_taken_is_named_with_its_key() {

@@ -5,6 +5,7 @@
 //! or be named lost, and must hold nothing there that no backup does.
 
 mod decree;
+mod earlier;
 mod file;
 mod inquest;
 mod merge;
@@ -12,6 +13,7 @@ mod revocations;
 pub(crate) mod roster;
 mod succession;
 
+pub use earlier::Earlier;
 pub use file::{Plan, is_plan};
 pub(crate) use inquest::led;
 pub use merge::{PassedOver, Tail, Taken, Totals};
@@ -21,11 +23,10 @@ use crate::backup::{Origin, Spread};
 use crate::error::{Error, Named};
 use crate::network::{Caller, Held, Network, Patience, named};
 use crate::seed_file::Sources;
+use earlier::Proofs;
 use inquest::Inquest;
-use keelway_format::{
-    Decree, DecreeProof, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
-};
-use keelway_marks::{mark, rule};
+use keelway_format::{Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits};
+use keelway_marks::rule;
 use merge::Backups;
 use roster::RosterCopy;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,10 +53,7 @@ pub struct Options<'a> {
     pub awaited_url: Option<String>,
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,
-    /// Every decree that a steward has signed for this network, whether or not it was applied.
-    pub earlier: Vec<Arc<DecreeProof>>,
-    /// The couriers of those that this steward is known to have signed, and never to have applied.
-    pub only_signed: Vec<PublicKey>,
+    pub earlier: Earlier,
     /// What the steward's own client has heard of changes of stewards.
     pub stewards: Vec<keelway_format::Stewardship>,
     /// The node that takes every seat if none that the roster lists can. It is one of `urls`.
@@ -126,8 +124,16 @@ pub fn plan(
         let charter = directory.owner(directory.network());
         led.insert((charter.committee, charter.era()));
     }
-    let era = remember(&options, (&inquest, current), &led, &mut directory);
-    let harmed = given_up(&inquest, &options.replace, &led, &directory)?;
+    let given_up = |directory: &Directory| given_up(&inquest, &options.replace, &led, directory);
+    let era = options.earlier.settle(&Proofs { led: &led, roster: current }, given_up, &mut directory)?;
+    let harmed = given_up(&directory);
+    for committee in &options.replace {
+        directory.latest(committee).ok_or(Error::NoSuchCommittee(*committee))?;
+        harmed.get(committee).ok_or(Error::Certifies(*committee))?;
+    }
+    if harmed.is_empty() {
+        return Err(Error::NothingLost);
+    }
     let mut pins = decree::pins(&inquest, backups.notes(), &directory, &harmed);
     let committees = decree::committees(&directory, &harmed, &pins);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
@@ -241,60 +247,17 @@ fn learn(
     if silent.is_empty() { Ok(()) } else { Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))) }
 }
 
-/// Returns the next era. A decree that only a steward remembers counts as in force, unless a committee that it would
-/// replace still has a leader, a roster that is older than the decree lacks it, or both this steward and its members
-/// show that it was never applied.
-fn remember(
-    options: &Options,
-    (inquest, roster): (&Inquest, Option<&RosterCopy>),
-    led: &BTreeSet<(Prefix, Era)>,
-    directory: &mut Directory,
-) -> Era {
-    let mut last = directory.decrees().map(|known| known.decree.era).max().unwrap_or(0);
-    for proof in options.earlier.iter().filter(|_| rule("recover.stewards_remember")) {
-        let Some(decree) = Decree::of(&proof.write) else { continue };
-        last = last.max(decree.era);
-        let is_dropped = options.only_signed.contains(&decree.courier)
-            && proof
-                .check(&options.founding)
-                .is_ok_and(|proven| inquest.would_hold(&decree, proven.stewards().keys.len()));
-        let is_unrecorded = roster.is_some_and(|roster| {
-            roster.resumed < decree.era
-                && roster.decrees().all(|recorded| recorded != decree)
-                && rule("recover.unrecorded_decrees_never_began")
-        });
-        if is_dropped
-            || is_unrecorded
-            || led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee))
-        {
-            mark("recover.decree_was_abandoned");
-        } else {
-            _ = directory.learn_decree(proof);
-        }
-    }
-    last.saturating_add(1)
-}
-
 /// The committees to replace: those that are harmed or named, and have no leader.
 fn given_up(
     inquest: &Inquest,
     replace: &[Prefix],
     led: &BTreeSet<(Prefix, Era)>,
     directory: &Directory,
-) -> Result<BTreeSet<Prefix>, Error> {
-    let has_leader = |committee: &Prefix| {
-        directory.latest(committee).is_some_and(|latest| led.contains(&(*committee, latest.era())))
+) -> BTreeSet<Prefix> {
+    let has_no_leader = |committee: &Prefix| {
+        directory.latest(committee).is_some_and(|latest| !led.contains(&(*committee, latest.era())))
     };
-    let mut harmed = inquest.harmed(directory);
-    harmed.retain(|committee| !has_leader(committee));
-    for committee in replace {
-        directory.latest(committee).ok_or(Error::NoSuchCommittee(*committee))?;
-        if has_leader(committee) {
-            return Err(Error::Certifies(*committee));
-        }
-        harmed.insert(*committee);
-    }
-    if harmed.is_empty() { Err(Error::NothingLost) } else { Ok(harmed) }
+    inquest.harmed(directory).into_iter().chain(replace.iter().copied()).filter(has_no_leader).collect()
 }
 
 /// The nodes that hold something other than any backup does.

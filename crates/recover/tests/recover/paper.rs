@@ -203,7 +203,7 @@ pub struct Planned {
 }
 
 pub fn options() -> Options<'static> {
-    let (lost, urls, silent_urls, replace, earlier, only_signed) = Default::default();
+    let (lost, urls, silent_urls, replace, earlier) = Default::default();
     let founding = directory().founding().clone();
     Options {
         heir: None,
@@ -218,7 +218,6 @@ pub fn options() -> Options<'static> {
         now: Time(1000),
         replace,
         earlier,
-        only_signed,
         spread: &in_turn,
     }
 }

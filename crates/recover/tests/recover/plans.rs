@@ -2,7 +2,7 @@ use crate::paper::{History, Holder, Nodes, Planned, STEWARD, damaged, options};
 use crate::support::{decree, decreed, directory, key, node_key};
 use keelway_format::{Change, Grants, Prefix, Retention, Ticket, Time, encode};
 use keelway_marks::without_rule;
-use keelway_recover::{Error, Options, PassedOver, Plan, Tail, Unsettled, apply};
+use keelway_recover::{Earlier, Error, Options, PassedOver, Plan, Tail, Unsettled, apply};
 use std::io::Cursor;
 
 fn lot() -> History {
@@ -211,9 +211,33 @@ fn an_idle_leader_whose_members_have_new_disks_is_replaced() {
     assert!(matches!(without_rule("recover.leaders_need_their_disks", plan), Err(Error::NothingLost)));
 }
 
+fn of_era_4() -> std::sync::Arc<keelway_format::DecreeProof> {
+    decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])])
+}
+
+#[test]
+fn a_plan_that_was_never_applied_uses_up_its_era_and_seats_nobody() {
+    for signed in [vec![of_era_4()], Vec::new()] {
+        let earlier = Earlier { signed, never_applied: vec![4], ..Earlier::default() };
+        let planned = Nodes::emptied().plan(Options { earlier, ..options() }, &[]).unwrap();
+        assert_eq!(planned.plan.decree().era, 5);
+    }
+}
+
+#[test]
+fn an_answer_that_cannot_be_true_makes_no_plan() {
+    let plan = |era| {
+        let earlier = Earlier { applied: vec![of_era_4()], never_applied: vec![era], ..Earlier::default() };
+        Nodes::emptied().plan(Options { earlier, lost_silent: true, ..options() }, &[]).err()
+    };
+    assert!(matches!(plan(4), Some(Error::WasApplied(4))));
+    assert!([0, 105, u32::MAX].into_iter().all(|era| matches!(plan(era), Some(Error::NoSuchEra { .. }))));
+    assert!(plan(104).is_none());
+}
+
 #[test]
 fn an_era_is_above_every_decree_that_a_steward_remembers() {
-    let earlier = vec![decree(directory().network(), 4, vec![decreed(Prefix::default(), &[], &[2, 3])])];
+    let earlier = Earlier { signed: vec![of_era_4()], ..Earlier::default() };
     let error = Nodes::emptied().plan(Options { earlier: earlier.clone(), ..options() }, &[]).err().unwrap();
     assert!(matches!(&error, Error::Silent(nodes) if nodes.0[0].0 == node_key(3).public()), "{error}");
     let planned = Nodes::emptied().plan(Options { earlier, lost_silent: true, ..options() }, &[]).unwrap();

@@ -10,7 +10,7 @@ use crate::stewards::{PlanInputs, Scene, SignedPlan};
 use crate::world::{Failure, World};
 use keelway_core::{Awaited, Command};
 use keelway_format::recovery::{self, Call};
-use keelway_format::{Decree, NodeInfo, Prefix, PublicKey};
+use keelway_format::{Decree, Era, NodeInfo, Prefix, PublicKey};
 use keelway_marks::mark;
 use keelway_recover::Error;
 use std::collections::BTreeSet;
@@ -27,8 +27,10 @@ pub struct Stewards {
     pub files: Vec<File>,
     /// Every plan that they have signed, with its backups.
     plans: Vec<(SignedPlan, Vec<File>)>,
-    /// The couriers of those that they have yet to try.
-    only_signed: Vec<PublicKey>,
+    /// The positions of those for which a run of `apply` has stopped, and not because the plan was out of date.
+    tried: BTreeSet<usize>,
+    /// The positions of those whose eras `apply` has said to have begun.
+    noted: BTreeSet<usize>,
     /// The position of the one that is being applied.
     applying: Option<usize>,
     /// Whether the last has yet to be applied to its end, or found to be out of date.
@@ -39,6 +41,23 @@ pub struct Stewards {
     struck: Nodes,
     /// The chance of a fault before each round of calls.
     hazard: f64,
+}
+
+impl Stewards {
+    /// What their home tells a plan, with their answers for the eras that it has `asked` about.
+    fn recall(&self, asked: &BTreeSet<Era>) -> PlanInputs {
+        let mut inputs = PlanInputs::default();
+        for (at, (SignedPlan { plan, .. }, _)) in self.plans.iter().enumerate() {
+            let is_asked = asked.contains(&plan.decree().era);
+            if self.noted.contains(&at) || is_asked && self.tried.contains(&at) {
+                inputs.earlier.push(plan.proof());
+            } else {
+                inputs.signed.push(plan.proof());
+                inputs.never_applied.extend(is_asked.then_some(plan.decree().era));
+            }
+        }
+        inputs
+    }
 }
 
 impl Scene for Run {
@@ -275,7 +294,7 @@ impl Run {
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
         let mut wanted =
             if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
-        let mut tries = 0;
+        let (mut tries, mut answered) = (0, BTreeSet::new());
         loop {
             for node in self.dice.shuffled(wanted) {
                 files.extend(self.world.is_running(node).then(|| self.take_file(node)).transpose()?);
@@ -284,15 +303,18 @@ impl Run {
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
                 lost: [lost.clone(), self.unheard_of(&files, &lost)].concat(),
                 replace: replace.clone(),
-                earlier: self.stewards.plans.iter().map(|(signed, _)| signed.plan.proof()).collect(),
-                only_signed: self.stewards.only_signed.clone(),
-                heir: None,
+                ..self.stewards.recall(&answered)
             };
             tries += 1;
             wanted = match self.plan_recovery(inputs)? {
                 Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
                     nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key))
                 }
+                Err(Error::InDoubt(doubts)) => {
+                    answered.extend(doubts.0.iter().map(|decree| decree.era));
+                    Nodes::new()
+                }
+                Err(Error::WasApplied(era)) if answered.remove(&era) => Nodes::new(),
                 Err(Error::SaidRetired { nodes, .. }) => {
                     lost.extend(nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key)));
                     Nodes::new()
@@ -308,7 +330,6 @@ impl Run {
                 Err(error) => return Ok(Err(error)),
                 Ok(signed) => {
                     self.passes_over_no_founder(&signed)?;
-                    self.stewards.only_signed.push(signed.plan.decree().courier);
                     self.ledger.signed_era = signed.plan.decree().era;
                     self.stewards.plans.push((signed, files));
                     self.stewards.is_unfinished = true;
@@ -360,15 +381,18 @@ impl Run {
     }
 
     fn apply(&mut self, at: usize) -> Result<Result<(), Error>, Failure> {
-        let courier = self.stewards.plans[at].0.plan.decree().courier;
-        self.stewards.only_signed.retain(|other| *other != courier);
         let outer = self.stewards.applying.replace(at);
         self.stewards.struck.retain(|_| outer.is_some());
         let applied = self.apply_plan(&self.stewards.plans[at].0.clone())?;
         self.stewards.applying = outer;
+        match applied {
+            Ok(_) | Err(Error::SeatsLost(_)) => _ = self.stewards.noted.insert(at),
+            Err(Error::PlanAgain(_)) => {}
+            Err(_) => _ = self.stewards.tried.insert(at),
+        }
         let is_over = match &applied {
             Ok(applied) => applied.unfinished.0.is_empty(),
-            Err(error) => matches!(error, Error::PlanAgain(_)),
+            Err(error) => matches!(error, Error::PlanAgain(_) | Error::SeatsLost(_)),
         };
         self.stewards.is_unfinished &= !(is_over && at + 1 == self.stewards.plans.len());
         self.stewards.interrupted.remove(&at);

@@ -3,7 +3,6 @@
 pub mod backup;
 mod network;
 mod node;
-mod noting;
 pub mod plans;
 mod recover;
 pub mod relocate;

@@ -1,6 +1,7 @@
 //! The files of recovery plans, and a steward's signing of them.
 //!
-//! A steward's home keeps each plan that it signs or applies, so that no two decrees share an era.
+//! A steward's home keeps each plan that it signs or applies, so that no two decrees share an era. It also notes each
+//! era that it has seen begin, so that no later plan asks about that one.
 
 use crate::{context::Context, exit::Exit, files, print::Out};
 use anyhow::{Context as _, Result, ensure};
@@ -10,9 +11,8 @@ use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The extension of the file that says what this home has done with a plan. 0.5.0 wrote none.
-const FATE: &str = "fate";
-const SIGNED: &str = "signed\n";
+/// The extension of the empty file beside a kept plan, which says that its era has begun.
+const BEGUN: &str = "begun";
 
 pub fn load(path: &Path, network: Option<NsId>) -> Result<Plan> {
     let (bytes, file) = (fs::read(path), path.display());
@@ -47,22 +47,25 @@ pub fn rotations_to_own_key(context: &Context, network: NsId) -> Vec<Stewardship
     heard
 }
 
-/// Whether this home has sent no node the decree of the plan that it keeps at `path`.
-pub fn is_only_signed(path: &Path) -> bool {
-    fs::read(path.with_extension(FATE)).is_ok_and(|fate| fate == SIGNED.as_bytes())
+/// Whether this home has seen the era begin of the plan that it keeps at `path`.
+pub fn has_begun(path: &Path) -> bool {
+    path.with_extension(BEGUN).exists()
 }
 
-pub fn keep(context: &Context, plan: &Plan, applies: bool) -> Result<()> {
+pub fn note_begun(path: &Path) -> Result<()> {
+    files::replace(&path.with_extension(BEGUN), "")
+}
+
+/// Returns where the home keeps it.
+pub fn keep(context: &Context, plan: &Plan) -> Result<PathBuf> {
     let folder = context.home.folder(&format!("plans/{}", plan.network()))?;
     let (decree, mut all) = (plan.decree(), plan.clone());
     let path = folder.join(format!("era-{}-{}.plan", decree.era, hex::encode(&decree.courier.0[..8])));
-    if applies || !path.exists() {
-        files::replace(&path.with_extension(FATE), if applies { "applied\n" } else { SIGNED })?;
-    }
     if path.exists() {
         all.join(&load(&path, None)?);
     }
-    files::replace(&path, all.encode())
+    files::replace(&path, all.encode())?;
+    Ok(path)
 }
 
 pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) -> Result<Exit> {
@@ -73,7 +76,8 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
             ensure!(
                 other.decree().era < era || other.decree() == plan.decree(),
                 Exit::Refused.because(format!(
-                    "this plan is for era {era}, and you have signed another for era {}: plan again, with --after {}",
+                    "this plan is for era {era}, and you have signed another for era {0}: plan again, with \
+                     --after {1} if that one was applied, or else with --never-applied {0}",
                     other.decree().era,
                     file.display()
                 ))
@@ -85,7 +89,7 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
             signer.name
         );
         ensure!(plan.sign(&signer.key), Exit::Refused.because(why));
-        keep(context, &plan, false)?;
+        keep(context, &plan)?;
         files::replace(path, plan.encode())?;
     }
     if out.json { out.json(&describe(&plan)) } else { show(&plan, out) }.map(|()| Exit::Done)

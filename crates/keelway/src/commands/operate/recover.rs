@@ -1,13 +1,15 @@
 //! `keelway recover`
 
-use super::{backup, noting::Noting, plans};
+use super::{backup, plans};
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_client::{Client, Trust};
-use keelway_format::Prefix;
+use keelway_format::{Era, Prefix};
 use keelway_ops::recovery::{self, Sockets};
-use keelway_recover::{Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled};
+use keelway_recover::{
+    Earlier, Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled,
+};
 use serde_json::json;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -44,9 +46,12 @@ pub struct PlanArgs {
     /// A node that the roster lacks, to take every seat if no listed node can. It gets all the data
     #[arg(long, value_name = "URL")]
     seat: Option<String>,
-    /// A plan that a steward has signed or applied elsewhere
+    /// An earlier plan that somebody has applied, or begun to
     #[arg(long, value_name = "PLAN")]
     after: Vec<PathBuf>,
+    /// The era of an earlier plan that nobody has applied, or that `apply` only ever called out of date
+    #[arg(long, value_name = "ERA", value_delimiter = ',')]
+    never_applied: Vec<Era>,
     /// Where to save the plan. Its data goes beside it, in FILE.seed
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -98,13 +103,13 @@ impl PlanArgs {
         let names = Vec::from_iter(self.backups.iter().map(|path| path.display().to_string()));
         let backups = self.backups.iter().map(|path| backup::open(path)).collect::<Result<Vec<_>>>()?;
         let kept = plans::kept(context, network)?;
-        let only_signed = kept.iter().filter(|(path, _)| plans::is_only_signed(path));
-        let mut only_signed = Vec::from_iter(only_signed.map(|(_, plan)| plan.decree().courier));
-        let mut earlier = Vec::from_iter(kept.iter().map(|(_, plan)| plan.proof()));
+        let mut earlier = Earlier { never_applied: self.never_applied, ..Earlier::default() };
+        for (path, plan) in &kept {
+            if plans::has_begun(path) { &mut earlier.applied } else { &mut earlier.signed }
+                .push(plan.proof());
+        }
         for path in &self.after {
-            let plan = plans::load(path, Some(network))?;
-            only_signed.retain(|courier| *courier != plan.decree().courier);
-            earlier.push(plan.proof());
+            earlier.applied.push(plans::load(path, Some(network))?.proof());
         }
         if client.trust().directory().is_none() {
             client.ready().await?;
@@ -131,14 +136,13 @@ impl PlanArgs {
             now: (keelway_node::Host::default().wall)(),
             replace: self.give_up,
             earlier,
-            only_signed,
             spread: &backup::in_parallel,
         };
         let (mut sockets, to) =
             (Sockets::new(client.clone(), context.global.timeout), BufWriter::new(seed.file.as_file()));
         let backups = names.iter().cloned().zip(backups).collect();
-        let (plan, findings) =
-            block_in_place(|| keelway_recover::plan(&mut sockets, options, backups, to)).map_err(explain)?;
+        let (plan, findings) = block_in_place(|| keelway_recover::plan(&mut sockets, options, backups, to))
+            .map_err(|error| ask(error, &kept))?;
         recovery::check_set_aside(&plan, &findings.origins, context.global.timeout)
             .await
             .map_err(|why| Exit::NotYet.because(format_args!("{why:#}")))?;
@@ -269,12 +273,14 @@ impl ApplyArgs {
             keelway_client::Options::with_trust(urls.cloned(), Trust::founded(plan.founding().clone())?);
         let timeout = context.global.timeout;
         let client = Client::start(keelway_client::Options { timeout, believe_founders: true, ..options })?;
-        if plan.signers().next().is_some() {
-            plans::keep(context, &plan, false)?;
+        let kept = plan.signers().next().map(|_| plans::keep(context, &plan)).transpose()?;
+        let applied =
+            block_in_place(|| keelway_recover::apply(&mut Sockets::new(client, timeout), &plan, seed));
+        if matches!(applied, Ok(_) | Err(Error::SeatsLost(_)))
+            && let Some(Err(why)) = kept.as_deref().map(plans::note_begun)
+        {
+            print::note(format_args!("A later plan may ask whether this one was applied, since {why:#}."));
         }
-        let mut net = Noting::new(Sockets::new(client, timeout), || plans::keep(context, &plan, true));
-        let applied = block_in_place(|| keelway_recover::apply(&mut net, &plan, seed));
-        net.finish()?;
         let applied = applied.map_err(explain)?;
         let (era, unfinished) = (plan.decree().era, &applied.unfinished);
         let json = json!({"era": era, "committees": Vec::from_iter(plan.decree().committees.iter().map(|new| new.committee)),
@@ -292,22 +298,37 @@ impl ApplyArgs {
     }
 }
 
+/// Explains a plan's error, and spells out both answers for each of the `kept` plans that it asks about.
+fn ask(error: Error, kept: &[(PathBuf, Plan)]) -> anyhow::Error {
+    let Error::InDoubt(doubts) = &error else { return explain(error) };
+    let answers = kept.iter().filter(|(_, plan)| doubts.0.contains(plan.decree())).map(|(path, plan)| {
+        format!("either --never-applied {} or --after {}", plan.decree().era, path.display())
+    });
+    Exit::NotYet.because(format_args!("{error}. Here that is {}", Vec::from_iter(answers).join(", and ")))
+}
+
 fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
-        Error::NoSuchNode(_) | Error::Namesakes(..) | Error::NoSuchCommittee(_) => Exit::Usage,
+        Error::NoSuchNode(_)
+        | Error::Namesakes(..)
+        | Error::NoSuchCommittee(_)
+        | Error::WasApplied(_)
+        | Error::NoSuchEra { .. } => Exit::Usage,
         Error::Conflict { .. } | Error::Seed(_) | Error::OtherSeed | Error::Decrees(_) => Exit::Broken,
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
         Error::NeedsBackups(_)
         | Error::SaidRetired { .. }
         | Error::NoMembers
+        | Error::InDoubt(_)
         | Error::FormerStewards(_)
         | Error::Unsigned { .. } => Exit::NotYet,
         Error::Certifies(_)
         | Error::NothingLost
         | Error::RosterRefuses(_)
         | Error::PlanAgain(_)
+        | Error::SeatsLost(_)
         | Error::Superseded { .. }
         | Error::Refused { .. } => Exit::Refused,
     };

@@ -39,7 +39,7 @@ fn an_era_has_not_begun_if_most_members_have_lost_their_disks_again() {
         };
         let first = Meddler(&mut stage, swap).apply_plan(&plan)?;
         for applied in [first, stage.world.apply_plan(&plan)?] {
-            expect(matches!(applied, Err(Error::PlanAgain(_))), "it says to plan again")?;
+            expect(matches!(applied, Err(Error::SeatsLost(_))), "it says to plan again")?;
         }
         expect(stage.has_archived(A, "first"), "the survivor forgets nothing unarchived")?;
         stage.recover()?;

@@ -5,6 +5,7 @@ use keelway_format::recovery::Answer;
 use keelway_format::{Action, Change, Owners};
 use keelway_recover::Error;
 
+const ASKS: &str = "the plan asks whether era 1 was applied";
 const FORKED: &str = "two different decrees";
 
 /// The roster's members lose their disks. Of two decrees of era 1, one replaces the roster's committee. The other also
@@ -120,8 +121,17 @@ fn a_dropped_plan_of_former_stewards_bars_no_recovery() {
     });
 }
 
-/// Whether a plan for the roster's committee replaces the auction's too, for which an earlier plan was dropped.
-fn is_replaced(is_only_signed: bool, is_unwitnessed: bool) -> Result<bool, Failure> {
+/// Demands that a plan with these inputs asks about era 1, and nothing else.
+fn expect_question(stage: &mut Stage, mut inputs: PlanInputs) -> Verdict {
+    let running = Vec::from_iter(stage.nodes().filter(|node| stage.is_running(*node)));
+    inputs.backups.extend(stage.backups(&running)?);
+    let planned = stage.world.plan_recovery(inputs)?;
+    expect(matches!(planned, Err(Error::InDoubt(doubts)) if doubts.0.iter().map(|one| one.era).eq([1])), ASKS)
+}
+
+/// After a dropped plan for the auction's committee, the power fails and the roster's members lose their disks. So do
+/// those that the plan seated, but for the auction's own, if `is_unwitnessed`.
+fn after_a_dropped_plan(is_unwitnessed: bool) -> Result<(Stage, PlanInputs), Failure> {
     let (mut stage, dropped) = with_a_dropped_plan(two_committees(7), right())?;
     let backups = stage.backups(&[D])?;
     stage.nodes().for_each(|node| stage.cut_power(node));
@@ -129,23 +139,42 @@ fn is_replaced(is_only_signed: bool, is_unwitnessed: bool) -> Result<bool, Failu
     stage.renew(&Vec::from_iter(heirs.chain([D, E, F])))?;
     stage.nodes().for_each(|node| stage.start(node));
     stage.run_for(ms(3_000))?;
-    let only_signed = Vec::from_iter(is_only_signed.then_some(dropped.plan.decree().courier));
-    let inputs =
-        PlanInputs { backups, earlier: vec![dropped.plan.proof()], only_signed, ..Default::default() };
-    Ok(stage.plan_with(inputs)?.plan.decree().replaces(&left()))
+    Ok((stage, PlanInputs { backups, signed: vec![dropped.plan.proof()], ..Default::default() }))
+}
+
+fn keeps_the_auction_once_told(is_unwitnessed: bool) -> Verdict {
+    let (mut stage, inputs) = after_a_dropped_plan(is_unwitnessed)?;
+    expect_question(&mut stage, inputs.clone())?;
+    let plan = stage.recover_with(PlanInputs { never_applied: vec![1], ..inputs })?.plan;
+    expect(plan.decree().era == 2 && !plan.decree().replaces(&left()), "the auction's committee is kept")?;
+    stage.judge_afresh();
+    if is_unwitnessed {
+        stage.tell("A has lost its disk and the others have rebooted, so `status` asks for their vouches");
+        [B, C].into_iter().for_each(|node| _ = stage.command(node, keelway_core::Command::Vouch));
+    }
+    stage.bid(A, "third")?;
+    stage.expect_log(A, &stage.app.clone(), &["first", "second", "third"])?;
+    stage.end()
 }
 
 #[test]
-#[ignore = "open: dropped-plan-freezes-whole-committee"]
 fn a_dropped_plan_whose_members_have_lost_their_disks_freezes_nothing() {
-    holds(|| expect(!is_replaced(true, true)?, "the auction's committee is kept"));
+    needs("recover.plans_ask_what_was_applied", ASKS, || keeps_the_auction_once_told(true));
 }
 
 #[test]
-fn a_dropped_plan_replaces_a_whole_committee_only_if_it_may_have_been_applied() {
+fn no_members_disk_shows_that_a_plan_was_dropped() {
+    holds(|| keeps_the_auction_once_told(false));
+}
+
+#[test]
+fn a_plan_asks_nothing_of_one_whose_committees_are_lost_either_way() {
     holds(|| {
-        expect(!is_replaced(true, false)?, "the auction's committee is kept")?;
-        expect(is_replaced(false, false)? && is_replaced(true, true)?, "in doubt it is replaced")
+        let (mut stage, dropped) = with_a_dropped_plan(Plan::calm(7, &[&[A, B, C]]), root())?;
+        stage.settle()?;
+        stage.renew(&[B, C])?;
+        stage.recover_with(PlanInputs { signed: vec![dropped.plan.proof()], ..Default::default() })?;
+        stage.end_in(2, A, &["first", "second"])
     });
 }
 
@@ -213,14 +242,13 @@ fn a_plan_that_the_roster_never_recorded_counts_for_nothing_whoever_may_have_tri
         [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
         [A, B].into_iter().for_each(|node| stage.start(node));
         stage.run_for(ms(3_000))?;
-        let (backups, earlier) = (stage.backups(&[A, B])?, vec![dropped.plan.proof()]);
-        let planned = stage.world.plan_recovery(PlanInputs { backups, earlier, ..Default::default() })?;
+        let (backups, signed) = (stage.backups(&[A, B])?, vec![dropped.plan.proof()]);
+        let planned = stage.world.plan_recovery(PlanInputs { backups, signed, ..Default::default() })?;
         expect(matches!(planned, Err(Error::NothingLost)), "nothing is lost")
     });
 }
 
 #[test]
-#[ignore = "open: abandoned-plan-replaces-whole-committee"]
 fn a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force() {
     holds(|| {
         let mut stage = staged(two_committees(6), right())?;
@@ -231,8 +259,10 @@ fn a_plan_that_a_sole_steward_applied_from_another_home_stays_in_force() {
         stage.restore_image(D, &image);
         [A, B, C, D].into_iter().for_each(|node| stage.start(node));
         stage.renew(&[E, F])?;
-        let (earlier, only_signed) = (vec![applied.proof()], vec![applied.decree().courier]);
-        let second = stage.plan_with(PlanInputs { earlier, only_signed, ..Default::default() })?;
+        stage.tell("the first home knows only that it has signed the plan");
+        let inputs = PlanInputs { signed: vec![applied.proof()], ..Default::default() };
+        expect_question(&mut stage, inputs.clone())?;
+        let second = stage.plan_with(PlanInputs { earlier: vec![applied.proof()], ..inputs })?;
         expect(second.plan.decree().replaces(&left()), "the replaced committee does not go on")
     });
 }

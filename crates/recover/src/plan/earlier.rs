@@ -1,0 +1,114 @@
+//! Decides whether a decree that only the stewards remember is in force.
+//!
+//! Both mistakes do harm. To take up a plan that was dropped replaces committees that are sound, and to drop one whose
+//! era has begun gives its numbers again. So a plan goes by proof or by the stewards' word, and otherwise asks.
+
+use super::roster::RosterCopy;
+use crate::error::{Doubts, Error};
+use keelway_format::{Decree, DecreeProof, Directory, Era, Prefix};
+use keelway_marks::{mark, rule};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// How far beyond every known era the stewards may name one. Eras are finite, so a slip must not use them up.
+const UNKNOWN_ERAS: Era = 100;
+
+/// What the stewards know of the plans that they have signed before.
+#[derive(Clone, Debug, Default)]
+pub struct Earlier {
+    /// The decrees that they have applied, or begun to.
+    pub applied: Vec<Arc<DecreeProof>>,
+    /// The decrees that they have signed, whatever became of those.
+    pub signed: Vec<Arc<DecreeProof>>,
+    /// The eras whose plans they have never applied.
+    pub never_applied: Vec<Era>,
+}
+
+/// What shows that an era never began.
+pub(super) struct Proofs<'a> {
+    /// The committees that have a leader, with their eras.
+    pub led: &'a BTreeSet<(Prefix, Era)>,
+    /// The roster, if its latest committee has just served it.
+    pub roster: Option<&'a RosterCopy>,
+}
+
+impl Proofs<'_> {
+    /// No era begins until the committees that it replaces have stopped, and a roster that it keeps has recorded it.
+    fn rule_out(&self, decree: &Decree) -> bool {
+        let is_unrecorded = self.roster.is_some_and(|roster| {
+            roster.resumed < decree.era
+                && roster.decrees().all(|recorded| recorded != *decree)
+                && rule("recover.unrecorded_decrees_never_began")
+        });
+        is_unrecorded
+            || self.led.iter().any(|(committee, era)| *era < decree.era && decree.replaces(committee))
+    }
+}
+
+impl Earlier {
+    /// Teaches `directory` the decrees that are in force, and returns the next era.
+    ///
+    /// `given_up` names the committees of a directory that the new plan would replace. A decree that replaces no others
+    /// needs no answer, since those go either way. It counts as in force, so that its members are heard too.
+    pub(super) fn settle(
+        &self,
+        proofs: &Proofs,
+        given_up: impl Fn(&Directory) -> BTreeSet<Prefix>,
+        directory: &mut Directory,
+    ) -> Result<Era, Error> {
+        let (applied, signed) = (by_era(&self.applied), by_era(&self.signed));
+        let held = directory.decrees().map(|known| known.decree.era);
+        let begun = BTreeSet::from_iter(held.chain(applied.iter().map(|(decree, _)| decree.era)));
+        let last =
+            begun.iter().chain(signed.iter().map(|(decree, _)| &decree.era)).copied().max().unwrap_or(0);
+        for &era in &self.never_applied {
+            if begun.contains(&era) {
+                return Err(Error::WasApplied(era));
+            } else if era == 0 || era > last.saturating_add(UNKNOWN_ERAS) {
+                return Err(Error::NoSuchEra { era, last });
+            }
+        }
+        let stands = |(decree, _): &&(Decree, _)| {
+            let is_dropped = proofs.rule_out(decree) || self.never_applied.contains(&decree.era);
+            is_dropped.then(|| mark("recover.decree_was_abandoned")).is_none()
+        };
+        applied.iter().filter(stands).for_each(|(_, proof)| _ = directory.learn_decree(proof));
+        let mut doubts = Vec::new();
+        for (decree, proof) in signed.iter().filter(stands) {
+            if directory.decree(decree.era).is_some() {
+                continue;
+            }
+            let spared = &replaced_by(decree, directory) - &given_up(directory);
+            if spared.is_empty() || !rule("recover.plans_ask_what_was_applied") {
+                _ = directory.learn_decree(proof);
+            } else {
+                mark("recover.plan_asks");
+                doubts.push(decree.clone());
+            }
+        }
+        let last = self.never_applied.iter().copied().fold(last, Era::max);
+        if doubts.is_empty() { Ok(last.saturating_add(1)) } else { Err(Error::InDoubt(Doubts(doubts))) }
+    }
+}
+
+fn by_era(proofs: &[Arc<DecreeProof>]) -> Vec<(Decree, &Arc<DecreeProof>)> {
+    let proofs = proofs.iter().filter(|_| rule("recover.stewards_remember"));
+    let mut decrees = Vec::from_iter(proofs.filter_map(|proof| Some((Decree::of(&proof.write)?, proof))));
+    decrees.sort_by_key(|(decree, _)| decree.era);
+    decrees
+}
+
+/// The living committees that `decree` would take namespaces from. One of them may have a child that only it knows of.
+fn replaced_by(decree: &Decree, directory: &Directory) -> BTreeSet<Prefix> {
+    let within = directory.charters().filter(|charter| decree.replaces(&charter.committee));
+    let unborn = decree.committees.iter().filter(|new| directory.latest(&new.committee).is_none());
+    let parents = unborn.filter_map(|new| {
+        let above = directory.charters().filter(|charter| charter.committee.is_above(&new.committee));
+        above.max_by_key(|charter| charter.committee.bit_len())
+    });
+    within
+        .chain(parents)
+        .filter(|charter| charter.era() < decree.era)
+        .map(|charter| charter.committee)
+        .collect()
+}
