@@ -103,6 +103,8 @@ pub fn trim_floor(disk: &Disk, ns: NsId) -> Result<Seq> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expiry {
     pub floor: Seq,
+    /// The part of that floor which is due to age alone.
+    pub aged: Seq,
     /// The floor rises no further before this time, unless the namespace grows.
     pub holds_until: Time,
 }
@@ -116,11 +118,12 @@ pub fn retention_floor(disk: &Disk, ns: NsId, retention: Retention, now: Time) -
 fn expiry(disk: &Disk, view: &dyn View, ns: NsId, retention: Retention, now: Time) -> Result<Expiry> {
     let summary = Summary::read(view, ns)?;
     let (mut floor, mut bytes, mut left) = (summary.trimmed.size() + 1, summary.bytes, RETENTION_EXTENTS);
-    let (mut holds_until, mut changes) = (Time(u64::MAX), None);
+    let (mut holds_until, mut changes, mut aged) = (Time(u64::MAX), None, floor);
     extent::visit_from(view, &summary, 1, |extent| {
         (bytes, left) = (less(bytes, extent.len.into())?, left - 1);
-        let mut may_go = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now)
-            || extent.last() < floor;
+        let is_old = retention.max_age_ms.is_some_and(|age_ms| extent.time.plus_ms(age_ms) < now);
+        aged = if is_old { aged.max(extent.last() + 1) } else { aged };
+        let mut may_go = is_old || extent.last() < floor;
         if let Some(max_bytes) = retention.max_bytes.filter(|max_bytes| !may_go && bytes >= *max_bytes) {
             let changes = match &changes {
                 Some(changes) => changes,
@@ -135,7 +138,7 @@ fn expiry(disk: &Disk, view: &dyn View, ns: NsId, retention: Retention, now: Tim
         }
         Ok(go_on_if(may_go && left > 0))
     })?;
-    Ok(Expiry { floor, holds_until: if left > 0 { holds_until } else { now } })
+    Ok(Expiry { floor, aged, holds_until: if left > 0 { holds_until } else { now } })
 }
 
 /// The number of each untrimmed entry that is not data, with the bytes of it and all later ones. The policy keeps them

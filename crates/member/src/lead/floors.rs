@@ -32,6 +32,8 @@ struct Poll {
     /// The leader's own floor, and the time for which it was worked out.
     most: Seq,
     time: Time,
+    /// The part of that floor which is due to age alone.
+    aged: Seq,
     /// What one retention has let go, it lets go for ever. So an answer counts in later rounds too.
     answers: BTreeMap<Member, Seq>,
     proposed: Seq,
@@ -63,8 +65,14 @@ impl Lead {
         Some(Time(replica.ledger.time_for(retention, time).0.saturating_sub(age_ms)))
     }
 
-    /// By this node's disk, `retention` lets the entries below `floor` go at `time`.
-    pub(crate) fn poll_floor(&mut self, ns: NsId, floor: Seq, retention: Retention, time: Time) {
+    /// By this node's disk, `retention` lets the entries below `floor` go at `time`, and those below `aged` for their age.
+    pub(crate) fn poll_floor(
+        &mut self,
+        ns: NsId,
+        (floor, aged): (Seq, Seq),
+        retention: Retention,
+        time: Time,
+    ) {
         if !rule("core.floors_need_a_majority") {
             return self.trim(ns, floor, retention);
         }
@@ -72,14 +80,15 @@ impl Lead {
         if poll.retention != retention {
             *poll = Poll { retention, ..Poll::default() };
         }
-        (poll.most, poll.time) = (floor, time);
+        (poll.most, poll.aged, poll.time) = (floor, aged, time);
         self.polls.unasked.push((ns, retention));
     }
 
     pub(super) fn ask_for_floors(&mut self, replica: &Replica, host: &mut Host) {
         let (mut asked, me) = (Vec::new(), replica.seat.member);
         for one in std::mem::take(&mut self.polls.unasked) {
-            let floor = self.polls.open.get(&one.0).map(|poll| poll.most);
+            let by_age = rule("core.only_age_withholds_entries");
+            let floor = self.polls.open.get(&one.0).map(|poll| if by_age { poll.aged } else { poll.most });
             match floor.map_or(Some(false), |floor| self.polls.paused.takes(one, floor, replica, host)) {
                 Some(false) => asked.push(one),
                 Some(true) => _ = self.polls.open.remove(&one.0),

@@ -1,7 +1,10 @@
 //! Keeps a retention from dropping anything while a recovered namespace awaits its owners.
 //!
 //! One of the lost entries may have lifted the retention. So the floor stays out of the log, and the leader only
-//! withholds the entries below it from readers. They come back if the owners lift the retention before they open.
+//! withholds aged entries from readers. They come back if the owners lift the retention before they open.
+//!
+//! A limit on bytes withholds nothing. Only this leader knows what it has withheld, and while no read gets an aged entry
+//! from any leader, the next one would serve those beyond the limit again.
 
 use crate::host::Host;
 use crate::replica::Replica;

@@ -452,11 +452,11 @@ pub fn finished(finished: Finished, committees: &mut Committees, host: &mut Host
         Finished::Floors(floors, epoch) => {
             // Looking writes nothing, so the round goes on at once unless it adds to the log.
             let mut pause = if rule("core.rounds_do_not_pause") { Duration::ZERO } else { tuning.chore_gap };
-            for (ns, retention, time, Expiry { floor, holds_until }) in floors {
+            for (ns, retention, time, Expiry { floor, aged, holds_until }) in floors {
                 if upkeep.retention.floor(ns).is_none_or(|agreed| floor <= agreed) {
                     upkeep.retention.rest(ns, holds_until, epoch);
                 } else if let Some(lead) = committees.owner(ns).and_then(|replica| replica.lead.as_mut()) {
-                    lead.poll_floor(ns, floor, retention, time);
+                    lead.poll_floor(ns, (floor, aged), retention, time);
                     pause = pause.max(tuning.chore_gap / 4);
                 }
             }

@@ -140,6 +140,26 @@ fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_
 }
 
 #[test]
+fn a_limit_on_bytes_tells_no_reader_of_a_floor_that_falls_as_the_namespace_opens() {
+    needs("core.only_age_withholds_entries", "the floor fell", || {
+        let mut stage = recovered(|_| Ok(()))?;
+        let (app, user) = (stage.app.clone(), stage.via(G));
+        stage.resume(user, &app, 1, false)?;
+        stage.change(Change::SetRetention(Retention { max_age_ms: None, max_bytes: Some(1) }))?;
+        for text in ["older", "newer"] {
+            stage.save(user, app.ns, &app.owner, Action::data(text))?;
+        }
+        stage.run_for(ms(22_000))?;
+        let shut = stage.floor(user, &app)?;
+        stage.reopen(G, 1)?;
+        expect(stage.floor(user, &app)? >= shut, "the floor fell")?;
+        stage.run_for(ms(30_000))?;
+        expect(stage.floor(user, &app)? > 4, "the limit holds once the namespace is open")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_number_from_before_the_recovery_does_not_act_on_the_new_eras_entries() {
     const HELD: &str = "the old bytes are held back";
     needs("numbers-name-their-era", HELD, || {
