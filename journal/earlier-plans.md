@@ -26,7 +26,7 @@ In both cases the home and the nodes hold the same bytes as in a history that ne
 | Keep the home's note that it has sent the decree | A sent request may have reached nobody, so that note was a guess too |
 | **Go by proof, and ask only where the answer matters** | Chosen |
 
-A decree is dropped if a committee that it replaces has a leader, or if a living, older roster lacks it. It is in force if a node or a backup holds it, or if this home has seen `apply` begin its era. It needs no answer if the new plan replaces all the same committees anyway. It then counts as in force, which only makes the plan hear its members too. In every other case `recover plan` exits 5, and prints both flags: `--never-applied ERA` and `--after FILE`.
+A decree is dropped if a committee that it replaces has a leader, or if a living, older roster lacks it. It is in force if a node or a backup holds it, or if this home has seen `apply` begin its era. It needs no answer if the new plan replaces the very same committees anyway, and none of them is pinned. It then counts as in force, which only makes the plan hear its members too. My first version also let it swallow children that were born later. Two restores of 1,500 showed that `--give-up` then refused the child, and its pin would have been lost too. In every other case `recover plan` exits 5, and prints both flags: `--never-applied ERA` and `--after FILE`.
 
 ## A question that a steward can answer
 

@@ -51,7 +51,7 @@ pub use post::{Envelope, KINDS, Kind, Letter};
 pub use restores::run_restores;
 pub use script::App;
 pub use signer::sign_with_nonce;
-pub use stewards::{Kwb, PlanInputs, Scene, SignedPlan};
+pub use stewards::{DraftPlan, Kwb, PlanInputs, Scene, SignedPlan};
 pub use storm::{Summary, run, run_in_full};
 pub use sweep::Sweep;
 pub use tally::{Line, Tally};

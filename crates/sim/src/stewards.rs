@@ -42,7 +42,16 @@ pub struct PlanInputs {
     /// The other plans in the steward's home.
     pub signed: Vec<Arc<DecreeProof>>,
     pub never_applied: Vec<Era>,
+    /// Nodes whose URLs the stewards give.
+    pub at: Vec<usize>,
     pub heir: Option<usize>,
+}
+
+/// A plan that the steward has yet to read.
+pub struct DraftPlan {
+    plan: recover::Plan,
+    pub findings: Findings,
+    seed: Vec<u8>,
 }
 
 /// A plan that the steward has signed.
@@ -71,15 +80,21 @@ pub trait Scene {
     where
         Self: Sized,
     {
+        Ok(self.draft_recovery(inputs)?.map(|draft| self.world().sign_plan(draft)))
+    }
+
+    fn draft_recovery(&mut self, inputs: PlanInputs) -> Result<Result<DraftPlan, recover::Error>, Failure>
+    where
+        Self: Sized,
+    {
         let world = self.world();
+        let given = inputs.at.iter().chain(&inputs.heir);
         let options = Options {
             founding: world.founding.clone(),
             courier: world.new_key(),
             lost: inputs.lost.iter().map(|node| world.key_of(*node).to_string()).collect(),
             lost_silent: true,
-            urls: Vec::from_iter(
-                inputs.heir.map(|node| (world.key_of(node).to_string(), format!("n{node}"))),
-            ),
+            urls: given.map(|node| (world.key_of(*node).to_string(), format!("n{node}"))).collect(),
             heir: inputs.heir.map(|node| world.key_of(node)),
             stewards: Vec::new(),
             silent_urls: Vec::new(),
@@ -100,12 +115,7 @@ pub trait Scene {
         if planned.as_ref().is_ok_and(|(plan, _)| plan.stewards().keys != [world.roster.owner.public()]) {
             return Err(Failure::Tool("the plan lacks a change of stewards".into()));
         }
-        Ok(planned.map(|(mut plan, findings)| {
-            assert!(plan.sign(&world.roster.owner), "it is a steward");
-            world.truth.decrees.push(plan.decree().clone());
-            world.describe(&plan);
-            SignedPlan { plan, findings, seed: seed.into() }
-        }))
+        Ok(planned.map(|(plan, findings)| DraftPlan { plan, findings, seed }))
     }
 
     fn apply_plan(&mut self, signed: &SignedPlan) -> Result<Result<Applied, recover::Error>, Failure>
@@ -153,6 +163,13 @@ impl World {
     /// The owner resumes its namespace, and demands a number.
     pub fn resume(&mut self, user: usize, app: &App, era: Era, open: bool) -> Result<Seq, Failure> {
         self.save(user, app.ns, &app.owner, Action::change(Change::Resume { era, open }))
+    }
+
+    pub fn sign_plan(&mut self, DraftPlan { mut plan, findings, seed }: DraftPlan) -> SignedPlan {
+        assert!(plan.sign(&self.roster.owner), "it is a steward");
+        self.truth.decrees.push(plan.decree().clone());
+        self.describe(&plan);
+        SignedPlan { plan, findings, seed: seed.into() }
     }
 
     fn describe(&self, plan: &recover::Plan) {

@@ -35,11 +35,6 @@ impl Node {
         &self.host.directory
     }
 
-    /// Whether any copy of the roster that it has had lists `node`.
-    pub fn has_listed(&self, node: &keelway_format::PublicKey) -> bool {
-        self.host.control.folded.last_known(node).is_some()
-    }
-
     /// The entries under `prefix` that it knows to be committed, and has not applied. After a later
     /// [`crate::Command::Checkpoint`] the index holds all the others.
     pub fn unapplied(&self, prefix: Prefix) -> Unapplied {

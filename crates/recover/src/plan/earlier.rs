@@ -48,12 +48,12 @@ impl Proofs<'_> {
 impl Earlier {
     /// Teaches `directory` the decrees that are in force, and returns the next era.
     ///
-    /// `given_up` names the committees of a directory that the new plan would replace. A decree that replaces no others
-    /// needs no answer, since those go either way. It counts as in force, so that its members are heard too.
+    /// `lost_anyway` names the committees of a directory that the new plan would replace and seat freely. A decree that
+    /// replaces just such committees, one for one, needs no answer. It counts as in force, so that its members are heard.
     pub(super) fn settle(
         &self,
         proofs: &Proofs,
-        given_up: impl Fn(&Directory) -> BTreeSet<Prefix>,
+        lost_anyway: impl Fn(&Directory) -> BTreeSet<Prefix>,
         directory: &mut Directory,
     ) -> Result<Era, Error> {
         let (applied, signed) = (by_era(&self.applied), by_era(&self.signed));
@@ -78,8 +78,10 @@ impl Earlier {
             if directory.decree(decree.era).is_some() {
                 continue;
             }
-            let spared = &replaced_by(decree, directory) - &given_up(directory);
-            if spared.is_empty() || !rule("recover.plans_ask_what_was_applied") {
+            let mut alike = lost_anyway(directory);
+            alike.retain(|committee| decree.committees.iter().any(|new| new.committee == *committee));
+            if replaced_by(decree, directory).is_subset(&alike) || !rule("recover.plans_ask_what_was_applied")
+            {
                 _ = directory.learn_decree(proof);
             } else {
                 mark("recover.plan_asks");

@@ -76,6 +76,9 @@ pub struct Findings {
     pub postponed: usize,
     /// The silent URLs that the lost roster's backups do not list, and that nobody has named lost.
     pub strangers: BTreeSet<String>,
+    /// Every node that the plan knows of, if its roster may lack some. Only the operators can tell of any other, which
+    /// may hold a seat in a replaced committee.
+    pub known: Option<Named>,
 }
 
 /// Entries in one member's log that it does not know to be committed. The plan has them only if another member knew.
@@ -125,7 +128,11 @@ pub fn plan(
         led.insert((charter.committee, charter.era()));
     }
     let given_up = |directory: &Directory| given_up(&inquest, &options.replace, &led, directory);
-    let era = options.earlier.settle(&Proofs { led: &led, roster: current }, given_up, &mut directory)?;
+    let lost_anyway = |directory: &Directory| {
+        let harmed = given_up(directory);
+        &harmed - &decree::pins(&inquest, backups.notes(), directory, &harmed).into_keys().collect()
+    };
+    let era = options.earlier.settle(&Proofs { led: &led, roster: current }, lost_anyway, &mut directory)?;
     let harmed = given_up(&directory);
     for committee in &options.replace {
         directory.latest(committee).ok_or(Error::NoSuchCommittee(*committee))?;
@@ -209,6 +216,8 @@ pub fn plan(
     let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
     let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();
     let writes = roster.writes_for(&decree, &taken.revocations, &directory);
+    let may_lack_nodes = (is_roster_lost || !lists_all) && rule("recover.plans_say_whom_they_know");
+    let known = BTreeSet::from_iter(inquest.nodes.keys().chain(&lost).copied());
     let head = file::Head {
         founding: options.founding,
         rotations: roster.rotations,
@@ -227,6 +236,7 @@ pub fn plan(
             unsettled,
             postponed,
             strangers,
+            known: may_lack_nodes.then(|| inquest.name(known)),
         },
     ))
 }

@@ -80,7 +80,6 @@ impl Run {
     }
 
     pub(super) fn take_file(&mut self, node: usize) -> Result<File, Failure> {
-        self.ledger.note_floors(&self.world);
         let copies = self.namespaces().into_iter().map(|ns| Ok((ns, Copy::on(&self.world, node, ns)?)));
         let mut copies = copies.collect::<Result<BTreeMap<_, _>, Failure>>()?;
         let kwb = self.world.take_backup(node)?;
@@ -186,7 +185,11 @@ impl Run {
                 Fate::Away { .. } => self.disk_numbers[node],
             };
             self.outage.lacks_a_disk |= std::mem::replace(&mut self.disk_numbers[node], number) != number;
-            self.struck_in[node] = self.ledger.begun.iter().map(|decree| decree.era).max().unwrap_or(0);
+            match fate {
+                Fate::NewDisk => _ = self.restored.remove(&node),
+                Fate::Copy(_) | Fate::Image(_) => _ = self.restored.insert(node),
+                Fate::Away { .. } => {}
+            }
             self.renewed.extend((*fate == Fate::NewDisk).then_some(node));
             match *fate {
                 Fate::NewDisk => self.world.wipe(node),

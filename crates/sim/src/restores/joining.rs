@@ -26,6 +26,7 @@ impl Run {
         let mut read = self.read_roster(user, roster)?;
         if read.as_ref().is_some_and(|(entries, _)| !lists(entries, self.world.key_of(node))) {
             mark("sim.node_is_added");
+            self.added.insert(node);
             say!(self.world, Story, "-- n{node} is added to the roster");
             let card = Record::Node(Box::new(self.world.cards[node].clone())).action();
             let sent =

@@ -2,7 +2,7 @@
 //! recovery which began it was given.
 
 use super::Verdict;
-use super::copies::{Copy, allowed_floor};
+use super::copies::Copy;
 use super::seats::{Seats, era_at, is_most, nodes_of};
 use crate::dice::ms;
 use crate::world::{Failure, World};
@@ -27,10 +27,6 @@ pub struct Ledger {
     logs: BTreeMap<(NsId, Era), BTreeMap<Seq, Hash>>,
     /// The first entry that each reader was told an era lacks.
     undone: BTreeSet<(NsId, Era, Seq, Hash)>,
-    /// The highest floor among the copies that some recovery had to keep. Its trim may be lost.
-    pub floors: BTreeMap<NsId, Seq>,
-    /// The highest floor that a disk has had together with a committed trim or byte limit that allows it.
-    trims: BTreeMap<NsId, Seq>,
     /// The highest era that the stewards have signed for.
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
@@ -66,9 +62,6 @@ impl Ledger {
         {
             self.resumed.insert((draft.ns, era));
         }
-        if let [Change::Trim { .. } | Change::SetRetention(_)] = draft.action.changes() {
-            self.trims.entry(draft.ns).or_insert(1);
-        }
         let (begun_era, revoked_in) = (self.era(draft.ns), self.revoked.get(&draft.key.public()).copied());
         let id = world.send(user, draft, ms(8_000));
         self.open.entry(user).or_default().push(Sent {
@@ -85,23 +78,8 @@ impl Ledger {
         self.open.values().flatten().any(|sent| world.written(sent.id).is_none())
     }
 
-    /// Notes each disk's floor, as far as the policy entries on that same disk allow it.
-    pub fn note_floors(&mut self, world: &World) {
-        for (ns, known) in &mut self.trims {
-            for host in &world.hosts {
-                if let Ok(floor) = keelway_store::trim_floor(&host.disk, *ns)
-                    && floor > *known
-                    && let Ok(stored) = keelway_store::load(&host.disk, *ns, Default::default())
-                {
-                    *known = floor.min(allowed_floor(&stored.policy)).max(*known);
-                }
-            }
-        }
-    }
-
     /// Enters the receipts that have come.
     pub fn collect(&mut self, world: &mut World, seats: &Seats) -> Verdict {
-        self.note_floors(world);
         for (user, mut open) in std::mem::take(&mut self.open) {
             let is_bound = open.iter().all(|sent| sent.via.is_some());
             for sent in open.extract_if(.., |sent| world.written(sent.id).is_some()) {
@@ -188,9 +166,6 @@ impl Ledger {
     pub fn owe(&mut self, ns: NsId, era: Era, copies: &[Copy]) -> Verdict {
         let resumed = copies.iter().map(|copy| copy.resumed).max();
         let owed = copies.iter().filter(|copy| Some(copy.resumed) == resumed && copy.size > 1);
-        let floors = owed.clone().map(|copy| copy.floor).filter(|floor| Some(floor) <= self.trims.get(&ns));
-        let floor = floors.chain(self.floors.get(&ns).copied()).max();
-        self.floors.extend(floor.map(|floor| (ns, floor)));
         owed.flat_map(|copy| &copy.writes).try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
     }
 

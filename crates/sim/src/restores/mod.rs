@@ -56,8 +56,10 @@ struct Run {
     disk_numbers: [u64; NODES],
     /// The nodes that have had more than one.
     renewed: Nodes,
-    /// The latest era that had begun when each node was last struck.
-    struck_in: [keelway_format::Era; NODES],
+    /// The nodes whose present disks have ever been put back.
+    restored: Nodes,
+    /// The latecomers that their operators have added to the roster, or tried to.
+    added: Nodes,
     outage: Outage,
     /// The nodes that are away for good, and that their operators retire.
     gone: Nodes,
@@ -133,7 +135,8 @@ impl Run {
             mix,
             disk_numbers: [0; NODES],
             renewed: Nodes::new(),
-            struck_in: [0; NODES],
+            restored: Nodes::new(),
+            added: Nodes::new(),
             gone: Nodes::new(),
             disasters: 0,
         })
@@ -144,6 +147,10 @@ impl Run {
         self.back_up()?;
         for _ in 0..self.dice.weighted(&[(1, 3), (2, 3), (3, 1)]) {
             self.live(20)?;
+            if self.dice.chance(0.2) {
+                self.drop_a_plan()?;
+                self.live(4)?;
+            }
             for _ in 0..self.dice.weighted(&[(1, 5), (2, 3), (3, 1)]) {
                 self.strike()?;
                 self.live(6)?;

@@ -6,11 +6,11 @@ use super::life::Step;
 use super::seats::{era_at, nodes_of, replicas_of};
 use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
-use crate::stewards::{PlanInputs, Scene, SignedPlan};
+use crate::stewards::{DraftPlan, PlanInputs, Scene, SignedPlan};
 use crate::world::{Failure, World};
 use keelway_core::{Awaited, Command};
 use keelway_format::recovery::{self, Call};
-use keelway_format::{Decree, Era, NodeInfo, Prefix, PublicKey};
+use keelway_format::{Decree, Era, NodeInfo, Prefix};
 use keelway_marks::mark;
 use keelway_recover::Error;
 use std::collections::BTreeSet;
@@ -118,7 +118,6 @@ impl Run {
         mark(if self.ledger.begun.is_empty() { "sim.first_era_begins" } else { "sim.later_era_begins" });
         let mut nodes = nodes_of(&self.world, signed.plan.nodes().iter().map(|node| node.key));
         nodes.retain(|node| self.world.is_running(*node) && !self.stewards.struck.contains(node));
-        self.ledger.note_floors(&self.world);
         for ns in self.namespaces().into_iter().filter(|ns| decree.replaces(&Prefix::whole(*ns))) {
             let saved = files.iter().filter_map(|file| file.copies.get(&ns).cloned());
             let live = nodes.iter().map(|node| Copy::on(&self.world, *node, ns));
@@ -148,6 +147,25 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// A committee's majority is switched off for long enough that a plan is signed. It returns, and the plan is dropped.
+    pub(super) fn drop_a_plan(&mut self) -> Verdict {
+        let ns = self.any_namespace();
+        let mut off = self.dice.shuffled(self.seats.living[&self.seats.owner(ns)].members.clone());
+        off.truncate(off.len() / 2 + 1);
+        let stop = self.dice.pick(&[World::kill, World::cut_power]);
+        if self.stewards.is_unfinished || !self.outage.lost().is_empty() {
+            return Ok(());
+        }
+        off.iter().for_each(|node| stop(&mut self.world, *node));
+        self.wait(ms(3_000))?;
+        if self.plan(Vec::new(), Vec::new())?.is_ok() {
+            mark("sim.plan_is_dropped");
+            self.stewards.is_unfinished = false;
+        }
+        off.into_iter().for_each(|node| self.world.start(node));
+        self.wait(ms(3_000))
     }
 
     fn amid_faults<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Failure>) -> Result<T, Failure> {
@@ -185,8 +203,9 @@ impl Run {
                 return Ok(());
             }
             let mut replace = if is_forced { self.stalled() } else { Vec::new() };
-            replace.retain(|prefix| !self.seats.living[prefix].survives(&self.outage.lost()));
-            if is_forced && (replace.is_empty() || !self.outage.lacks_a_disk) {
+            let unsound = if is_forced { self.unsound() } else { self.outage.lost() };
+            replace.retain(|prefix| !self.seats.living[prefix].survives(&unsound));
+            if is_forced && (replace.is_empty() || !self.awaits_vouches()) {
                 break;
             } else if is_forced {
                 mark("sim.committee_is_given_up");
@@ -196,7 +215,9 @@ impl Run {
                 continue;
             }
             let applied = match planned {
-                Ok(()) => self.spares_survivors().and_then(|()| self.apply(self.stewards.plans.len() - 1))?,
+                Ok(()) => self
+                    .spares_survivors(&unsound)
+                    .and_then(|()| self.apply(self.stewards.plans.len() - 1))?,
                 Err(error) => Err(error),
             };
             applied.map_err(|error| self.world.stuck(&format!("a recovery fails with no fault: {error}")))?;
@@ -257,21 +278,25 @@ impl Run {
         Ok(())
     }
 
-    /// Vouches for each node that has its own disk, and returns whether the manual calls for that.
+    /// Vouches for each member whose disk was never put back, and returns whether the manual calls for that.
     fn vouch(&mut self) -> bool {
-        let (mut lost, is_due) =
-            (self.outage.lost(), self.outage.lacks_a_disk || self.roster_lists_old_disks());
-        // A disk that was put back has lost nothing of an era that began afterwards.
-        lost.retain(|node| {
-            let (replicas, struck_in) = (replicas_of(&self.world, *node), self.struck_in[*node]);
-            self.outage.away.contains(node)
-                || replicas.is_empty()
-                || replicas.iter().any(|one| keelway_format::era_of(one.generation) <= struck_in)
-        });
-        for node in (0..NODES).filter(|node| is_due && !lost.contains(node)) {
-            self.world.command(node, Command::Vouch);
+        let is_due = self.awaits_vouches();
+        for node in self.present().into_iter().filter(|node| is_due && !self.restored.contains(node)) {
+            if !replicas_of(&self.world, node).is_empty() {
+                self.world.command(node, Command::Vouch);
+            }
         }
         is_due
+    }
+
+    /// The nodes that a stalled committee cannot count on. If it waits for a vouch, that includes all who may get none.
+    fn unsound(&self) -> Nodes {
+        let unvouched = self.restored.iter().filter(|_| self.awaits_vouches());
+        self.outage.lost().into_iter().chain(unvouched.copied()).collect()
+    }
+
+    fn awaits_vouches(&self) -> bool {
+        self.outage.lacks_a_disk || self.roster_lists_old_disks()
     }
 
     /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered
@@ -294,20 +319,21 @@ impl Run {
             Vec::from_iter(self.stewards.files.iter().filter(|_| self.dice.chance(chance)).cloned());
         let mut wanted =
             if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
-        let (mut tries, mut answered) = (0, BTreeSet::new());
+        let (mut tries, mut answered, mut at) = (1, BTreeSet::new(), Vec::new());
         loop {
             for node in self.dice.shuffled(wanted) {
                 files.extend(self.world.is_running(node).then(|| self.take_file(node)).transpose()?);
             }
             let inputs = PlanInputs {
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
-                lost: [lost.clone(), self.unheard_of(&files, &lost)].concat(),
+                lost: lost.clone(),
+                at: at.clone(),
                 replace: replace.clone(),
                 ..self.stewards.recall(&answered)
             };
-            tries += 1;
-            wanted = match self.plan_recovery(inputs)? {
+            wanted = match self.draft_recovery(inputs)? {
                 Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
+                    tries += 1;
                     nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key))
                 }
                 Err(Error::InDoubt(doubts)) => {
@@ -328,7 +354,9 @@ impl Run {
                     return Err(Failure::Tool(format!("honest backups make no plan: {error}")));
                 }
                 Err(error) => return Ok(Err(error)),
-                Ok(signed) => {
+                Ok(draft) if self.ask_operators(&draft, &mut at, &mut lost) => Nodes::new(),
+                Ok(draft) => {
+                    let signed = self.world.sign_plan(draft);
                     self.passes_over_no_founder(&signed)?;
                     self.ledger.signed_era = signed.plan.decree().era;
                     self.stewards.plans.push((signed, files));
@@ -339,17 +367,22 @@ impl Run {
         }
     }
 
-    /// The absent latecomers that no source of a plan knows of, and that only the stewards can name.
-    fn unheard_of(&self, files: &[File], lost: &[usize]) -> Vec<usize> {
-        let is_known = |key: PublicKey| {
-            let heard = self.present().into_iter().filter(|node| !lost.contains(node));
-            let mut processes = heard.filter_map(|node| self.world.hosts[node].process.as_ref());
-            processes.any(|process| process.node.has_listed(&key))
-                || files.iter().any(|file| file.kwb.bytes.windows(key.0.len()).any(|bytes| bytes == key.0))
-        };
-        let absent =
-            self.world.plan.latecomers.iter().copied().filter(|node| self.outage.away.contains(node));
-        absent.filter(|node| !is_known(self.world.key_of(*node))).collect()
+    /// Does as a plan says that lists the nodes which it knows. Operators give the URL of each other node that they have
+    /// added. If it is out of reach, they switch it off and have it named lost. Returns whether there was any.
+    fn ask_operators(&mut self, draft: &DraftPlan, at: &mut Vec<usize>, lost: &mut Vec<usize>) -> bool {
+        let Some(known) = &draft.findings.known else { return false };
+        let unknown = &self.added - &nodes_of(&self.world, known.0.iter().map(|(key, _)| *key));
+        for &node in &unknown {
+            if self.outage.away.contains(&node) {
+                mark("sim.unknown_node_is_switched_off");
+                self.world.cut_power(node);
+                lost.push(node);
+            } else {
+                mark("sim.unknown_node_is_given");
+                at.push(node);
+            }
+        }
+        !unknown.is_empty()
     }
 
     /// Each first member of a replaced committee must be stopped or named lost. No plan can be unaware of those.
@@ -367,13 +400,13 @@ impl Run {
     }
 
     /// The last decree must replace no committee whose majority answers unharmed, unless an earlier one has.
-    fn spares_survivors(&self) -> Verdict {
+    fn spares_survivors(&self, unsound: &Nodes) -> Verdict {
         let decrees: Vec<Decree> =
             self.stewards.plans.iter().map(|(signed, _)| signed.plan.decree().clone()).collect();
         let (last, earlier) = decrees.split_last().expect("one has just been signed");
         let wronged = self.seats.living.iter().find(|(prefix, one)| {
             let is_doomed = era_at(earlier, prefix) > keelway_format::era_of(one.generation);
-            last.replaces(prefix) && one.survives(&self.outage.lost()) && !is_doomed
+            last.replaces(prefix) && one.survives(unsound) && !is_doomed
         });
         wronged.map_or(Ok(()), |(prefix, _)| {
             Err(Failure::Tool(format!("a plan replaces {prefix}, whose majority answers unharmed")))

@@ -128,8 +128,7 @@ impl Run {
         self.ledger.entries_read += log.len() as u64;
         log.iter().try_for_each(|entry| self.ledger.enter(ns, era, entry.seq, entry.write.hash()))?;
         let (trimmed, allowed) = (trimmed_to(&log), allowed_floor(&log));
-        let is_inherited = Some(&floor) <= self.ledger.floors.get(&ns);
-        if floor < trimmed || floor > allowed && !is_inherited {
+        if floor < trimmed || floor > allowed {
             return fail(floor, "is the first that can be read, which is not what the log's trims say");
         }
         let (ledger, committee) = (&self.ledger, self.seats.owner(ns));

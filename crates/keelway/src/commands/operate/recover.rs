@@ -8,7 +8,7 @@ use keelway_client::{Client, Trust};
 use keelway_format::{Era, Prefix};
 use keelway_ops::recovery::{self, Sockets};
 use keelway_recover::{
-    Earlier, Error, FileError, Findings, Options, PassedOver, Plan, Tail, Totals, Unsettled,
+    Earlier, Error, FileError, Findings, Named, Options, PassedOver, Plan, Tail, Totals, Unsettled,
 };
 use serde_json::json;
 use std::io::{BufWriter, Write};
@@ -166,6 +166,13 @@ impl PlanArgs {
                 "No node answers at {url}, and no backup lists one there. What only such a node holds is lost."
             ));
         }
+        if let Some(known) = &findings.known {
+            print::note(format_args!(
+                "The roster may have lost its newest nodes, and this plan knows only {known}. Another could go on \
+                 saving writes that the new era lacks, so ask each operator before anybody signs. If there is one, \
+                 plan again with --at KEY=URL. If it cannot be reached, switch it off and add --lost KEY."
+            ));
+        }
         if findings.postponed > 0 {
             let count = findings.postponed;
             print::note(format_args!(
@@ -182,7 +189,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost, unsettled, postponed, strangers }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled, postponed, strangers, known }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -204,8 +211,10 @@ fn describe(
     json["silent_urls"] = json!(strangers);
     json["postponed"] = json!(postponed);
     json["unsettled"] = unsettled.collect();
-    json["answering_lost"] =
-        answering_lost.0.iter().map(|(key, name)| json!({"key": key, "name": name})).collect();
+    let nodes =
+        |all: &Named| Vec::from_iter(all.0.iter().map(|(key, name)| json!({"key": key, "name": name})));
+    json["answering_lost"] = json!(nodes(answering_lost));
+    json["known_nodes"] = json!(known.as_ref().map(nodes));
     json
 }
 

@@ -293,6 +293,30 @@ fn a_node_that_only_others_list_is_heard() {
     });
 }
 
+/// The auction moves to A and two nodes that join after the roster's backup. Only those three and the roster hear of it.
+#[test]
+fn a_plan_that_may_lack_nodes_says_whom_it_knows_so_that_operators_find_the_rest() {
+    needs("recover.plans_say_whom_they_know", "H and I are not among them", || {
+        let mut stage = staged(Plan { latecomers: vec![H, I], ..two_committees(9) }, right())?;
+        let backups = stage.backups(&[A, D])?;
+        stage.kill(G);
+        [H, I].into_iter().try_for_each(|node| stage.join(node, D))?;
+        stage.move_to(left(), &[A, H, I])?;
+        stage.bid(H, "second")?;
+        stage.cut(&[H, I], &[A, B, C, D, E, F, G]);
+        stage.renew(&[A, B, C, D, E, F])?;
+        let inputs = PlanInputs { backups, ..Default::default() };
+        let known = stage.world.draft_recovery(inputs.clone())?.map_err(tool_failed)?.findings.known;
+        let is_known =
+            |node: &usize| known.iter().flat_map(|all| &all.0).any(|(key, _)| *key == stage.key_of(*node));
+        expect(stage.nodes().filter(is_known).eq(A..=G), "it lists nodes, and H and I are not among them")?;
+        let told = PlanInputs { at: vec![H, I], backups: stage.backups(&[H, I])?, ..Default::default() };
+        let plan =
+            stage.recover_with(PlanInputs { backups: [inputs.backups, told.backups].concat(), ..told })?;
+        expect(!plan.plan.decree().replaces(&left()), "the auction's committee is found, and kept")
+    });
+}
+
 #[test]
 fn a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owners_to_repeat() {
     needs("recover.doubted_revocations_are_repeated", "the revocation", || {

@@ -179,6 +179,18 @@ fn a_plan_asks_nothing_of_one_whose_committees_are_lost_either_way() {
 }
 
 #[test]
+fn a_plan_asks_of_one_that_would_undo_a_later_move() {
+    holds(|| {
+        let (mut stage, dropped) = with_a_dropped_plan(Plan::calm(7, &[&[A, B, C]]), root())?;
+        stage.world.carve(root(), stage.child())?;
+        stage.move_auction(&[E, F, G])?;
+        stage.settle()?;
+        stage.renew(&[B, C, F, G])?;
+        expect_question(&mut stage, PlanInputs { signed: vec![dropped.plan.proof()], ..Default::default() })
+    });
+}
+
+#[test]
 fn a_node_that_knows_of_a_lost_change_of_stewards_says_so_and_can_rejoin_on_a_new_disk() {
     holds(|| {
         let mut stage = staged(Plan::calm(3, &[&[A, B, C]]), root())?;
