@@ -32,6 +32,8 @@ struct Errand {
     conn: Conn,
     /// A post that may be signed once more, if its deadline turns out not to suit the roster's time.
     draft: Option<Draft>,
+    /// The roster's era when it began.
+    era: Era,
 }
 
 #[derive(Default)]
@@ -113,6 +115,10 @@ impl Errands {
             self.open = Some(errand);
             return inputs;
         };
+        // The answer may be the replaced committee's, which settles no doubt that the decree has cast.
+        if errand.era < era && rule("core.doubts_outlast_earlier_reads") {
+            host.doubt_lost_roster();
+        }
         let sought_size = std::mem::take(&mut self.sought_size);
         let rest = if succeeded {
             self.failures = 0;
@@ -151,8 +157,9 @@ impl Errands {
         client.handle(now(host), client::Input::Command(ERRAND, command));
         self.sessions += 1;
         let session = Session(u64::MAX - self.sessions % keelway_member::outbox::ERRAND_SESSIONS);
+        let era = host.era_of(host.directory.network());
         (self.open, self.due) =
-            (Some(Box::new(Errand { client, session, conn: Conn(0), draft })), host.now.elapsed);
+            (Some(Box::new(Errand { client, session, conn: Conn(0), draft, era })), host.now.elapsed);
     }
 }
 

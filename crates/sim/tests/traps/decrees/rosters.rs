@@ -126,3 +126,42 @@ fn a_long_outage_does_not_delay_the_reading_of_the_recovered_roster() {
         expect(size(G) == size(A) && size(G) > Some(2), "the node that was behind has read it")
     });
 }
+
+/// The roster's members of era 1 are named lost, and run on. Their leader has its own committee's page, and is still
+/// asking who has signed that, when the next decree comes.
+#[test]
+fn a_read_that_began_before_the_decree_settles_no_doubt() {
+    needs("core.doubts_outlast_earlier_reads", "the recovered roster", || {
+        let mut stage = staged(Plan::calm(6, &[&[A, B, C]]), root())?;
+        stage.lose(&[B, C])?;
+        let first = stage.recover()?;
+        [B, C].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(30_000))?;
+        let lost = stage.heirs(&first, root());
+        let others = Vec::from_iter(stage.nodes().filter(|node| !lost.contains(node)));
+        let (leader, other) = (lost[0], others[0]);
+        let (backups, user) = (stage.backups(&[leader])?, stage.via(leader));
+        stage.isolate(&lost);
+        (0..9).for_each(|_| stage.post_standing(user, leader, keelway_roster::Standing::Serving));
+        stage.settle()?;
+        stage.lose(&lost)?;
+        let second = stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.lose_waiting();
+        lost.iter().for_each(|node| stage.start(*node));
+        stage.run_for(ms(10_000))?;
+        stage.make_leader(root(), leader)?;
+        stage.tell("it hears the size of each shorter copy, and begins to read");
+        others.iter().for_each(|node| stage.hosts[*node].withholds = vec!["Decree"]);
+        stage.mend();
+        lost[1..].iter().for_each(|node| stage.slow_down(*node, leader, ms(200)));
+        let size = (stage.status(other).map_or(0, |status| status.roster_size), None::<keelway_format::Hash>);
+        others.iter().for_each(|node| stage.say(*node, leader, "RosterSize", size));
+        stage.run_for(ms(300))?;
+        stage.say(other, leader, "Decree", second.plan.proof());
+        stage.tell("its fellows stop, so it hears of no further copy");
+        lost[1..].iter().for_each(|node| stage.kill(*node));
+        stage.run_for(ms(60_000))?;
+        let copy = |node| stage.status(node).map(|status| (status.roster_size, status.roster_root));
+        expect(copy(leader) == copy(other), "it goes by the recovered roster")
+    });
+}
