@@ -78,11 +78,13 @@ def test_an_idle_writer_and_an_old_number_do_not_pass_a_loss(network: Network, c
     for _ in range(2):
         assert fate(idle.write(ns, b"after the lost one", expect_seq=3)) == "not_yet: other_era"
     assert len(idle.read(ns)) == 2
-    assert fate(idle.write(ns, b"told", expect_seq=3)) == 3
+    assert fate(idle.write(ns, b"still not told", expect_seq=3)) == "not_yet: other_era"
+    assert fate(idle.write(ns, b"told", expect_seq=3, era=1)) == 3
     fresh = connect()
     assert len(fresh.read(ns, start=3)) == 1
-    assert fate(fresh.write(ns, b"after the entry just read", expect_seq=4)) == 4
-    assert fate(connect().write(ns, b"fresh", expect_seq=5)) == 5
+    assert fate(fresh.write(ns, b"after the entry just read", expect_seq=4, era=1)) == 4
+    assert fate(connect().write(ns, b"fresh", expect_seq=5)) == "not_yet: other_era"
+    assert fate(connect().write(ns, b"fresh", expect_seq=5, era=1)) == 5
     client.call("append", ns, data=[b"past the loss"])
     client.flush()
     assert len(network.log(ns)) == 5
@@ -109,7 +111,7 @@ def test_a_second_recovery_and_a_trim_still_say_what_remains(network: Network, c
             for follow in False, True:
                 assert (client.call("open", ns, resume=cursor, follow=follow) or client.take(ns, 1)) == told
         last = network.cli("write", ns, "more")[0]["seq"]
-        network.cli("ns", "trim", ns, "--below", str(last + 1))
+        network.cli("ns", "trim", ns, "--below", f"{last + 1}@2")
 
 
 def test_a_floor_and_a_start_past_the_resume_are_places_in_their_eras(
@@ -334,7 +336,8 @@ def test_commands_keep_the_era_of_their_numbers(network: Network) -> None:
     for _ in range(2):
         assert trim(network.home, one, "--id", "archived") == trim(idle, other) == "not_yet: other_era"
     assert network.payloads(one) == network.payloads(other) == [b"new"]
-    assert trim(idle, one) == trim(idle, other, "--era", "1") == 4
+    assert trim(idle, one) == "not_yet: other_era"
+    assert trim(idle, one, "--era", "1") == trim(idle, other, "--era", "1") == 4
 
 
 def test_a_former_stewards_old_decree_counts_and_a_new_one_does_not(

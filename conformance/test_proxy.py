@@ -18,7 +18,7 @@ from urllib.parse import urlsplit
 import httpx
 import pytest
 
-from rig import BINARY, Network
+from rig import ALICE, BINARY, Network
 
 OPERATIONS: dict[str, Callable[..., Any]] = {}
 
@@ -212,7 +212,7 @@ def test_a_stream_says_why_it_cannot_start(network: Network) -> None:
         for follow in False, True:
             answer = proxy.http.get("/v1/ns/room/entries", params={"cursor": cursor, "follow": follow})
             assert (answer.status_code, "go on from the cursor" in answer.text) == (502, True)
-        network.cli("ns", "trim", "room", "--below", "3")
+        network.cli("ns", "trim", "room", "--below", "3@1")
         assert "read from 3" in proxy.http.get("/v1/ns/room/entries?from=2").json()["error"]
 
 
@@ -258,8 +258,19 @@ def test_one_callers_read_does_not_renew_anothers_number(network: Network) -> No
         assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"
         assert proxy.fate("write", ns, body=b"late", expect_seq=4) == "not_yet: other_era"
         assert proxy.fate("trim", ns, body={"below": 4}, era=1) == 4
-        assert proxy.fate("delete", ns) == "not_yet: other_era"
-        assert proxy.fate("delete", ns, era=1) == 5
+        written = proxy("write", ns, body=b"next", expect_seq="5@1")
+        assert (written["seq"], written["era"]) == (5, 1)
+        page = proxy.http.get(f"/v1/ns/{ns}/page?from=5@1").json()
+        assert [(entry["seq"], entry["era"]) for entry in page["entries"]] == [(5, 1)]
+        assert proxy.fate("write", ns, body=b"after", expect_seq=page["cursor"]) == 6
+        assert proxy.fate("trim", ns, body={"below": page["cursor"]}) == 7
+        assert network.payloads(ns) == [b"after"]
+        for after, told in (6, "not_yet: other_era"), ("6@1", 8):
+            body = {"keys": [ALICE.public], "ungranted": True, "grants_fall_after": after}
+            assert proxy.fate("revoke", ns, body=body) == told
+        assert proxy.http.post(f"/v1/ns/{ns}/trim?era=0", json={"below": "9@1"}).status_code == 400
+        assert "`era=1`" in proxy("delete", ns)["message"]
+        assert proxy.fate("delete", ns, era=page["cursor"]) == 9
 
 
 def test_a_restarted_proxy_keeps_the_era_of_a_repeat(network: Network) -> None:

@@ -20,8 +20,9 @@ with Network(*THREE) as net:
         net.ok("app", "grant", app, cheat)
         for _ in range(3):
             net.ok("write", lot, "bid", "--key", "cheat")
-        net.ok("revoke", app, desk, "--grants", "after", net.ok("grant", app, net.key(f"clerk-{app}"))[0]["seq"])
-    home = shutil.copytree(net.home / "home", net.home / "moderator", ignore=shutil.ignore_patterns("*.eras"))
+        granted = net.ok("grant", app, net.key(f"clerk-{app}"))[0]
+        net.ok("revoke", app, desk, "--grants", "after", f"{granted['seq']}@{granted.get('era', 0)}")
+    home = shutil.copytree(net.home / "home", net.home / "moderator")
     for _ in range(2):
         print(net.text("app", "revoke", "command", cheat, "--home", home))
         print(node_program(net, urls, TYPESCRIPT % ("typescript", cheat)).communicate(timeout=70)[0])

@@ -20,7 +20,7 @@ with Network(3) as net:
     net.ok("ns", "resume", "house", "--app")
     net.create("lot", "--app", "house")
     save(net, "bid", 4, "lot")
-    net.ok("ns", "trim", "lot", "--below", "6")
+    net.ok("ns", "trim", "lot", "--below", "6@1")
 
     code, out, why = net.text(*pipe)
     bids = out.count('"bid ')

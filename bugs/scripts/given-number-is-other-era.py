@@ -1,4 +1,4 @@
-"""A number that a client has just given must be signed for the era in which it gave it.
+"""A number that a client has just given must come with its era, and be taken back with it.
 
 A namespace is created after a recovery, so it has only one era. Each client reads its last entries from a number, and
 writes with the next as its expected number. Another home goes by `ns show`. With --control each reads from the start.
@@ -6,15 +6,16 @@ writes with the next as its expected number. Another home goes by `ns show`. Wit
 
 from closingkit import *
 
-PYTHON = """last = list(client.read("orders", %d))[-1].seq
+PYTHON = """reader = client.read("orders", %d)
+list(reader)
 try:
-    client.write("orders", "next", expect_seq=last + 1)
+    client.write("orders", "next", expect_seq=reader.cursor)
     print('{"outcome": "saved"}')
 except keelway.NotYet as error:
     print(json.dumps({"reason": error.reason}))"""
-TYPESCRIPT = """let last;
-    for await (const entry of await client.read("orders", { from: %d })) last = entry.seq;
-    const { outcome, reason } = await client.write("orders", "next", { expectSeq: last + 1 });
+TYPESCRIPT = """const reader = await client.read("orders", { from: %d });
+    for await (const entry of reader);
+    const { outcome, reason } = await client.write("orders", "next", { expectSeq: reader.cursor() });
     console.log(JSON.stringify({ outcome, reason }));
     process.exit();"""
 
@@ -24,11 +25,11 @@ with Network(*THREE) as net:
     reader, shower = (("--home", shutil.copytree(net.home / "home", net.home / name)) for name in ("one", "two"))
     save(net, "new", 10)
     start, urls, told = 1 if CONTROL else 8, [node.url for node in net.nodes], {}
-    last = net.ok("read", "orders", "--from", start, *reader)[-1]["seq"]
-    told["read"] = bid(net, "orders", "next", "--expect-seq", last + 1, *reader)
+    last = net.ok("read", "orders", "--from", start, *reader)[-1]
+    told["read"] = bid(net, "orders", "next", "--expect-seq", f"{last['seq'] + 1}@{last['era']}", *reader)
     CONTROL and net.ok("read", "orders", *shower)
-    last = net.ok("ns", "show", "orders", *shower)[0]["last_seq"]
-    told["ns show"] = bid(net, "orders", "next", "--expect-seq", last + 1, *shower)
+    last = net.ok("ns", "show", "orders", *shower)[0]
+    told["ns show"] = bid(net, "orders", "next", "--expect-seq", last["last_seq"] + 1, "--era", last["era"], *shower)
     told["Python"] = last_answer(python_program(net, urls, PYTHON % start))
     told["TypeScript"] = last_answer(node_program(net, urls, TYPESCRIPT % start))
 told = {who: answer.get("reason") or answer["outcome"] for who, answer in told.items()}

@@ -19,7 +19,7 @@ with Network() as net:
     net.ok("ns", "resume", "house", "--app")
     lots(net, "fresh")
     save(net, "new", 5, "fresh")
-    net.ok("ns", "trim", "house", "--below", net.run("ns", "show", "house")[1][0]["last_seq"] + 1)
+    net.ok("ns", "trim", "house", "--below", net.run("ns", "show", "house")[1][0]["last_seq"] + 1, "--era", 1)
     code, _, why = net.text(*pipe)
     print(why)
     new = sum(text.startswith("new") for text in data_in(net.home / "got"))

@@ -24,7 +24,7 @@ with Network(3, ("--no-tickets", "--members", "3"), repair(balance=False)) as ne
     nightly = back_up(net, lost[0]).rename(net.home / "nightly.kwb")
     restore(net, "copy", "orders")
     net.ok("write", "orders", "--lines", stdin="".join(f"<bid {seq}>{'s' * 20_000}\n" for seq in range(23, 2023)))
-    net.ok("ns", "trim", "orders", "--below", 10)
+    net.ok("ns", "trim", "orders", "--below", "10@1")
     time.sleep(2)
     restart(net)
     survivor.stop()

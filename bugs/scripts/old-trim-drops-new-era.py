@@ -7,13 +7,13 @@ those signed bytes are posted again, so a check in `submit` alone does not pass.
 
 from closingkit import *
 
-TRIM = """const written = await client.change("%s", { kind: "trim", floor: %d }, { id: "%s", lifetimeMs: 280000 });
+TRIM = """const written = await client.change("%s", { kind: "trim", floor: %s }, { id: "%s", lifetimeMs: 280000 });
     console.log(JSON.stringify({ outcome: written.outcome, write: Buffer.from(written.write ?? []).toString("hex") }));
     process.exit();"""
 
 
 def trim_in_typescript(net, ns, below, name):
-    return last_answer(node_program(net, [net.nodes[0].url], TRIM % (ns, below, name)))
+    return last_answer(node_program(net, [net.nodes[0].url], TRIM % (ns, json.dumps(below), name)))
 
 
 def post(net, ns, write):
@@ -55,9 +55,9 @@ with Network(*THREE) as net:
             True,
             f"the repeated `submit` says {repeat!r} and the post {posted!r}; the new era's saved writes {gone} are gone",
         )
-    propose_trim(net, ns, max(saved), "new.proposal")
+    propose_trim(net, ns, f"{max(saved)}@1", "new.proposal")
     net.text("submit", "new.proposal", "--key", "stranger")
-    trim_in_typescript(net, other, max(others), "new trim")
+    trim_in_typescript(net, other, f"{max(others)}@1", "new trim")
     rest = payloads(net, ns) + payloads(net, other)
 finish(
     rest != [saved[max(saved)], others[max(others)]],

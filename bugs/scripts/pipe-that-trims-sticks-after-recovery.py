@@ -7,8 +7,8 @@ the recovery and three times after it. With --control there is no recovery.
 from closingkit import *
 
 TRIM = """import json, subprocess, sys
-last = json.loads(sys.stdin.readlines()[-1])["seq"]
-sys.exit(subprocess.call([sys.argv[1], "ns", "trim", "orders", "--below", str(last)]))
+last = json.loads(sys.stdin.readlines()[-1])
+sys.exit(subprocess.call([sys.argv[1], "ns", "trim", "orders", "--below", f"{last['seq']}@{last.get('era', 0)}"]))
 """
 
 with Network(*THREE) as net:

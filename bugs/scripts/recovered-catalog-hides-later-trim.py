@@ -18,6 +18,6 @@ with Network() as net:
     net.ok("ns", "resume", "house", "--app")
     lots(net, "new")
     save(net, "bid", 3, "new")
-    net.ok("ns", "trim", "house", "--below", net.ok("app", "list", "house")[-1]["seq"] + 1)
+    net.ok("ns", "trim", "house", "--below", net.ok("app", "list", "house")[-1]["seq"] + 1, "--era", 1)
     code, got = net.text(*job)[0], data_in(out)
 finish(code == 0 and not got, f"the job exits {code} with {len(got)} of the new lot's 3 bids")

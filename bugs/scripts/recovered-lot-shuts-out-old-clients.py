@@ -37,6 +37,6 @@ with Network(*THREE) as net:
     save(net, "upgraded", 1)
     as_old_client(net, "write", "orders", "bid", "--expect-seq", next_number(net))
     as_old_client(net, "ns", "trim", "orders", "--below", 10)
-    net.ok("write", "orders", "price", "--expect-seq", next_number(net))
+    net.ok("write", "orders", "price", "--expect-seq", next_number(net), "--era", 0 if CONTROL else 1)
     as_old_client(net, "read", "orders")
 finish(bool(failed), f"of the three commands of 0.5.0, these fail with no word of an upgrade: {failed}")

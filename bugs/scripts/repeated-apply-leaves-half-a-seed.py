@@ -45,7 +45,7 @@ with Network(3, ("--no-tickets", "--members", "3"), repair(balance=False)) as ne
     print(f"the repeat exits {code}: {out.strip()} {why}", flush=True)
     net.ok("ns", "resume", "orders", "--timeout", "20s")
     move(net, new["committee"], others) or setup_failed("the move does not end")
-    net.ok("ns", "delete", "orders")
+    net.ok("ns", "delete", "orders", "--era", 1)
     wait(lambda: not holds(crashed), 90)
     held = back_up(net, crashed).read_bytes().count(b"a secret")
     holders = [node.name for node in net.nodes if holds(node)]

@@ -17,7 +17,7 @@ with Network(*THREE) as net:
         save(net, "bid", 5, name)
     early = take_backup(net, "early", *lots)
     for name in NAMES:
-        net.ok("revoke", name, desk, "--grants", *(["fall"] if CONTROL else ["after", 5]))
+        net.ok("revoke", name, desk, "--grants", *(["fall"] if CONTROL else ["after", "5@1"]))
     late = take_backup(net, "late", *lots)
     recover_from(net, early, *lots)
     recover_from(net, take_backup(net, "resumed", *lots), flags=[late])

@@ -78,6 +78,26 @@ class Adapter:
     def close(self, key: keelway.Key, ns: str) -> Json:
         return outcome(self.client.close_namespace(ns, key=key))
 
+    def keep(self, key: keelway.Key, ns: str, what: str) -> Json:
+        saved = self.client.write(ns, "kept", key=key)
+        self.kept = saved if what == "receipt" else self.client.head(ns, key=key)
+        return {}
+
+    def at(self, key: keelway.Key, ns: str, what: str, keys: list[str], point: Any, era: Any) -> Json:
+        point, era = (self.kept if one == "kept" else one for one in (point, era))
+        try:
+            match what:
+                case "write":
+                    return outcome(self.client.write(ns, "next", expect_seq=point, era=era, key=key))
+                case "revoke":
+                    return outcome(self.client.revoke(ns, keys, grants_fall_after=point, era=era, key=key))
+                case "trim":
+                    return outcome(self.client.trim(ns, point, era=era, key=key))
+                case _:
+                    return outcome(self.client.delete(ns, era=point, key=key))
+        except ValueError:
+            return {"error": "invalid"}
+
     def invite(self, key: keelway.Key, ns: str, guest: str, expires: int) -> Json:
         return {"text": key.invite(ns, guest, expires=expires / 1000, may_read=True)}
 

@@ -10,3 +10,5 @@ A namespace is created after a recovery, so it has only one era. A client reads 
 A reader with `has_bare_start` [gives no numbers](stored-number-trims-new-era.md) by design, in `crates/protocol/src/reads.rs` and `sdk/typescript/src/feed.ts`, but the manual does not say so. `ns show` does not record its number either.
 
 With [the new record](own-writes-renew-old-trim.md), a number from any read or from a location counts as an expected number. The script failed before that and passes now. The cost is that a read from a stored number now permits a write that expects the next one, so `conformance/test_eras.py` no longer expects that write to be refused.
+
+That record is gone, since [the caller now passes the era](../numbers.md). The script checks that each of these numbers comes with its era, and is taken back with it.

@@ -1,7 +1,7 @@
 # A reader is told to keep entry 1 of a namespace that was lost whole
 
 Scripts: `reader-keeps-lost-creation`
-State: open after a failed attempt
+State: fixed
 
 A model that tested the core found it, with [the checker of records](../../bugs/record/README.md). docs/clients.md promises that a reader which undoes the entries after the cursor of `diverged` has the log's entries.
 
@@ -14,3 +14,7 @@ A recovery lost a namespace whole. Its owner created it again, and resumed it. A
 ## What was tried
 
 A reader was told to keep nothing whenever only entry 1 came before the `Resume`. The simulator then found readers that were told to undo an entry 1 which remained. Nothing in the log tells a kept creation from a new one, and a cursor holds only the root of all its entries. A cure needs a creation that names its era, or a cursor that holds the hash of entry 1.
+
+## The fix
+
+That attempt is now the rule, in Rust and TypeScript: a reader that shares only entry 1 is told to keep nothing. Entry 1 holds no data, so reading it again costs nothing, and the simulator and the checker of records allow just that entry to be undone though it remains. The test is `a_reader_that_shares_only_the_creation_keeps_nothing`.

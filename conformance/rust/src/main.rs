@@ -1,6 +1,7 @@
 //! The Rust client behind the line protocol of `conformance/README.md`.
 
 mod apps;
+mod points;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
@@ -93,6 +94,10 @@ enum Op {
     DatedWrite {
         data: String,
     },
+    Keep {
+        what: String,
+    },
+    At(points::At),
     #[serde(untagged)]
     App(apps::Op),
 }
@@ -103,6 +108,7 @@ struct Adapter {
     readers: HashMap<NsId, Reader>,
     watches: HashMap<NsId, keelway_client::ClosingWatch>,
     batches: Option<apps::Batches>,
+    kept: Option<keelway_client::Point>,
 }
 
 #[tokio::main]
@@ -116,6 +122,7 @@ async fn main() -> Result<()> {
         watches: HashMap::new(),
         readers: HashMap::new(),
         batches: None,
+        kept: None,
     };
     println!("{{}}");
     for line in lines {
@@ -151,7 +158,7 @@ impl Adapter {
                 if let Some(invitation) = invitation {
                     draft = draft.invitation(invitation.parse()?);
                 }
-                (draft.id, draft.expect_seq, draft.numbering) = (id, expect_seq, era.into());
+                (draft.id, draft.expect_seq, draft.era) = (id, expect_seq, era);
                 self.outcome(&client.send(draft).await)
             }
             Op::Set { settings, id } => {
@@ -173,6 +180,16 @@ impl Adapter {
                 self.change(ns, key()?, Changes::new(vec![Change::CloseAt(Some(Time(time)))]).named(id)).await
             }
             Op::Close => self.outcome(&client.change(ns, key()?, Change::Close).await),
+            Op::Keep { what } => {
+                let receipt = client.write(ns, key()?, "kept").await.point();
+                let head = client.head(ns, key()?.into()).await?;
+                self.kept = if what == "receipt" { receipt } else { Some((&head).into()) };
+                json!({})
+            }
+            Op::At(at) => match at.draft(ns, key()?, self.kept) {
+                Ok(draft) => self.outcome(&client.send(draft).await),
+                Err(_) => json!({"error": "invalid"}),
+            },
             Op::Invite { guest, expires } => {
                 json!({"text": Invitation::sign(key()?, ns, guest, true, Time(expires)).to_string()})
             }

@@ -5,9 +5,9 @@
 
 use crate::client::{Client, Pending};
 use keelway_format::{
-    Action, Change, Hash, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
+    Action, Change, Era, Hash, NsId, PublicKey, Refusal, SecretKey, Seq, Time, Write, WriteId, limits,
 };
-use keelway_protocol::{Draft, Numbering, Outcome, Written};
+use keelway_protocol::{Draft, Outcome, Written};
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ pub struct Changes {
     id: Option<String>,
     /// For the first change.
     expect_seq: Option<Seq>,
-    numbering: Numbering,
+    era: Option<Era>,
 }
 
 impl Changes {
@@ -29,7 +29,7 @@ impl Changes {
     pub fn new(list: Vec<Change>) -> Self {
         assert!(!list.is_empty(), "there is a change to make");
         let id = (list.len() > 1).then(|| format!("change-{:.24}", Hash(crate::entropy())));
-        Self { expect_seq: None, numbering: Numbering::default(), list, id }
+        Self { expect_seq: None, era: None, list, id }
     }
 
     /// Each key once, in order. Repeats would take room in the policy, and make a revocation count as a flood.
@@ -58,10 +58,10 @@ impl Changes {
         Self { expect_seq, ..self }
     }
 
-    /// Says which era's entries their numbers mean.
+    /// Says which era's entries their numbers mean, as [`Draft::era`] does.
     #[must_use]
-    pub fn numbering(self, numbering: Numbering) -> Self {
-        Self { numbering, ..self }
+    pub fn in_era(self, era: impl Into<Option<Era>>) -> Self {
+        Self { era: era.into(), ..self }
     }
 
     /// The ID that retries them. A single change with no name has its write's automatic ID.
@@ -69,18 +69,13 @@ impl Changes {
         self.id.as_deref()
     }
 
-    /// The write of the last change, which stands for them all.
-    pub fn last_draft(&self, ns: NsId, key: Arc<SecretKey>) -> Draft {
-        self.draft(ns, key, self.list.len() - 1)
-    }
-
     fn draft(&self, ns: NsId, key: Arc<SecretKey>, part: usize) -> Draft {
-        let Changes { list, id, expect_seq, numbering } = self;
+        let Changes { list, id, expect_seq, era } = self;
         let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
         Draft {
             id: if part == list.len() - 1 { id.clone() } else { name(part) },
             expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
-            numbering: *numbering,
+            era: *era,
             after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
             ..Draft::shared(ns, key, Action::change(list[part].clone()))
         }

@@ -178,14 +178,6 @@ impl Client {
         }
     }
 
-    /// The era in which this client last saw each namespace, and the numbers that it gave there. It is for a program
-    /// that keeps numbers between its runs.
-    pub async fn eras_seen(&self) -> Vec<(NsId, Era, crate::Shown)> {
-        let (answer, eras) = oneshot::channel();
-        drop(self.shared.messages.send(Message::ErasSeen(answer)));
-        eras.await.unwrap_or_default()
-    }
-
     /// Moves to the node that leads `ns`, which saves a hop, and goes back to the leader after each
     /// lost connection. If a hand-over leaves the node alive, call this again.
     pub async fn dial_leader(&self, ns: NsId) -> Result<(), ReadError> {

@@ -8,7 +8,7 @@ use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
 use crate::stopwatch::Stopwatch;
 use crate::tally::Tally;
-use keelway_format::{Certified, Era, Head, NsId, Time};
+use keelway_format::{Certified, Head, NsId, Time};
 use keelway_protocol::{
     Answer, Batch, Command, Config, Conn, Cursor, Done, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
     ReadError, Written,
@@ -27,7 +27,6 @@ const CALLER_MESSAGES: usize = 1024;
 pub(crate) enum Message {
     Command(Id, Box<Command>, Option<Listener>),
     Time(NsId, oneshot::Sender<Option<Time>>),
-    ErasSeen(oneshot::Sender<Vec<(NsId, Era, crate::Shown)>>),
     /// The sender is dropped once every earlier write has its outcome.
     Flush(oneshot::Sender<()>),
     Close,
@@ -80,7 +79,6 @@ pub(crate) struct Driver {
     stopwatch: Stopwatch,
     dialler: Dialler,
     lies: Option<std::sync::mpsc::Sender<ConnectError>>,
-    sightings: Option<std::sync::Arc<dyn crate::Sightings>>,
     socket: Option<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
@@ -99,9 +97,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options {
-            urls, trust, discover, believe_founders, tuning, tls, certified, lies, sightings, ..
-        } = options;
+        let Options { urls, trust, discover, believe_founders, tuning, tls, certified, lies, .. } = options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
@@ -118,7 +114,6 @@ impl Driver {
             origin: Instant::now(),
             stopwatch: Stopwatch::start(),
             lies,
-            sightings,
             socket: None,
             messages: Some(messages),
             is_closed: false,
@@ -188,7 +183,6 @@ impl Driver {
                 }
                 self.machine.handle(now, Input::Command(id, *command));
             }
-            Message::ErasSeen(answer) => drop(answer.send(self.machine.eras_seen())),
             Message::Time(ns, answer) => drop(answer.send(self.machine.time(now, ns))),
         }
     }
@@ -280,15 +274,7 @@ impl Driver {
             Event::Started(id, head, cursor) => {
                 self.tell_reader(id, ReadEvent::Started(Box::new(head), cursor))
             }
-            Event::Entries(id, batch) => {
-                if let Some(sightings) = &self.sightings
-                    && let head = &batch.page.head
-                    && let Some(shown) = self.machine.shown(head.item.ns)
-                {
-                    sightings.read_in(head.item.ns, head.certificate.statement.era(), shown);
-                }
-                self.tell_reader(id, ReadEvent::Entries(batch))
-            }
+            Event::Entries(id, batch) => self.tell_reader(id, ReadEvent::Entries(batch)),
             Event::Ended(id, result) => {
                 self.tell_reader(id, ReadEvent::Ended(result));
                 self.listeners.remove(&id);

@@ -31,12 +31,7 @@ impl Client {
             [] => None,
             [only] => Some(self.change(ns, owner, only.clone()).await),
             _ => Some(
-                self.change_all(
-                    ns,
-                    &owner.clone().into(),
-                    &crate::Changes::new(steps).numbering(Some(era).into()),
-                )
-                .await,
+                self.change_all(ns, &owner.clone().into(), &crate::Changes::new(steps).in_era(era)).await,
             ),
         })
     }
@@ -58,7 +53,7 @@ impl Client {
         access: Access,
         open: bool,
     ) -> Result<(Era, Vec<Change>), ReadError> {
-        let Answer::Policy(policy) = self.ask(ns, access, Question::Rights).await? else {
+        let Answer::Policy(policy) = self.ask(ns, access, Question::Policy).await? else {
             unreachable!("the policy was asked for")
         };
         let era = policy.head.certificate.statement.era();

@@ -8,7 +8,7 @@ use crate::Client;
 use futures::TryStreamExt;
 use keelway_format::{Action, Change, NsId, Refusal, Setting, Time};
 use keelway_log::ClosingBounds;
-use keelway_protocol::{Access, Command, Doubt, Draft, Numbering, Outcome, Read, ReadError, Written};
+use keelway_protocol::{Access, Command, Doubt, Draft, Outcome, Read, ReadError, Written};
 
 /// A try is lost if another entry takes its number.
 const TRIES: usize = 16;
@@ -74,10 +74,7 @@ impl Client {
                 None => draft,
             };
             let (moved, done) = crate::Pending::new();
-            self.start_write(
-                Command::Write { draft: draft.numbering(Numbering::Era(era)), timeout: self.timeout },
-                done,
-            );
+            self.start_write(Command::Write { draft: draft.in_era(era), timeout: self.timeout }, done);
             match moved.await.outcome {
                 Outcome::Refused(
                     Refusal::SeqPassed { .. } | Refusal::Expired { .. } | Refusal::Conflict { .. },

@@ -66,11 +66,11 @@ pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
 pub use keelway_log::{ClosingState, MayWrite, PolicyTrail, audit};
 pub use keelway_protocol::{
-    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Numbering, Outcome, ParseCursorError, Read,
-    ReadError, Recovery, Shown, Start, Trust, TrustError, Tuning, Written,
+    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Point, PointError,
+    Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
-pub use options::{ConnectError, Options, Sightings};
+pub use options::{ConnectError, Options};
 pub use proofs::{Export, ExportError};
 pub use reader::Reader;
 pub use socket::network_of;

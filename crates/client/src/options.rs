@@ -2,14 +2,9 @@
 
 use crate::dial::CertifiedPlaces;
 use keelway_format::{Era, NsId, limits};
-use keelway_protocol::{Fault, Shown, Trust, Tuning};
+use keelway_protocol::{Fault, Trust, Tuning};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
-
-/// Hears of the entries that a client's reads give, before their consumers do. It runs on the connection's task.
-pub trait Sightings: Send + Sync + std::fmt::Debug {
-    fn read_in(&self, ns: NsId, era: Era, shown: &Shown);
-}
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -32,7 +27,6 @@ pub struct Options {
     pub tls: Option<Arc<rustls::ClientConfig>>,
     /// Where a URL that names no key must show a certificate, since it has before.
     pub certified: CertifiedPlaces,
-    pub sightings: Option<Arc<dyn Sightings>>,
     /// Is told of each node that sends something false. The client leaves that node, and goes on through another.
     pub lies: Option<mpsc::Sender<ConnectError>>,
 }
@@ -52,7 +46,6 @@ impl Options {
             accept_era: 0,
             tuning: Tuning::default(),
             tls: None,
-            sightings: None,
             certified: CertifiedPlaces::default(),
             lies: None,
         }

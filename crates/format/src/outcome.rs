@@ -74,8 +74,8 @@ pub enum NotYet {
     DiskFull,
     /// A client that is too old to name an era reads this as `stale_copy`, which asks for an upgrade.
     #[error(
-        "its numbers may be from before a recovery, which gave them again: check them against the log, and \
-         pass the era that you read them in (`keelway ns show` names the present one)"
+        "it means entries of another era, whose numbers a recovery has given again: read the log again, and pass \
+         the cursor, receipt or head that this gives, or its `era`. Without one, a write means era 0"
     )]
     OtherEra,
     #[error(

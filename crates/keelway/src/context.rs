@@ -5,9 +5,12 @@ use crate::commands::ticket;
 use crate::exit::Exit;
 use crate::files;
 use crate::home::{DEV, Home, Label, Profile};
+use crate::values;
 use anyhow::{Context as _, Result, bail};
-use keelway_client::{Access, CertifiedPlaces, Client, Options, Read, ReadError, Start, Trust, Tuning};
-use keelway_format::{Directory, Era, FirstPolicy, NsId, SecretKey, Seq};
+use keelway_client::{
+    Access, CertifiedPlaces, Client, Options, Point, Read, ReadError, Start, Trust, Tuning,
+};
+use keelway_format::{Decree, Directory, Era, FirstPolicy, NsId, Prefix, SecretKey, Seq};
 use keelway_log::PolicyTrail;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,8 +25,6 @@ pub struct Context {
     pub profile: Option<(Label, Profile)>,
     /// Whether the command is one of those that run a network.
     is_operating: bool,
-    serves_others: OnceLock<()>,
-    gives_entries: OnceLock<()>,
     client: OnceLock<Client>,
     certified: OnceLock<CertifiedPlaces>,
     /// Whether the network's first policy was on disk when the client started.
@@ -53,8 +54,6 @@ impl Context {
             global,
             profile,
             is_operating,
-            serves_others: OnceLock::new(),
-            gives_entries: OnceLock::new(),
             client: OnceLock::new(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -68,8 +67,6 @@ impl Context {
             global: Global { key: Some(key), ..self.global.clone() },
             profile: self.profile.clone(),
             is_operating: self.is_operating,
-            serves_others: self.serves_others.clone(),
-            gives_entries: self.gives_entries.clone(),
             client: self.client()?.clone().into(),
             certified: OnceLock::new(),
             founding_was_cached: OnceLock::new(),
@@ -121,6 +118,31 @@ impl Context {
         self.profile().map_or(0, |profile| profile.accept_era)
     }
 
+    /// The latest era of a namespace that this home has heard of.
+    pub fn known_era(&self, ns: NsId) -> Era {
+        let proofs = self.network().map(|network| self.home.decrees(network)).unwrap_or_default();
+        let decrees = proofs.into_iter().filter_map(|proof| Decree::of(&proof.write));
+        decrees
+            .filter(|decree| decree.replaces(&Prefix::whole(ns)))
+            .map(|decree| decree.era)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// The era that a namespace is in now.
+    pub async fn present_era(&self, ns: NsId) -> Result<Era> {
+        self.client()?.learn_era(ns).await?;
+        Ok(self.client()?.trust().era(ns))
+    }
+
+    /// The number of a range's end. If it carries an era, that must be the present one.
+    pub async fn bound(&self, ns: NsId, point: Option<Point>) -> Result<Option<Seq>> {
+        match point {
+            None | Some(Point::Number { era: None, .. }) => Ok(point.map(Point::seq)),
+            Some(point) => values::number_in(point, ns, self.present_era(ns).await?).map(Some),
+        }
+    }
+
     pub fn edit_profile(&self, edit: impl FnOnce(&mut Profile)) -> Result<()> {
         let (label, _) =
             self.profile.as_ref().context("names are kept in a profile: see `keelway profile add`")?;
@@ -129,24 +151,6 @@ impl Context {
             edit(&mut profile);
             Ok(profile)
         })
-    }
-
-    /// What the client reads is for others, so its numbers do not count as given to this home's user.
-    pub fn serve_others(&self) {
-        _ = self.serves_others.set(());
-    }
-
-    pub fn serves_others(&self) -> bool {
-        self.serves_others.get().is_some()
-    }
-
-    /// What the client reads is passed on to this home's user. Other commands read only to find something out.
-    pub fn give_entries(&self) {
-        _ = self.gives_entries.set(());
-    }
-
-    pub fn gives_entries(&self) -> bool {
-        self.gives_entries.get().is_some()
     }
 
     /// Connects in the background. Requests wait for that, up to their time-out.
@@ -176,7 +180,6 @@ impl Context {
         if !self.is_operating {
             self.home.stewards(network).into_iter().for_each(|kept| drop(trust.learn_stewards(None, kept)));
         }
-        let marks = crate::numbers::Marks::new(Home::new(self.global.home.clone())?, trust.clone());
         let client = Client::start(Options {
             accept_era: self.accept_era(),
             timeout: self.global.timeout,
@@ -185,7 +188,6 @@ impl Context {
                 .certified
                 .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
                 .clone(),
-            sightings: self.gives_entries().then_some(Arc::new(marks)),
             believe_founders: self.is_operating,
             ..Options::with_trust(urls, trust)
         })?;
@@ -247,10 +249,6 @@ impl Context {
         }
     }
 
-    pub fn started_client(&self) -> Option<&Client> {
-        self.client.get()
-    }
-
     /// Keeps the network's first policy, stewards and decrees, and where it has certificates.
     pub fn keep_trust(&self) {
         if let Some(trust) = self.client.get().map(Client::trust)
@@ -279,7 +277,7 @@ impl Context {
             return result;
         };
         let keep = || -> Result<_> {
-            let path = self.home.folder("evidence")?.join(format!("fork-{}", crate::values::local_time().0));
+            let path = self.home.folder("evidence")?.join(format!("fork-{}", values::local_time().0));
             files::replace(&path, fork.to_file(&self.directory()?))?;
             Ok(format!("`keelway verify {}` proves this to anybody", path.display()))
         };

@@ -10,7 +10,6 @@ mod exit;
 mod files;
 mod home;
 mod keys;
-mod numbers;
 mod print;
 mod report;
 mod signals;
@@ -74,7 +73,6 @@ fn with_context(
     runtime.spawn(context.clone().tell_of_outages());
     runtime.spawn(context.clone().keep_trust_meanwhile());
     let result = runtime.block_on(work(&context, &mut out));
-    let _ = runtime.block_on(numbers::keep_seen(&context, matches!(result, Ok(Exit::Done))));
     if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
         && let Some(trouble) = runtime.block_on(context.trouble())
     {

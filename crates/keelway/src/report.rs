@@ -1,8 +1,8 @@
 //! A write's outcome, as every command that writes prints it.
 
-use crate::{exit::Exit, home::Label, print, print::Out};
+use crate::{context::Context, exit::Exit, home::Label, print, print::Out};
 use anyhow::Result;
-use keelway_client::{Outcome, Written};
+use keelway_client::{Outcome, Point, Written};
 use keelway_format::{Change, NotYet, NsId, Refusal, WriteId};
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
@@ -18,6 +18,9 @@ pub struct Report {
     /// `saved`, `refused`, `not_yet` or `unknown`.
     outcome: &'static str,
     pub seq: Option<u64>,
+    /// The era of `seq`, if the namespace has been recovered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    era: Option<u32>,
     /// One word, for programs.
     reason: Option<&'static str>,
     /// The cause and its cure, for people.
@@ -56,6 +59,7 @@ impl Report {
             name: None,
             outcome,
             seq: written.saved().ok(),
+            era: written.saved().ok().map(|_| written.era()).filter(|era| *era > 0),
             reason,
             message: explain(written.outcome, signer),
             id: automatic
@@ -77,6 +81,21 @@ impl Report {
     #[must_use]
     pub fn about(self, ns: NsId, name: &str) -> Self {
         Self { ns: Some(ns), name: Some(name.into()), ..self }
+    }
+
+    /// Has `other_era` name both eras and what to pass. `option` is what comes before an era that is passed.
+    pub async fn naming_eras(mut self, context: &Context, written: &Written, option: &str) -> Self {
+        if let (Outcome::NotYet(NotYet::OtherEra), Some(write)) = (written.outcome, &written.write)
+            && let Ok(present) = context.present_era(write.body.ns).await
+        {
+            let signed = write.body.order.era();
+            self.message = Some(format!(
+                "it means the entries of era {signed}, and the log is now that of era {present}. If you have read \
+                 this log, give its numbers as N@{present}, or add `{option}{present}`. A number from before a \
+                 recovery may now stand for another entry, so read the log again first"
+            ));
+        }
+        self
     }
 
     #[must_use]
@@ -120,7 +139,7 @@ impl fmt::Display for Report {
             write!(f, "{name}: ")?;
         }
         match (self.seq, &self.message) {
-            (Some(seq), _) => write!(f, "saved at {seq}")?,
+            (Some(seq), _) => write!(f, "saved at {}", Point::printed(seq, self.era.unwrap_or(0)))?,
             (None, why) => write!(f, "{}: {}", self.outcome.replace('_', " "), why.as_deref().unwrap_or(""))?,
         }
         match &self.id {

@@ -1,9 +1,10 @@
-//! Values as people type them: moments, sizes and roles.
+//! Values as people type them: moments, sizes, numbers and roles.
 
-use crate::files;
-use anyhow::Result;
+use crate::{exit::Exit, files};
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
-use keelway_format::{Role, Time};
+use keelway_client::Point;
+use keelway_format::{Era, NsId, Role, Seq, Time};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -96,6 +97,25 @@ impl FromStr for Size {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let size = text.parse::<ByteSize>().ok().filter(|_| text.trim_end().ends_with(char::is_alphabetic));
         size.map(|size| Self(size.as_u64())).ok_or("give a size with its unit, such as 10GB, 512MiB or 4096B")
+    }
+}
+
+/// The one era of a write's numbers, as [`Point::common_era`] gives it.
+pub fn era_of(
+    ns: NsId,
+    points: impl IntoIterator<Item = Point>,
+    default: Option<Point>,
+) -> Result<Option<Era>> {
+    Point::common_era(ns, points, default).map_err(|error| Exit::Usage.because(error))
+}
+
+/// The number of a point that bounds a range of a log of `era`.
+pub fn number_in(point: Point, ns: NsId, era: Era) -> Result<Seq> {
+    match point.era_in(ns).map_err(|error| Exit::Usage.because(error))? {
+        Some(other) if other != era => bail!(Exit::Usage.because(format_args!(
+            "{point} is a number of era {other}, and the log is of era {era}: give one of that era"
+        ))),
+        _ => Ok(point.seq()),
     }
 }
 

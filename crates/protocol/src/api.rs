@@ -3,14 +3,14 @@
 use crate::cursor::Cursor;
 use crate::job::{Done, Job};
 use crate::link::Fault;
-use crate::numbering::Numbering;
 use crate::outcome::Written;
+use crate::point::{Point, PointError};
 use crate::read::{Access, Batch, Read, ReadError};
 use bytes::Bytes;
 use keelway_format::wire::{Location, Reply, Request};
 use keelway_format::{
-    Action, Certified, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq, Ticket, Time, Write,
-    WriteId, limits,
+    Action, Certified, Change, Era, Grants, Head, Invitation, NsId, PolicyPage, PublicKey, SecretKey, Seq,
+    Ticket, Time, Write, WriteId, limits,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -108,7 +108,9 @@ pub struct Draft {
     /// A name, or an ID as it was printed. Without one, a new automatic ID is drawn.
     pub id: Option<String>,
     pub expect_seq: Option<Seq>,
-    pub numbering: Numbering,
+    /// The era whose entries a trim, a deletion, a fall of grants or an expected number means. Without one it is
+    /// era 0. Only a takeover that names no number is then signed for the present era.
+    pub era: Option<Era>,
     /// The ID of a write by the same key that must be in the log first.
     pub after: Option<WriteId>,
     /// How long after the call the write may still land.
@@ -123,20 +125,29 @@ impl Draft {
     /// As [`Draft::new`], without copying the key.
     pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
         let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
-        Self {
-            ns,
-            key,
-            action,
-            id: None,
-            expect_seq: None,
-            numbering: Numbering::default(),
-            after: None,
-            lifetime,
-        }
+        Self { ns, key, action, id: None, expect_seq: None, era: None, after: None, lifetime }
     }
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {
         Self::new(ns, key, Action::data(payload))
+    }
+
+    /// Drops the data before `point`.
+    pub fn trim(ns: NsId, key: &SecretKey, point: impl Into<Point>) -> Result<Self, PointError> {
+        let point = point.into();
+        Self::new(ns, key, Action::change(Change::Trim { floor: point.floor() })).in_era_of(point)
+    }
+
+    /// Revokes keys, and lets the grants fall that they made after `point`.
+    pub fn revoke_after(
+        ns: NsId,
+        key: &SecretKey,
+        keys: Vec<PublicKey>,
+        point: impl Into<Point>,
+    ) -> Result<Self, PointError> {
+        let point = point.into();
+        let grants = if point.seq() == 0 { Grants::Fall } else { Grants::FallAfter(point.seq()) };
+        Self::new(ns, key, Action::change(Change::Revoke { keys, grants })).in_era_of(point)
     }
 
     /// Of all this key's writes with this ID, at most one is ever saved.
@@ -151,15 +162,23 @@ impl Draft {
         Self { expect_seq: Some(seq), ..self }
     }
 
-    /// Says which era's entries its numbers mean.
-    #[must_use]
-    pub fn numbering(self, numbering: Numbering) -> Self {
-        Self { numbering, ..self }
+    /// The write takes the number that `point` expects, in that point's era, or none.
+    pub fn expect(self, point: impl Into<Point>) -> Result<Self, PointError> {
+        let point = point.into();
+        self.expect_seq(point.expected()).in_era_of(point)
     }
 
-    /// The last entry that it vouches for, or 0 if it means the same in every era.
-    pub fn last_named(&self) -> Seq {
-        self.action.last_named(self.expect_seq)
+    /// Says which era's entries its numbers mean.
+    #[must_use]
+    pub fn in_era(self, era: Era) -> Self {
+        Self { era: Some(era), ..self }
+    }
+
+    /// Its numbers, or its deletion, mean the entries of the era that `point` is in.
+    pub fn in_era_of(self, point: impl Into<Point>) -> Result<Self, PointError> {
+        let carried = point.into().era_in(self.ns)?.map(Point::in_era);
+        let era = Point::common_era(self.ns, self.era.map(Point::in_era), carried)?;
+        Ok(Self { era, ..self })
     }
 
     /// A copy that cannot land, and only asks about its ID. If that is unused, the committee certifies
@@ -219,9 +238,7 @@ pub enum Question {
     AnyHead,
     Head,
     Policy,
-    /// As `Policy`, for one who does not pass the head's number on, so that it is not [shown](crate::Shown).
-    Rights,
-    /// As `Rights`, but the answer keeps only the entries that begin an era.
+    /// As `Policy`, but the answer keeps only the entries that begin an era.
     Resumptions,
     /// One page of the policy entries from this number on. Only its head is proved.
     PolicyFrom(Seq),

@@ -8,7 +8,6 @@ use crate::link::{Fault, Link, Need};
 use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
-use crate::shown::{Shown, Sight};
 use crate::trust::Trust;
 use crate::writer::Writer;
 use crate::writes::Writes;
@@ -66,15 +65,6 @@ impl Client {
     /// settles it otherwise.
     pub fn time(&self, now: Now, ns: NsId) -> Option<Time> {
         self.link.clock.undisputed(now, ns)
-    }
-
-    /// The era in which it last saw each namespace, and the numbers that it has given there.
-    pub fn eras_seen(&self) -> Vec<(NsId, Era, Shown)> {
-        self.reads.view.eras()
-    }
-
-    pub fn shown(&self, ns: NsId) -> Option<&Shown> {
-        self.reads.view.shown(ns)
     }
 
     /// How long the machine has slept in all, which [`Now::elapsed`] leaves out. Lifetimes run on through that.
@@ -161,7 +151,7 @@ impl Client {
                 Some(Asker::Caller(id)) => {
                     self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
                 }
-                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, &mut self.reads.view, ns),
+                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, ns),
                 _ => {}
             }
         }
@@ -222,12 +212,10 @@ impl Client {
         let link = &mut self.link;
         match command {
             Command::Submit { write, timeout } => self.writes.submit(link, id, write, timeout),
-            Command::Write { draft, timeout } => {
-                self.writes.draft(link, &mut self.reads.view, id, draft, None, timeout)
-            }
+            Command::Write { draft, timeout } => self.writes.draft(link, id, draft, None, timeout),
             Command::OpenWriter { ns, key } => self.writes.open_writer(id, Writer::new(ns, key)),
             Command::Append { writer, action, timeout } => {
-                self.writes.append(link, &mut self.reads.view, id, writer, action, timeout)
+                self.writes.append(link, id, writer, action, timeout)
             }
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
@@ -235,11 +223,7 @@ impl Client {
                 let open = match question {
                     Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
                     Question::AnyHead => Open::new(Asker::Caller(id), ns, Query::TIME, Access::Public),
-                    Question::Policy | Question::Rights => {
-                        let mut open = Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout));
-                        open.shows_size = matches!(question, Question::Policy);
-                        open
-                    }
+                    Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
                     Question::Resumptions => Open::resumptions(Asker::Caller(id), ns, access, Some(timeout)),
                     Question::PolicyFrom(from) => {
                         Open::new(Asker::Caller(id), ns, Query::Policy { from }, access)
@@ -407,7 +391,7 @@ impl Client {
         if !open.query.locates() {
             return Err(Fault::lie("it answered another question"));
         }
-        let (asker, ns, trust) = (open.asker, open.ns, &self.link.trust);
+        let (asker, trust) = (open.asker, &self.link.trust);
         let is_partial = match (trust.learn(&location.chain), open.query) {
             (Err(ProofError::UnknownCharter { .. }), Query::Locate) if rule("long-chains-are-fetched") => {
                 true
@@ -429,14 +413,7 @@ impl Client {
         self.link.discover(&location);
         self.reads.queries.calls.remove(tag);
         match asker {
-            Asker::Caller(id) => {
-                // The size is the node's word, so no later head is held to it.
-                if let era @ 1.. = self.link.trust.era(ns) {
-                    self.reads.view.raise(ns, Height { era, size: 0 });
-                    self.reads.view.show_last(ns, Height { era, size: location.size });
-                }
-                self.link.emit(Event::Answered(id, Ok(Answer::Location(location))));
-            }
+            Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Location(location)))),
             Asker::Charters(committee) => {
                 for (reply, parkings) in self.parked.remove(&committee).unwrap_or_default() {
                     self.parked_bytes -= parked_size(&reply);
@@ -458,11 +435,10 @@ impl Client {
         Ok(())
     }
 
-    /// The node has shown the decree that a namespace is under and its head, or lacks one of them.
+    /// The node has shown the decree that a namespace is under, or knows of none.
     fn era_told(&mut self, tag: Tag, ns: NsId) {
         self.reads.queries.calls.remove(tag);
-        self.reads.view.raise(ns, Height { era: self.link.trust.era(ns), size: 0 });
-        self.writes.era_settled(&self.link, &mut self.reads.view, ns);
+        self.writes.era_settled(&self.link, ns);
     }
 
     /// A decree is asked for to sign for its era, or on the way to a committee's charters.
@@ -474,8 +450,10 @@ impl Client {
         }
         mark("protocol.decree-fetched");
         self.link.trust.learn_decree(proof).map_err(Fault::unproven)?;
-        let next = if let Asker::Era(_) = open.asker { Query::TIME } else { Query::Locate };
-        self.reads.queries.replace(&mut self.link, tag, next);
+        match open.asker {
+            Asker::Era(ns) => self.era_told(tag, ns),
+            _ => _ = self.reads.queries.replace(&mut self.link, tag, Query::Locate),
+        }
         Ok(())
     }
 
@@ -490,12 +468,6 @@ impl Client {
                 }
                 Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Head(page.head.clone())))),
                 Asker::Reader(id) => self.reads.sized(&mut self.link, id, tag, page.head.item.size),
-                Asker::Era(ns) => {
-                    // A new client takes a number at the log's very end for one that its caller has just read.
-                    let Height { era, size } = Height::of(&page.head);
-                    self.reads.view.show(ns, Sight::Head, era, size.saturating_sub(1)..=size);
-                    self.era_told(tag, ns);
-                }
                 _ => {}
             }
             self.reads.queries.calls.remove(tag);
@@ -507,7 +479,7 @@ impl Client {
             self.reads.queries.calls.remove(tag);
             return Ok(());
         }
-        let (asker, shows_size, queries) = (open.asker, open.shows_size, &mut self.reads.queries);
+        let (asker, queries) = (open.asker, &mut self.reads.queries);
         let Some(fetch) = queries.calls.get_mut(tag).and_then(|call| call.what.policy.as_mut()) else {
             return Err(Fault::lie("it answered another question"));
         };
@@ -520,15 +492,11 @@ impl Client {
             }
             return Ok(());
         };
-        let floor = fetch.floor;
         queries.calls.remove(tag);
         self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
-        if shows_size {
-            self.reads.view.show_last(whole.head.item.ns, Height::of(&whole.head));
-        }
         self.link.progressed();
         match asker {
-            Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole, floor),
+            Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole),
             Asker::Caller(id) => {
                 let exists = whole.head.item.size > 0;
                 let answer = exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound);

@@ -42,6 +42,14 @@ impl Cursor {
         Self { root: Some(LISTED), ..Self::bare(ns, seq, 0) }
     }
 
+    /// The era that wrote entry `seq`, which it has read. If it does not know that, it is the era in which it was read.
+    /// A write that is signed for either means this very entry.
+    pub fn era_of(&self, seq: Seq) -> Era {
+        Some(self.lineage.up_to(seq))
+            .filter(|known| !known.is_empty())
+            .map_or(self.era, |known| known.written_in())
+    }
+
     pub fn is_mark(&self) -> bool {
         self.root == Some(LISTED)
     }

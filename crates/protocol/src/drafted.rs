@@ -14,7 +14,7 @@ pub(crate) struct Drafted {
     called_at: Duration,
     /// Whether it must not land, and goes out only to learn whether its ID was saved before.
     pub only_asks: bool,
-    /// The era that it is signed for. None while that has yet to be found out. No later signing changes it.
+    /// The era that it is signed for. None while a takeover waits to hear the present one. No later signing changes it.
     pub era: Option<Era>,
     /// The ID that it was last given, and up to what age the client expects that to be good.
     given: Option<(WriteId, Duration)>,
@@ -23,7 +23,13 @@ pub(crate) struct Drafted {
 
 impl Drafted {
     pub fn new(draft: Draft, called_at: Duration) -> Self {
-        let era = (!draft.action.needs_era(draft.expect_seq)).then_some(0);
+        let era = match (draft.action.needs_era(draft.expect_seq), draft.action.last_named(draft.expect_seq))
+        {
+            (false, _) => Some(0),
+            // A takeover is for the present era, which its signers may have no right to read.
+            (true, 0) => draft.era,
+            (true, _) => Some(draft.era.unwrap_or(0)),
+        };
         Self { draft, called_at, only_asks: false, era, given: None, resignings: 0 }
     }
 

@@ -1,7 +1,8 @@
 //! What became of a write.
 
+use crate::point::Point;
 use crate::receipt::HeldReceipt;
-use keelway_format::{NotYet, Refusal, Seq, Verdict, Write, WriteId};
+use keelway_format::{Era, NotYet, Refusal, Seq, Verdict, Write, WriteId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Outcome {
@@ -74,6 +75,20 @@ impl Written {
 
     pub fn id(&self) -> Option<WriteId> {
         self.write.as_ref().map(|write| write.body.id)
+    }
+
+    /// The era of its receipt. It is 0 unless a committee of a recovered namespace has judged the write.
+    pub fn era(&self) -> Era {
+        self.receipt.as_ref().map_or(0, |receipt| receipt.certificate().statement.era())
+    }
+
+    /// The entry with its era, if a receipt shows the write as saved.
+    pub fn point(&self) -> Option<Point> {
+        Some(Point::Entry {
+            ns: self.receipt.as_ref()?.receipt().ns,
+            seq: self.saved().ok()?,
+            era: self.era(),
+        })
     }
 
     /// The write's number, or else its outcome as an error.

@@ -1,7 +1,7 @@
 //! Fetching a namespace's policy entries, page by page. They are proved together at the end.
 
 use crate::link::Fault;
-use keelway_format::{Change, Entry, Hash, PolicyPage, Seq, next_policy_hash};
+use keelway_format::{Entry, Hash, PolicyPage, Seq, next_policy_hash};
 use std::time::Duration;
 
 /// The most that is taken on trust before the proof: some 30 million granted keys.
@@ -15,8 +15,6 @@ pub(crate) struct PolicyFetch {
     /// Whether some of the pages came from an earlier connection, so that a mismatch blames no node.
     pub is_mixed: bool,
     pub keeps_only_resumptions: bool,
-    /// The highest that its trims have set.
-    pub floor: Seq,
     last: Seq,
     /// How often it has begun again.
     restarts: u8,
@@ -61,9 +59,6 @@ impl PolicyFetch {
             }
             self.hash = next_policy_hash(&self.hash, &entry.leaf());
             self.last = entry.seq;
-            if let [Change::Trim { floor }] = entry.write.body.action.changes() {
-                self.floor = self.floor.max(entry.seq.min(*floor));
-            }
             let era = |entry: &Entry| entry.write.resumed_era();
             if !self.keeps_only_resumptions || era(entry) > self.entries.last().and_then(era) {
                 self.entries.push(entry.clone());

@@ -39,7 +39,7 @@ pub(crate) enum Asker {
     Dialler,
     /// The client, to learn this committee's time.
     Clock(Prefix),
-    /// The client, to learn the era for which it signs this namespace's numbers.
+    /// The client, to learn the era for which it signs a takeover of this namespace.
     Era(NsId),
     /// The client, to hear of new nodes. Nothing waits for it, so no node is left for its sake.
     Scout,
@@ -54,8 +54,6 @@ pub(crate) struct Open {
     pub known: Height,
     /// The pages so far, if the whole policy is wanted.
     pub policy: Option<Box<PolicyFetch>>,
-    /// Whether the size in the policy's head counts as [shown](crate::Shown).
-    pub shows_size: bool,
     /// The start and the limit of the range to ask for once this has given the size.
     pub range: Option<(u64, u32)>,
     /// Whether it is open past its time-out, because the link is busy with pages.
@@ -82,7 +80,6 @@ impl Open {
             access,
             known: Height::default(),
             policy: None,
-            shows_size: false,
             range: None,
             is_overdue: false,
             waited: Duration::ZERO,

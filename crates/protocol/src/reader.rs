@@ -14,7 +14,6 @@ use crate::lineage::Lineage;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
-use crate::shown::Sight;
 use keelway_format::wire::Tag;
 use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_log::Eras;
@@ -45,8 +44,6 @@ pub(crate) struct Reader {
     pub is_stalled: bool,
     /// Whether its start has moved up to a floor, and it has not caught up since.
     pub has_moved: bool,
-    /// What its numbers count as. A consumer that started at another era's number may have missed entries before that.
-    pub sight: Sight,
     /// The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries.
     pub cut_off: Option<ReadError>,
     /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
@@ -79,11 +76,6 @@ impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
             wants_one_entry: read.to.map(Start::At) == Some(read.from),
-            sight: match read.from {
-                Start::At(2..) => Sight::Entry,
-                Start::Last | Start::Next => Sight::Head,
-                Start::At(_) | Start::Earliest | Start::After(_) => Sight::Whole,
-            },
             read,
             opener: None,
             asked: BTreeMap::new(),
@@ -322,11 +314,8 @@ impl Reader {
                 .is_some_and(|(first, next)| (first - 1..next.end.left.size()).contains(&position))
     }
 
-    /// Takes what the policy says: where the eras began, and the floor of its trims.
-    pub fn trace(&mut self, eras: &Eras, floor: Seq) {
-        if self.delivered() < floor {
-            self.sight = Sight::Whole;
-        }
+    /// Takes from the policy where the eras began.
+    pub fn trace(&mut self, eras: &Eras) {
         self.lineage = Lineage::of(eras, self.delivered());
     }
 

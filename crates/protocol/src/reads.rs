@@ -13,13 +13,12 @@ use crate::lineage::Lineage;
 use crate::link::{Fault, Link};
 use crate::outcome::Doubt;
 use crate::queries::{Asker, HEAD, Open, Queries, within};
-use crate::read::{Batch, Read, ReadError, Start, weight};
+use crate::read::{Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
-use crate::shown::Sight;
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError, Seq};
+use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError};
 use keelway_log::Eras;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -182,14 +181,14 @@ impl Reads {
     }
 
     /// Takes the policy that a reader has asked for.
-    pub fn policy(&mut self, link: &mut Link, id: Id, policy: &PolicyPage, floor: Seq) {
+    pub fn policy(&mut self, link: &mut Link, id: Id, policy: &PolicyPage) {
         let (era, eras) = (Height::of(&policy.head).era, Eras::of(&policy.entries));
         if self.readers.get_mut(&id).and_then(|reader| reader.tracer.take()).is_none() {
             self.weigh_loss(link, id, policy, &eras);
         } else if self.meets(link, id, era)
             && let Some(reader) = self.readers.get_mut(&id)
         {
-            reader.trace(&eras, floor);
+            reader.trace(&eras);
             self.advance(link, id);
         }
     }
@@ -201,7 +200,8 @@ impl Reads {
         let Height { era, size } = Height::of(&policy.head);
         let shared = eras.shared_with(cursor.era).max(cursor.lineage.shared_with(eras)).min(size);
         let seq = if shared < at {
-            shared.min(cursor.seq)
+            // Nothing tells a creation that remains from one that was made again, so entry 1 is never kept alone.
+            if shared > 1 { shared.min(cursor.seq) } else { 0 }
         } else if let Some(error) = reader.cut_off.take() {
             return self.end_cut_off(link, id, error, &policy.head);
         } else if cursor.root.is_none() {
@@ -215,7 +215,6 @@ impl Reads {
             // The namespace was lost whole, and created again.
             0
         };
-        self.view.show(cursor.ns, Sight::Entry, cursor.era, cursor.seq..=cursor.seq);
         let root = (seq > 0 && seq == size).then_some(policy.head.item.root);
         let lineage = if seq > 1 { Lineage::of(eras, seq) } else { Lineage::default() };
         let cursor = Cursor { seq, root, era, lineage, ..cursor };
@@ -541,7 +540,6 @@ impl Reads {
             (Some(Asker::Reader(id)), Err(fork)) => self.end(link, id, Err(fork)),
             (Some(Asker::Caller(id)), fork) => {
                 self.queries.calls.remove(tag);
-                self.view.show_last(opened.page.head.item.ns, Height::of(&opened.page.head));
                 link.emit(Event::Answered(id, fork.map(|()| Answer::Head(opened.page.head.clone()))));
             }
             _ => {}
@@ -630,11 +628,6 @@ impl Reads {
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
         if let Some((head, cursor)) = reader.announce() {
-            if reader.sight != Sight::Entry {
-                for sight in [Sight::Entry, reader.sight] {
-                    self.view.show(cursor.ns, sight, cursor.era, cursor.seq..=cursor.seq);
-                }
-            }
             link.emit(Event::Started(id, head, cursor));
             if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
                 reader.shed(link.tuning.least_read_ahead_bytes());
@@ -642,10 +635,7 @@ impl Reads {
         }
         loop {
             match reader.next_batch() {
-                Ok(Some(batch)) => {
-                    show(&mut self.view, reader, &batch);
-                    link.emit(Event::Entries(id, batch));
-                }
+                Ok(Some(batch)) => link.emit(Event::Entries(id, batch)),
                 Ok(None) if reader.is_done() => return self.end(link, id, Ok(())),
                 Ok(None) => break,
                 Err(ReadError::Diverged { .. }) if reader.earlier_cursor().is_some() => {
@@ -691,26 +681,6 @@ impl Reads {
                 self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access.clone()), give_up);
             reader.asked.insert(tag, range);
         }
-    }
-}
-
-fn show(view: &mut View, reader: &mut Reader, batch: &Batch) {
-    let (ns, era, first) = (reader.read.ns, reader.height().era, batch.entries[0].seq);
-    let last = first - 1 + batch.entries.len() as u64;
-    let written_in = |seq| (!batch.lineage.is_empty()).then(|| batch.lineage.up_to(seq).written_in());
-    let is_fresh = |seq| view.shown(ns).is_some_and(|shown| shown.is_fresh(era, seq));
-    reader.sight = match reader.sight {
-        // All that it can have missed is the first `Resume`.
-        _ if era == 0 || written_in(first.saturating_sub(2)) == Some(0) => Sight::Whole,
-        Sight::Head if written_in(first - 1).is_some_and(|before| before < era) => Sight::Whole,
-        Sight::Entry if is_fresh(first - 1) || is_fresh(first) => Sight::Head,
-        sight => sight,
-    };
-    for sight in [Sight::Entry, reader.sight] {
-        view.show(ns, sight, era, first..=last);
-    }
-    if reader.sight == Sight::Whole && last == batch.page.head.item.size {
-        view.show(ns, Sight::End, era, last..=last);
     }
 }
 

@@ -10,16 +10,14 @@ use crate::drafted::Drafted;
 use crate::eras::Height;
 use crate::job::Work;
 use crate::link::{Fault, Link};
-use crate::numbering::{Numbering, SignedEras};
 use crate::outcome::{Doubt, Outcome, Written};
 use crate::receipt::{HeldReceipt, Receipts};
-use crate::shown::{Shown, Sight};
 use crate::view::View;
 use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
-    Action, Decline, Era, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write,
-    WriteId, check_writes,
+    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write, WriteId,
+    check_writes,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +29,7 @@ const SIGN_TOGETHER: usize = 64;
 const OVERHEAD_BYTES: usize = 768;
 /// How many writes are remembered after they were given up.
 const MOST_GIVEN_UP: usize = 1024;
-/// The longest that a draft waits to hear its era.
+/// The longest that a takeover waits to hear its era.
 const ERA_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Open {
@@ -57,11 +55,10 @@ pub(crate) struct Writes {
     /// The writers that may have something to send.
     stirred: BTreeSet<Id>,
     unsigned: Vec<Tag>,
-    /// The drafts that wait to hear which era their namespace is in, and the ordered writes behind them.
+    /// The takeovers that wait to hear which era their namespace is in, and the ordered writes behind them.
     awaiting_era: BTreeMap<NsId, Vec<Tag>>,
     /// The namespaces whose eras are yet to be asked for, each with the time at which to give that up.
     pub era_questions: Vec<(NsId, Duration)>,
-    signed_eras: SignedEras,
     brakes: Brakes,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
     given_up: BTreeMap<Tag, (NsId, Hash)>,
@@ -86,24 +83,11 @@ impl Writes {
         link.emit(Event::Written(id, Written { outcome, write: Some(write), receipt: None }));
     }
 
-    pub fn draft(
-        &mut self,
-        link: &mut Link,
-        view: &mut View,
-        id: Id,
-        draft: Draft,
-        writer: Option<Id>,
-        timeout: Duration,
-    ) {
+    pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
         let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
-        let (ns, mut drafted) = (draft.ns, Drafted::new(draft, link.lived()));
+        let (ns, drafted) = (draft.ns, Drafted::new(draft, link.lived()));
         if drafted.era.is_none() {
-            match self.era_for(view, &drafted.draft) {
-                None => self.ask_for_era(link, ns, timeout / 2),
-                known => drafted.era = known,
-            }
-            self.keep_era(&drafted);
-            show_expected(view, &drafted);
+            self.ask_for_era(link, ns, timeout / 2);
         }
         let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
@@ -111,27 +95,6 @@ impl Writes {
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
         if self.bytes > link.tuning.open_write_bytes {
             self.finish(link, tag, Outcome::Unknown(Doubt::Overloaded), None);
-        }
-    }
-
-    /// None if it is the present one, which a node must name.
-    fn era_for(&self, view: &View, draft: &Draft) -> Option<Era> {
-        let ns = draft.ns;
-        let seen = match draft.numbering {
-            Numbering::Era(era) => return Some(era),
-            // A takeover is for the present era, which its signers may have no right to read.
-            _ if draft.last_named() == 0 => return None,
-            Numbering::LastSeen => view.era(ns),
-            Numbering::FirstSeen => view.first_era(ns, draft.last_named()),
-        };
-        self.signed_eras.of(draft).or(seen.map(|era| as_shown(view, draft, era)))
-    }
-
-    fn keep_era(&mut self, drafted: &Drafted) {
-        if let Some(era) = drafted.era.filter(|_| drafted.draft.last_named() > 0)
-            && let Some(id) = drafted.draft.id.clone().or_else(|| Some(drafted.id()?.to_string()))
-        {
-            self.signed_eras.keep(drafted.draft.call(&id), era);
         }
     }
 
@@ -143,11 +106,10 @@ impl Writes {
     }
 
     /// The question for a namespace's era has been answered or given up. An era that is too old only holds a write back.
-    pub fn era_settled(&mut self, link: &Link, view: &mut View, ns: NsId) {
+    pub fn era_settled(&mut self, link: &Link, ns: NsId) {
         for tag in self.awaiting_era.remove(&ns).unwrap_or_default() {
             if let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) {
-                drafted.era.get_or_insert_with(|| as_shown(view, &drafted.draft, link.trust.era(ns)));
-                show_expected(view, drafted);
+                drafted.era.get_or_insert(link.trust.era(ns));
                 self.unsigned.push(tag);
             }
         }
@@ -164,25 +126,10 @@ impl Writes {
         }
     }
 
-    pub fn append(
-        &mut self,
-        link: &mut Link,
-        view: &mut View,
-        id: Id,
-        writer: Id,
-        action: Action,
-        timeout: Duration,
-    ) {
+    pub fn append(&mut self, link: &mut Link, id: Id, writer: Id, action: Action, timeout: Duration) {
         let outcome = match self.writers.get(&writer) {
             Some(Writer { broken: None, closed: false, ns, key, .. }) => {
-                return self.draft(
-                    link,
-                    view,
-                    id,
-                    Draft::shared(*ns, key.clone(), action),
-                    Some(writer),
-                    timeout,
-                );
+                return self.draft(link, id, Draft::shared(*ns, key.clone(), action), Some(writer), timeout);
             }
             Some(Writer { broken: Some(outcome), .. }) => *outcome,
             _ => Outcome::Unknown(Doubt::Stopped),
@@ -239,14 +186,7 @@ impl Writes {
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
             match judged.verdict {
-                Verdict::Saved(size) => {
-                    let ns = batch.receipts[at].1.ns;
-                    view.raise(ns, Height { era, size });
-                    view.show(ns, Sight::Receipt, era, size..=size);
-                    if era > 0 && self.resumed_era(judged.tag) == Some(era) {
-                        view.show(ns, Sight::Resume, era, size..=size);
-                    }
-                }
+                Verdict::Saved(size) => view.raise(batch.receipts[at].1.ns, Height { era, size }),
                 Verdict::Refused(Refusal::Expired { now }) => {
                     link.clock.certify(link.now, batch.certificate.statement.committee, now);
                     if self.sign_again(link, judged.tag) {
@@ -256,9 +196,6 @@ impl Writes {
                 Verdict::Refused(Refusal::SeqPassed { .. }) if self.only_asks(judged.tag) => {
                     self.finish(link, judged.tag, Outcome::Refused(Refusal::ClosingTimePast), None);
                     continue;
-                }
-                Verdict::Refused(Refusal::SeqPassed { last }) => {
-                    view.show_last(batch.receipts[at].1.ns, Height { era, size: last })
                 }
                 Verdict::Refused(_) => {}
             }
@@ -359,10 +296,6 @@ impl Writes {
     pub fn deadline(&self) -> Duration {
         let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
         pauses.min().unwrap_or(NEVER).min(self.calls.deadline()).min(self.brakes.deadline())
-    }
-
-    fn resumed_era(&self, tag: Tag) -> Option<Era> {
-        self.calls.get(tag)?.what.signed.as_ref()?.0.resumed_era()
     }
 
     fn only_asks(&self, tag: Tag) -> bool {
@@ -518,21 +451,9 @@ impl Writes {
         if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
             self.brakes.closed(link, write.body.ns, tag);
         }
-        let Open { id, writer, bytes, signed, draft } = call.what;
-        draft.iter().for_each(|drafted| self.keep_era(drafted));
+        let Open { id, writer, bytes, signed, .. } = call.what;
         self.bytes -= bytes;
         Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
-    }
-}
-
-fn as_shown(view: &View, draft: &Draft, latest: Era) -> Era {
-    view.shown(draft.ns).unwrap_or(&Shown::default()).era_for(&draft.action, draft.expect_seq, latest)
-}
-
-/// The next write may count on this one's number before it is answered.
-fn show_expected(view: &mut View, drafted: &Drafted) {
-    if let (Some(era @ 1..), Some(size)) = (drafted.era, drafted.draft.expect_seq) {
-        view.show_last(drafted.draft.ns, Height { era, size });
     }
 }
 

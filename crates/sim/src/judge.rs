@@ -156,14 +156,20 @@ impl World {
 
     fn prove(&mut self, user: usize, app: &App, change: Change) -> Result<(), Failure> {
         let mut action = Action::change(change);
-        let mut outcomes = Vec::new();
+        let (mut outcomes, mut era) = (Vec::new(), 0);
         self.issue_ticket(app, u64::MAX, u64::MAX);
         while outcomes.len() < TRIES {
-            let write = self.send(user, Draft::new(app.ns, &app.owner, action.clone()), PATIENCE);
+            let write = self.send(user, Draft::new(app.ns, &app.owner, action.clone()).in_era(era), PATIENCE);
             outcomes.push(self.await_outcome(write)?);
             match outcomes[outcomes.len() - 1] {
                 Outcome::Saved(_) | Outcome::Refused(Refusal::Deleted { .. }) => return Ok(()),
                 Outcome::NotYet(keelway_format::NotYet::NoNamespace) => action = app.creation(),
+                Outcome::NotYet(keelway_format::NotYet::OtherEra)
+                    if let Ok(keelway_protocol::Answer::Head(head)) =
+                        self.ask(user, app, keelway_protocol::Question::Head, PATIENCE)? =>
+                {
+                    era = head.certificate.statement.era()
+                }
                 Outcome::Unknown(_) => break,
                 _ => self.run_for(ms(3_000))?,
             }

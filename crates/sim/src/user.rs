@@ -325,7 +325,8 @@ impl World {
                     && recovery.decree.replaces(&Prefix::whole(recovery.cursor.ns)) =>
             {
                 let mut read = self.calls.readings.get(&id).into_iter().flat_map(|reading| &reading.entries);
-                if let Some(undone) = read.find(|entry| entry.seq > recovery.cursor.seq).cloned() {
+                // Entry 1 holds no data, and is undone whenever nothing after it remains.
+                if let Some(undone) = read.find(|entry| entry.seq > recovery.cursor.seq.max(1)).cloned() {
                     self.judge_kept(recovery.cursor.era, &undone, false);
                 }
             }

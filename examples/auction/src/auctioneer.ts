@@ -67,11 +67,11 @@ type Placed = Price & { cursor?: string };
 const eraOf = ({ cursor = "" }: Placed): number => parseInt(cursor.split("@")[1] ?? "0");
 
 /** `seq` is the namespace's last number, which may be that of a later change of policy. */
-async function lastPrice(client: Client, room: Room): Promise<{ price: Placed; seq: number }> {
-  const { lastSeq: seq } = await client.head(room.prices);
+async function lastPrice(client: Client, room: Room): Promise<{ price: Placed; seq: number; era: number }> {
+  const { lastSeq: seq, era } = await client.head(room.prices);
   for (let at = seq; at > 0; at--) {
     for await (const { kind, text } of await client.read(room.prices, { from: at, to: at }))
-      if (kind === "data") return { price: JSON.parse(text) as Placed, seq };
+      if (kind === "data") return { price: JSON.parse(text) as Placed, seq, era };
   }
   throw new Error("the lot has no price: open it first");
 }
@@ -114,9 +114,13 @@ async function foldBids(client: Client, room: Room, isAfresh: boolean): Promise<
       if (lead < (isNews ? 0 : 1)) continue;
       // With `expectSeq`, a second auctioneer cannot publish an older price after a newer.
       const write = () =>
-        client.write(room.prices, JSON.stringify(now), { id: `price ${expectSeq}`, expectSeq });
+        client.write(room.prices, JSON.stringify(now), {
+          id: `price ${expectSeq}`,
+          expectSeq,
+          era: last.era,
+        });
       try {
-        last = { price: now, seq: await insist(write) };
+        last = { ...last, price: now, seq: await insist(write) };
       } catch (error) {
         if (!isOvertaken(error)) throw error;
         // A price that was on its way at a restart can land after this run has begun, and a recovery can lose some.

@@ -5,6 +5,7 @@ use crate::closing::{self, Watch};
 use crate::errors::{Raised, Subject, connect_error, parse};
 use crate::key::{Key, seconds, time};
 use crate::outcome::{Failure, Saved};
+use crate::point::{Given, era_of};
 use crate::proofs::{self, Policy, export_error};
 use crate::reader::{Feed, Places, Source};
 use crate::session::Session;
@@ -13,7 +14,7 @@ use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
 use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
-use keelway_client::{Access, Changes, Cursor, Draft, Group, Numbering, Options, Read, Start, Written};
+use keelway_client::{Access, Changes, Cursor, Draft, Group, Options, Point, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -31,10 +32,11 @@ pub fn namespace_id(network: &str, owner: &str, name: &str) -> PyResult<String> 
 /// A namespace's certified state.
 #[pyclass(frozen, get_all, module = "keelway")]
 pub struct Head {
-    ns: String,
-    size: u64,
+    pub ns: String,
+    pub size: u64,
     root: String,
     time: f64,
+    pub era: u32,
 }
 
 #[pymethods]
@@ -48,7 +50,6 @@ impl Head {
 #[derive(FromPyObject)]
 enum Value {
     Flag(bool),
-    Whole(u64),
     Real(f64),
 }
 
@@ -155,15 +156,16 @@ impl Connection {
         key: &Key,
         data: Data,
         id: Option<String>,
-        expected: (Option<Number<u64>>, Option<Number<u32>>),
+        expected: (Option<Given>, Option<Given>),
         invitation: Option<&str>,
     ) -> PyResult<Task> {
-        let (expect_seq, era) = expected;
+        let ((expected, era), ns) = (expected, parse(ns)?);
+        let expected = expected.map(|given| given.point(ns)).transpose()?;
         let mut draft = Draft {
             id: write_id(id)?,
-            expect_seq: expect_seq.map(|seq| seq.0),
-            numbering: numbering(era),
-            ..Draft::shared(parse(ns)?, key.0.clone(), data.action())
+            expect_seq: expected.map(Point::expected),
+            era: era_of(ns, expected, era)?,
+            ..Draft::shared(ns, key.0.clone(), data.action())
         };
         if let Some(invitation) = invitation {
             draft = draft.invitation(parse(invitation)?);
@@ -195,17 +197,31 @@ impl Connection {
         ns: &str,
         key: &Key,
         keys: Vec<String>,
-        fall_after: Option<Number<u64>>,
+        fall_after: Option<Given>,
         id: Option<String>,
-        era: Option<Number<u32>>,
+        era: Option<Given>,
     ) -> PyResult<Task> {
-        let grants = match fall_after {
+        let point = fall_after.map(|given| given.point(parse(ns)?)).transpose()?;
+        let grants = match point.map(Point::seq) {
             None => Grants::Stand,
-            Some(Number(0)) => Grants::Fall,
-            Some(Number(seq)) => Grants::FallAfter(seq),
+            Some(0) => Grants::Fall,
+            Some(seq) => Grants::FallAfter(seq),
         };
         let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::Revoke { keys, grants });
-        self.change_all(ns, key, changes.numbering(numbering(era)), id)
+        self.change_all(ns, key, changes.in_era(era_of(parse(ns)?, point, era)?), id)
+    }
+
+    fn trim(
+        &self,
+        ns: &str,
+        key: &Key,
+        floor: Given,
+        id: Option<String>,
+        era: Option<Given>,
+    ) -> PyResult<Task> {
+        let point = floor.point(parse(ns)?)?;
+        let changes = Changes::new(vec![Change::Trim { floor: point.floor() }]);
+        self.change_all(ns, key, changes.in_era(era_of(parse(ns)?, Some(point), era)?), id)
     }
 
     fn change(
@@ -215,7 +231,7 @@ impl Connection {
         kind: &str,
         value: Option<Value>,
         id: Option<String>,
-        era: Option<Number<u32>>,
+        era: Option<Given>,
     ) -> PyResult<Task> {
         let change = match (kind, value) {
             ("set_public", Some(Value::Flag(on))) => Change::SetPublic(on),
@@ -223,11 +239,10 @@ impl Connection {
             ("close", None) => Change::Close,
             ("close_at", None) => Change::CloseAt(None),
             ("close_at", Some(Value::Real(at))) => Change::CloseAt(Some(time(at)?)),
-            ("trim", Some(Value::Whole(floor))) => Change::Trim { floor },
             ("delete", None) => Change::Delete,
             _ => return Err(PyValueError::new_err(format!("{kind} does not take this value"))),
         };
-        self.change_all(ns, key, Changes::new(vec![change]).numbering(numbering(era)), id)
+        self.change_all(ns, key, Changes::new(vec![change]).in_era(era_of(parse(ns)?, None, era)?), id)
     }
 
     fn set(
@@ -252,9 +267,10 @@ impl Connection {
         let access = access(key, token)?;
         self.0.ask(|client| async move {
             let head = client.head(subject.ns, access).await;
-            let head = head.map_err(|error| subject.error(error, client.trust()))?.item;
+            let head = head.map_err(|error| subject.error(error, client.trust()))?;
+            let (era, head) = (head.certificate.statement.era(), head.item);
             let (ns, root) = (head.ns.to_string(), head.root.to_string());
-            Ok::<_, Raised>(Head { ns, size: head.size, root, time: seconds(head.time) })
+            Ok::<_, Raised>(Head { ns, size: head.size, root, time: seconds(head.time), era })
         })
     }
 
@@ -445,8 +461,4 @@ fn write_id(id: Option<String>) -> PyResult<Option<String>> {
         return Err(PyValueError::new_err("the write's id is empty: give one, or leave it out"));
     }
     Ok(id)
-}
-
-fn numbering(era: Option<Number<u32>>) -> Numbering {
-    era.map(|Number(era)| era).into()
 }

@@ -11,6 +11,7 @@ mod errors;
 mod exit;
 mod key;
 mod outcome;
+mod point;
 mod proofs;
 mod reader;
 mod session;

@@ -28,7 +28,7 @@ impl Saved {
     /// The era in which it was saved: 0 unless the namespace has been recovered.
     #[getter]
     fn era(&self) -> u32 {
-        self.written.receipt.as_ref().map_or(0, |receipt| receipt.certificate().statement.era())
+        self.written.era()
     }
 
     /// A file that `keelway verify` checks offline.

@@ -231,7 +231,7 @@ impl Places {
 impl Places {
     /// `origin` names the text in messages.
     #[new]
-    fn new(text: &[u8], origin: &str) -> PyResult<Self> {
+    pub fn new(text: &[u8], origin: &str) -> PyResult<Self> {
         let text = String::from_utf8_lossy(text);
         let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
         let place = |(number, line): (u64, &str)| match line.parse::<Cursor>() {

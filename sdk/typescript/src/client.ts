@@ -12,7 +12,7 @@ import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
 import { changeFor, grantOf, type Settings, settingsOf } from "./format/settings.js";
-import { type Action, type Change, FirstPolicy, type Grants, type Invitation } from "./format/types.js";
+import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
@@ -25,6 +25,8 @@ import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { lackingChanges } from "./lost.js";
 import { ReadError, saved, type Written } from "./outcome.js";
+import { type ChangeAt, type GrantsAt, type Head, type Numbers } from "./points.js";
+import { plainChange, plainGrants, plainNumbers } from "./points.js";
 import { fetchPolicy, type Policy, resumesOf } from "./policy.js";
 import type { Access } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
@@ -57,15 +59,11 @@ export interface Options {
   onStatus?: (status: Status) => void;
 }
 
-export interface WriteOptions {
+export interface WriteOptions extends Numbers {
   /** A list signs as the owners, acting together. */
   key?: Signer | Signer[];
   /** A name, or the `id` of an earlier outcome. Of one key's writes with one ID, at most one is ever saved. */
   id?: string;
-  /** The write takes this number or none. */
-  expectSeq?: number;
-  /** The era in which you read the numbers that you give. The default is that in which this client gave them, or else 0. */
-  era?: number;
   /** How long after the call the write may still land. The default is 30 s. */
   lifetimeMs?: number;
   timeoutMs?: number;
@@ -240,7 +238,7 @@ export class Client {
   writeFleeting(ns: string, data: string, key: Signer, earlier?: Uint8Array): Promise<Written> {
     const [{ writes }, timeoutMs] = [this.session, this.timeout({})];
     if (earlier) return writes.submitPart(earlier, timeoutMs);
-    const draft = { ...this.terms(ns, { key }), action: dataAction(data, null), expectSeq: null };
+    const draft = { ...this.terms(ns, { key }), action: dataAction(data, null) };
     return writes.draft(ns, { ...draft, isFleeting: true }, timeoutMs);
   }
 
@@ -273,7 +271,9 @@ export class Client {
   }
 
   /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
-  change(ns: string, change: Change, options: WriteOptions = {}): Promise<Written> {
+  change(ns: string, given: ChangeAt, options: WriteOptions = {}): Promise<Written> {
+    const [change, point] = plainChange(this.id(ns), given);
+    options = { ...options, ...plainNumbers(this.id(ns), options, point) };
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     const writing = this.send(ns, { kind: "change", change: structuredClone(change) }, options);
     const { extendMs, closeAt } = settingsOf(change);
@@ -301,9 +301,10 @@ export class Client {
   }
 
   /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */
-  revoke(ns: string, keys: string | string[], options: Bulk & { grants?: Grants } = {}): Promise<Written> {
-    const grants = structuredClone(options.grants ?? { kind: "stand" as const });
-    return this.inParts(ns, keys, (keys) => ({ kind: "revoke", keys, grants }), options);
+  revoke(ns: string, keys: string | string[], options: Bulk & { grants?: GrantsAt } = {}): Promise<Written> {
+    const [grants, point] = plainGrants(this.id(ns), options.grants ?? { kind: "stand" });
+    const { era } = plainNumbers(this.id(ns), options, point);
+    return this.inParts(ns, keys, (keys) => ({ kind: "revoke", keys, grants }), { ...options, era });
   }
 
   /** Reads one namespace or several, with no gap or repeat. Resolves once the range is fixed. Throws `ReadError`. */
@@ -379,10 +380,7 @@ export class Client {
   }
 
   /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
-  async head(
-    ns: string,
-    options: AccessOptions = {},
-  ): Promise<{ ns: string; lastSeq: number; root: string; time: number }> {
+  async head(ns: string, options: AccessOptions = {}): Promise<Head> {
     const query = { kind: "read", from: 1, limit: 0 } as const;
     const { head, era } = await this.session.queries.ask(
       this.id(ns),
@@ -390,8 +388,7 @@ export class Client {
       this.access(options),
       this.timeout(options),
     );
-    this.session.queries.view.show(head.ns, "head", era, head.size);
-    return { ns: head.ns, lastSeq: head.size, root: toHex(head.root), time: head.time };
+    return { ns: head.ns, lastSeq: head.size, root: toHex(head.root), time: head.time, era };
   }
 
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
@@ -421,12 +418,6 @@ export class Client {
   ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[]; lastSeq: number }> {
     const [id, { queries }] = [this.id(ns), this.session];
     const { leader, members, size } = await queries.ask(id, { kind: "locate" }, {}, this.timeout(options));
-    const era = queries.link.directory.era(id);
-    if (era > 0) {
-      // The size is the node's word, so no later head is held to it.
-      queries.view.raise(id, { era, size: 0 });
-      queries.view.show(id, "head", era, size);
-    }
     return { leader: members.find(({ key }) => key === leader), members, lastSeq: size };
   }
 
@@ -500,17 +491,23 @@ export class Client {
     return timeoutMs ?? this.options.timeoutMs ?? TIMEOUT_MS;
   }
 
-  private terms(ns: string, options: WriteOptions): Omit<Draft, "action" | "expectSeq"> {
-    const { id, era, lifetimeMs = LIFETIME_MS } = options;
+  private terms(ns: string, options: WriteOptions): Omit<Draft, "action"> & { era?: number } {
+    const { id, lifetimeMs = LIFETIME_MS } = options;
+    const { expectSeq = null, era } = plainNumbers(ns, options);
     checkId(id);
-    if (era !== undefined && !(Number.isInteger(era) && era >= 0 && era <= LIMITS.era))
-      throw new RangeError(`an era is a whole number from 0 to ${LIMITS.era}`);
-    return { key: this.signer(options), id, era, lifetimeMs, calledAt: this.session.clock.moment(ns) };
+    return {
+      key: this.signer(options),
+      id,
+      expectSeq,
+      era,
+      lifetimeMs,
+      calledAt: this.session.clock.moment(ns),
+    };
   }
 
   private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
     const id = this.id(ns);
-    const draft = { ...this.terms(id, options), action, expectSeq: options.expectSeq ?? null };
+    const draft = { ...this.terms(id, options), action };
     return this.session.writes.draft(id, draft, this.timeout(options), lane);
   }
 

@@ -14,9 +14,8 @@ import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
 import { type Lineage, lineageAfter, ORIGINAL, printLineage, sharedEntries, upTo } from "./lineage.js";
 import { ReadError } from "./outcome.js";
-import { fetchPolicy, floorOf, lineageOf, type Policy } from "./policy.js";
+import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
 import { type Access, type Queries, TIME } from "./queries.js";
-import type { Sight } from "./shown.js";
 import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
@@ -98,8 +97,6 @@ export class Feed {
   place: Place = { seq: 0, root: undefined };
   private to: number;
   private hasHandedOn = false;
-  /** What its numbers count as. A consumer that started at another era's number may have missed entries before that. */
-  private sight: Sight;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
   /** From a move up to a floor until it has caught up, the number under which its ranges count as one read. */
@@ -135,8 +132,6 @@ export class Feed {
     const bare = typeof span.from === "object" && !span.floor ? span.from.seq : 0;
     const floor = queries.view.takeTrim(ns, bare);
     if (floor) this.span = { ...span, floor };
-    const isAtEnd = span.from === "last" || span.from === "next";
-    this.sight = isAtEnd ? "head" : bare > 0 && !floor ? "entry" : "whole";
     this.mayMove = span.from === "earliest" || span.from === "last";
   }
 
@@ -197,9 +192,6 @@ export class Feed {
     this.measure(page);
     this.hold(page);
     await this.weighing;
-    if (this.sight !== "entry")
-      for (const sight of ["entry", this.sight] as const)
-        this.queries.view.show(this.ns, sight, this.place.era!, this.place.seq);
     if (isOutlived(page)) this.throwIfFailed();
   }
 
@@ -256,7 +248,6 @@ export class Feed {
       if (last >= this.size) this.number = undefined;
       if (last > seq) {
         this.mayMove = false;
-        this.show(seq + 1, page);
         this.fillGaps();
         return { page, entries };
       }
@@ -270,19 +261,6 @@ export class Feed {
   close(): void {
     this.fail(new ReadError("stopped", this.ns));
     this.dropHeld();
-  }
-
-  /** The consumer is given the entries from `first` up to the place. */
-  private show(first: number, { era, head }: OpenPage): void {
-    const [shown, { seq, lineage }] = [this.queries.view.shown(this.ns), this.place];
-    const writtenIn = (seq: number) => upTo(lineage ?? [], seq).at(-1)?.era ?? era;
-    // In the first case, all that it can have missed is the first `resume`.
-    if (writtenIn(first - 2) === 0 || (this.sight === "head" && writtenIn(first - 1) < era))
-      this.sight = "whole";
-    else if (this.sight === "entry" && (shown.isFresh(era, first - 1) || shown.isFresh(era, first)))
-      this.sight = "head";
-    for (const sight of ["entry", this.sight] as const) shown.add(sight, era, first, seq);
-    if (this.sight === "whole" && seq === head.size) shown.add("end", era, seq, seq);
   }
 
   private throwIfFailed(): void {
@@ -374,7 +352,8 @@ export class Feed {
     // Its root failed in an earlier era, and this one may have brought the entries back.
     if (shared >= at && failedIn < era) return this.grow(policy);
     // If the entries before the `resume` differ, the namespace was lost whole and created again.
-    const kept = shared < at ? Math.min(shared, place.seq) : 0;
+    // Nothing tells a creation that remains from one that was made again, so entry 1 is never kept alone.
+    const kept = shared < at && shared > 1 ? Math.min(shared, place.seq) : 0;
     const root = kept > 0 && kept === size ? toHex(policy.head.root) : undefined;
     const cursor = printPlace(ns, { seq: kept, root, era, lineage: kept > 1 ? log : [] });
     const recovery = { decree: this.queries.link.directory.decree(era)!, kept, cursor };
@@ -406,7 +385,6 @@ export class Feed {
     const learn = (policy: Policy) => {
       if (policy.era === this.place.era || this.place.isAhead)
         this.place = { ...this.place, lineage: upTo(lineageOf(policy), this.place.seq) };
-      if (policy.era === this.era && this.place.seq < floorOf(policy)) this.sight = "whole";
       this.grow(policy);
     };
     this.pauseFor(this.policy().then(learn));

@@ -26,6 +26,7 @@ export type { Worker, WorkerBatch } from "./group/worker.js";
 export { invite, Key, type Terms, token } from "./key.js";
 export type { Status } from "./link.js";
 export { type Outcome, ReadError, type Recovery, saved, WriteError, type Written } from "./outcome.js";
+export type { ChangeAt, GrantsAt, Head, Point } from "./points.js";
 export type { Reader } from "./reader.js";
 export type { Recovered } from "./recovery.js";
 export type { Store } from "./store.js";

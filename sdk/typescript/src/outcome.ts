@@ -63,7 +63,7 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   over_rate: "the key is over the namespace's limit for each key: submit the same write after `retryMs`",
   over_size: "the payload is over the namespace's limit: send at most `maxPayload` bytes",
   other_era:
-    "its numbers may be from before a recovery: read the namespace again, and pass the `era` that you read",
+    "it means entries of another era, whose numbers a recovery has given again: read the log again, and pass the cursor, saved write or head that this gives, or its `era`. Without one, a write means era 0",
   timeout: "no answer came in time: submit the same write to find out",
   busy: "the node or this client has too many open writes: submit the same write to find out",
   unavailable: "the namespace's committee lacks a majority: submit the same write to find out",

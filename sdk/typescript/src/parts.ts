@@ -19,7 +19,7 @@ import type { Written } from "./outcome.js";
 import type { Kept, Outbox } from "./store.js";
 import { closedError, isTaken, isUnused, RESIGNINGS, type Writes } from "./writes.js";
 
-type Terms = Omit<Draft, "action" | "expectSeq">;
+type Terms = Omit<Draft, "action" | "expectSeq"> & { era?: number };
 
 const UNKNOWN = { outcome: "unknown", reason: "timeout" } as const;
 
@@ -37,8 +37,7 @@ export class Parts {
     const id = printId(parseId(name, 0));
     const order = this.link.tag();
     const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
-    const present = needsEra(first) ? this.writes.eras.of(ns, { ...terms, ...first, id }, timeoutMs) : 0;
-    let era = typeof present === "number" ? present : this.writes.eras.known(ns, first);
+    const era = needsEra(first) ? (terms.era ?? 0) : 0;
     let kept: Kept | undefined;
     const prepare = async () => {
       const whole = await this.sign(ns, changes, id, terms, era);
@@ -49,10 +48,6 @@ export class Parts {
     for (let resignings = RESIGNINGS; ; resignings--) {
       const whole = await settledBy(prepare(), performance.now() + timeoutMs);
       if (!whole) return { ...UNKNOWN, id };
-      if (era !== (await present)) {
-        era = await present;
-        continue;
-      }
       const written = await this.send(whole, timeoutMs);
       const isEarly = this.writes.isYoung(ns, terms);
       if (written.outcome === "refused" && written.reason === "expired" && isEarly && resignings > 0)

@@ -47,16 +47,6 @@ export async function fetchPolicy(
 
 export const lineageOf = ({ entries }: Pick<Policy, "entries">): Lineage => lineageAfter(ORIGINAL, entries);
 
-/** The highest floor that its trims have set. */
-export const floorOf = ({ entries }: Policy): number =>
-  entries.reduce(
-    (floor, { seq, write: { action } }) =>
-      action.kind === "change" && action.change.kind === "trim"
-        ? Math.max(floor, Math.min(seq, action.change.floor))
-        : floor,
-    0,
-  );
-
 /** A takeover that thaws a namespace counts as a shut `resume`. */
 export function resumesOf(policy: Policy): { era: number; open: boolean }[] {
   const firsts = new Set(lineageOf(policy).map(({ first }) => first));

@@ -16,7 +16,6 @@ import { Link, type Party, type Status } from "./link.js";
 import { Parts } from "./parts.js";
 import { PRESENT_ERA, Queries } from "./queries.js";
 import type { Outbox } from "./store.js";
-import { SigningEras } from "./signing-eras.js";
 import { View } from "./view.js";
 import type { Owed } from "./watch.js";
 import { Writes } from "./writes.js";
@@ -68,8 +67,7 @@ export class Session implements Party {
     this.clock = new Clock(network);
     this.budget = new Budget(this.link.pace.down);
     this.queries = new Queries(this.link, view, this.clock);
-    const eras = new SigningEras(this.queries, view);
-    this.writes = new Writes(this.link, view, eras, this.clock, options.outbox, options.key);
+    this.writes = new Writes(this.link, this.queries, this.clock, options.outbox, options.key);
     this.parts = new Parts(this.link, this.writes, options.outbox);
   }
 

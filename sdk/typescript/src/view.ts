@@ -2,7 +2,6 @@
 
 import { eraOf } from "./format/decree.js";
 import type { Certified, Head } from "./format/types.js";
-import { Shown, type Sight } from "./shown.js";
 
 /** At least this many of the most recently used namespaces are remembered, and at most twice that. */
 const NAMESPACES = 65_536;
@@ -22,7 +21,6 @@ export const heightOf = ({ item, certificate }: Certified<Head>): Height => ({
 
 interface Seen {
   height: Height;
-  shown?: Shown;
   /** The last dropped entry, if a read has just ended at a trim. */
   trimmed?: Height;
   /** The highest head. */
@@ -38,17 +36,6 @@ export class View {
     return this.seen(ns).height;
   }
 
-  /** The era in which the client last saw the namespace, if it has. */
-  era(ns: string): number | undefined {
-    const height = this.height(ns);
-    return height === NOTHING ? undefined : height.era;
-  }
-
-  /** The caller is given these numbers of `era`. */
-  show(ns: string, sight: Sight, era: number, first: number, last = first): void {
-    this.shown(ns).add(sight, era, first, last);
-  }
-
   noteTrim(ns: string, trimmed: Height): void {
     this.seen(ns).trimmed = trimmed;
   }
@@ -60,10 +47,6 @@ export class View {
     if (trimmed?.size !== seq) return undefined;
     delete seen.trimmed;
     return trimmed;
-  }
-
-  shown(ns: string): Shown {
-    return (this.seen(ns).shown ??= new Shown());
   }
 
   raise(ns: string, height: Height): void {

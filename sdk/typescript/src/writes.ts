@@ -35,10 +35,10 @@ import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutco
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
-import type { SigningEras } from "./signing-eras.js";
+import type { Queries } from "./queries.js";
 import { packSpare } from "./spare.js";
 import type { Kept, Outbox } from "./store.js";
-import type { View } from "./view.js";
+import { presentEra } from "./takeovers.js";
 import type { Owed } from "./watch.js";
 
 /** The most that open writes may hold. Further ones are not sent, and are `unknown` at the next tick. */
@@ -118,8 +118,7 @@ export class Writes {
 
   constructor(
     private readonly link: Link,
-    private readonly view: View,
-    readonly eras: SigningEras,
+    private readonly queries: Queries,
     private readonly clock: Clock,
     private readonly outbox: Outbox | undefined,
     private readonly ownKey: Signer | undefined,
@@ -145,10 +144,10 @@ export class Writes {
       // It may have been saved while the time was still recent.
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
-    draft.era = needsEra(draft) && !this.isClosed ? this.eras.of(ns, draft, timeoutMs) : undefined;
+    const isTakeover = action.kind === "change" && action.change.kind === "recover";
+    if (!needsEra(draft)) draft.era = undefined;
+    else if (isTakeover && !this.isClosed) draft.era ??= presentEra(this.queries, ns, timeoutMs);
     const writing = this.start(ns, draft, timeoutMs, lane, draft.isFleeting ? undefined : this.outbox);
-    if (draft.id === undefined && draft.era !== undefined)
-      return writing.then((written) => (this.eras.keep(ns, { ...draft, id: written.id }), written));
     if (draft.id === undefined) return writing;
     return writing.then((written) =>
       isSweptAlong(written) ? orEarlier(written, this.ask(ns, draft, timeoutMs)) : written,
@@ -246,14 +245,7 @@ export class Writes {
         this.link.pace.up.measure(bytes.length, performance.now() - write.sentAt);
       }
       write.sentAt = undefined;
-      if (verdict.kind === "saved") {
-        this.view.raise(write.ns, { era, size: verdict.seq });
-        this.view.show(write.ns, "receipt", era, verdict.seq);
-        const action = write.draft?.action;
-        if (action?.kind === "change" && ["resume", "recover"].includes(action.change.kind))
-          this.view.show(write.ns, "resume", era, verdict.seq);
-      } else if (verdict.why.kind === "seq_passed")
-        this.view.show(write.ns, "head", era, verdict.why.lastSeq);
+      if (verdict.kind === "saved") this.queries.view.raise(write.ns, { era, size: verdict.seq });
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
         if (this.signAgain(write)) return;
@@ -506,8 +498,8 @@ export class Writes {
         : undefined;
       const signIn = (era: number) =>
         signWith(nonce === undefined ? inEra(era, after?.id) : { kind: "signing", nonce, after });
-      // It is stored at once, for the era that is known, and sent only when the node has named the present one.
-      const known = typeof era === "number" ? era : this.eras.known(ns, { action, expectSeq });
+      // A takeover is stored at once, for the era that is known, and sent only when the node has named the present one.
+      const known = typeof era === "number" ? era : this.link.directory.era(ns);
       const settle =
         typeof era === "number"
           ? undefined

@@ -2,7 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
-import type { AppBatch, Claim, Role, Settings, Writer, Written } from "keelway";
+import type { AppBatch, Claim, Point, Role, Settings, Writer, Written } from "keelway";
 
 interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   op: string;
@@ -28,6 +28,9 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   group: string;
   lease_ms?: number;
   places?: string[];
+  what: string;
+  point: number | string;
+  era?: number | string;
 }
 
 const READ_ERRORS: Partial<Record<ReadError["code"], string>> = {
@@ -57,6 +60,7 @@ const client = await connect({ ...first, timeoutMs: first.timeout_ms });
 const watches = new Map<string, ReturnType<typeof client.closing>>();
 const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
 const pending: Promise<Written>[] = [];
+let kept: Point;
 let writer: Writer | undefined;
 let batches: AsyncIterator<AppBatch & { claim?: Claim }>;
 const failed: string[] = [];
@@ -85,6 +89,27 @@ const ops: Record<string, (call: Call) => unknown> = {
   close_at: ({ ns, time, key, id }: Call) =>
     outcome(client.change(ns, { kind: "close_at", time }, { key, id })),
   close: ({ ns, key }: Call) => outcome(client.change(ns, { kind: "close" }, { key })),
+  async keep({ ns, key, what }: Call) {
+    const written = await client.write(ns, "kept", { key });
+    kept = what === "receipt" ? written : await client.head(ns, { key });
+    return {};
+  },
+  async at({ ns, key, what, keys, ...given }: Call) {
+    const point = given.point === "kept" ? kept : given.point;
+    const options = { key, era: given.era === "kept" ? kept : given.era };
+    const calls: Record<string, () => Promise<Written>> = {
+      write: () => client.write(ns, "next", { ...options, expectSeq: point }),
+      revoke: () => client.revoke(ns, keys, { ...options, grants: { kind: "fall_after", seq: point } }),
+      trim: () => client.change(ns, { kind: "trim", floor: point }, options),
+      delete: () => client.change(ns, { kind: "delete" }, { key, era: point }),
+    };
+    try {
+      return await outcome(calls[what]!());
+    } catch (error) {
+      if (error instanceof RangeError) return { error: "invalid" };
+      throw error;
+    }
+  },
   invite: async ({ key, ns, guest, expires }: Call) => ({
     text: await invite(key, ns, guest, { expires, mayRead: true }),
   }),

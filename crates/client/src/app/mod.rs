@@ -188,7 +188,8 @@ impl App {
         }
         let mut is_whole = true;
         for change in changes {
-            let written = self.client.send(self.draft(ns, change).expect_seq(next)).await;
+            let draft = self.draft(ns, change).expect_seq(next).in_era(self.client.trust().era(ns));
+            let written = self.client.send(draft).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
                 written.outcome
             {

@@ -156,11 +156,11 @@ impl App {
     /// The first that is not saved, or else the last.
     async fn send_all(&self, ns: NsId, changes: Vec<Change>, are_copies: bool) -> Option<Written> {
         // Their numbers come from the policy that was just read.
-        let (mut last, numbering) = (None, crate::Numbering::Era(self.client.trust().era(ns)));
+        let (mut last, era) = (None, Some(self.client.trust().era(ns)));
         for change in changes {
             let id = (are_copies && !change.roles().is_empty()).then(|| copy_id(rand::random()));
             if last
-                .insert(self.client.send(Draft { id, numbering, ..self.draft(ns, change) }).await)
+                .insert(self.client.send(Draft { id, era, ..self.draft(ns, change) }).await)
                 .saved()
                 .is_err()
             {

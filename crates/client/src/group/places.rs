@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// Moves a group's places, as it must after a trim or a recovery has passed one. Every worker claims anew.
-    /// Nothing moves unless the group can go on from each place. A bare number is one of the present log.
+    /// Nothing moves unless the group can go on from each place. A number without an era is one of era 0.
     pub async fn seek(&self, group: &Group, places: &[Cursor]) -> Result<(), GroupError> {
         let catalog = Catalog::open(self, &group.read(group.source), group.is_app).await?;
         let checked = stream::iter(places.to_vec()).map(|place| self.checked(group, &catalog, place));
@@ -118,8 +118,7 @@ impl Client {
             if place.seq > size {
                 return Ok(Err(refusal(format!("its log ends at entry {size}"))));
             }
-            let is_bare = place.is_ahead() || (place.root.is_none() && place.era == 0);
-            let place = if is_bare { Cursor::bare(ns, place.seq, era) } else { place };
+            let place = if place.is_ahead() { Cursor::bare(ns, place.seq, place.era) } else { place };
             if size > 0 {
                 self.look(&read, Start::After(place)).await?;
             }
@@ -129,7 +128,12 @@ impl Client {
             Ok(place) => place.map(Some),
             Err(error) if has_left(&error, catalog.lists(ns)) => Ok(None),
             Err(ReadError::Trimmed { floor }) => {
-                Err(refusal(format!("it is trimmed up to {ns}:{}", floor.saturating_sub(1))))
+                let trimmed = Cursor::bare(ns, floor.saturating_sub(1), self.trust().era(ns));
+                Err(refusal(format!("it is trimmed up to {trimmed}")))
+            }
+            Err(error @ ReadError::Diverged { .. }) if place.root.is_none() => {
+                let present = Cursor::bare(ns, place.seq, self.trust().era(ns));
+                Err(refusal(format!("{error}. If the number is of the present log, give {present}")))
             }
             Err(error @ ReadError::Diverged { .. }) => Err(refusal(error.to_string())),
             Err(error) => Err(error.into()),

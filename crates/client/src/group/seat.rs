@@ -9,7 +9,7 @@ use crate::app::{History, Rank};
 use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
 use crate::client::Client;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
-use keelway_protocol::{Batch, Cursor, Doubt, Draft, Numbering, Outcome, ReadError};
+use keelway_protocol::{Batch, Cursor, Doubt, Draft, Outcome, ReadError};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -329,7 +329,7 @@ impl Seat {
         let (client, ns, group, parts, floor) =
             (self.client.clone(), self.ns, self.group.clone(), ledger.snapshot(), ledger.seq + 1);
         let trim = Draft::new(ns, &group.key, Action::change(Change::Trim { floor }));
-        let trim = trim.numbering(Numbering::Era(ledger.era));
+        let trim = trim.in_era(ledger.era);
         // Whoever waits for the worker to leave waits for this too.
         let gives = self.gives.clone();
         tokio::spawn(async move {

@@ -2,12 +2,11 @@
 
 use super::{proof, proposal};
 use crate::context::Context;
-use crate::numbers::{self, EraFlag};
 use crate::values::{self, When};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::{Changes, Written};
-use keelway_format::{Action, Change, NsId, SecretKey, Seq, Time};
+use keelway_client::{Changes, Point, Written};
+use keelway_format::{Action, Change, Era, NsId, SecretKey, Seq, Time};
 use std::{path::PathBuf, sync::Arc};
 
 pub const SOME_MAY_STAND: &str =
@@ -23,17 +22,36 @@ pub struct Proposing {
     pub expires: When,
 }
 
+/// The number that a write expects, and the era of all its numbers.
+#[derive(clap::Args)]
+pub struct NumberFlags {
+    /// Take this number, or the one after this cursor, or none
+    #[arg(long, value_name = "N")]
+    expect_seq: Option<Point>,
+    /// After a recovery, the era that a deletion or a number without @ERA means, or a cursor of it [default: 0]
+    #[arg(long, id = "era", value_name = "ERA", value_parser = |text: &str| text.parse().and_then(Point::as_era))]
+    era: Option<Point>,
+}
+
+impl NumberFlags {
+    /// The expected number and the era of a write whose action names `other`.
+    pub fn resolve(&self, ns: NsId, other: Option<Point>) -> Result<(Option<Seq>, Option<Era>)> {
+        let era = values::era_of(ns, self.expect_seq.into_iter().chain(other), self.era)?;
+        Ok((self.expect_seq.map(Point::expected), era))
+    }
+}
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("keep").args(["receipt", "propose"]))]
 pub struct Delivery {
     /// A name under which at most one change is ever saved, or the ID of an earlier one to retry
     #[arg(long, conflicts_with = "propose", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     id: Option<String>,
-    /// Take this number or none
-    #[arg(long, value_name = "N")]
-    pub expect_seq: Option<Seq>,
     #[command(flatten)]
-    numbers: EraFlag,
+    numbers: NumberFlags,
+    /// The point that the change itself names.
+    #[arg(skip)]
+    point: Option<Point>,
     #[command(flatten)]
     receipt: proof::ReceiptFile,
     #[command(flatten)]
@@ -53,9 +71,14 @@ impl Delivery {
     }
 
     /// For changes whose numbers the command has worked out in `era`.
-    pub fn in_era(mut self, era: keelway_format::Era) -> Self {
-        self.numbers.era.get_or_insert(era);
+    pub fn in_era(mut self, era: Era) -> Self {
+        self.numbers.era.get_or_insert(Point::in_era(era));
         self
+    }
+
+    /// For a change that was made from this point, which says what era it is for.
+    pub fn at(self, point: Option<Point>) -> Self {
+        Self { point, ..self }
     }
 
     pub fn is_proposal(&self) -> bool {
@@ -87,26 +110,21 @@ impl Delivery {
         send: impl AsyncFnOnce(&Arc<SecretKey>, Changes) -> Result<Written>,
     ) -> Result<Exit> {
         spare_roster(context, ns, &changes)?;
+        let (expect_seq, era) = self.numbers.resolve(ns, self.point)?;
         if let Some(path) = &self.proposing.propose {
-            // A takeover is for the present era, whenever the namespace was last seen.
-            let first = Action::change(changes[0].clone());
-            let seen = numbers::remembered_era(context, ns, &first, self.expect_seq)
-                .filter(|_| !matches!(changes[..], [Change::Recover(_)]));
-            let unseen = first.numbers(self.expect_seq).next().map(|_| 0);
-            let era = self.numbers.era.or(seen).or(unseen).unwrap_or_else(|| numbers::known_era(context, ns));
+            let is_takeover = matches!(changes[..], [Change::Recover(_)]);
+            let era = era.unwrap_or_else(|| if is_takeover { context.known_era(ns) } else { 0 });
             let steps = changes.into_iter().map(Action::change);
-            let numbers = proposal::Numbers { expect_seq: self.expect_seq, era };
+            let numbers = proposal::Numbers { expect_seq, era };
             return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);
         }
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
-        let changes = Changes::new(changes).named(self.id).expecting(self.expect_seq);
-        let last = changes.last_draft(ns, signer.key.clone()).numbering(self.numbers.era.into());
-        let send = |numbering| send(&signer.key, changes.clone().numbering(numbering));
-        let written = numbers::send(context, &last, send).await?;
-        let exit =
-            Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list()).show(out)?;
+        let changes = Changes::new(changes).named(self.id).expecting(expect_seq).in_era(era);
+        let written = send(&signer.key, changes.clone()).await?;
+        let report = Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list());
+        let exit = report.naming_eras(context, &written, "--era ").await.show(out)?;
         if written.saved().is_err() && changes.list().len() > 1 {
             print::note(SOME_MAY_STAND);
         }

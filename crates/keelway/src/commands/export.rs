@@ -1,11 +1,11 @@
 //! `keelway export`, and `read --export`.
 
 use super::operate::backup;
-use super::proof;
-use crate::{context::Context, exit::Exit, files, files::Output, print, print::Out};
+use super::{proof, read::First};
+use crate::{context::Context, exit::Exit, files, files::Output, print, print::Out, values};
 use anyhow::{Result, bail};
-use keelway_client::Start;
-use keelway_format::{Entry, NsId, Seq};
+use keelway_client::{Point, Start};
+use keelway_format::{Entry, Era, NsId, Seq};
 use keelway_log::audit::{self, Report};
 use serde_json::json;
 use std::io::{Seek, Write};
@@ -21,10 +21,10 @@ pub struct Args {
     out: PathBuf,
     /// The first entry [default: the earliest that is kept]
     #[arg(long, value_name = "N")]
-    from: Option<Seq>,
+    from: Option<Point>,
     /// The last entry
     #[arg(long, value_name = "M")]
-    to: Option<Seq>,
+    to: Option<Point>,
     /// Replace that file if it exists
     #[arg(long)]
     replace: bool,
@@ -51,7 +51,8 @@ impl Args {
 
     /// Returns the numbers of the first entry and the last.
     async fn fetch(&self, context: &Context, ns: NsId, output: &mut Output) -> Result<(Seq, Seq)> {
-        let mut export = context.client()?.export(ns, context.access()?, self.from, self.to).await?;
+        let (from, to) = (context.bound(ns, self.from).await?, context.bound(ns, self.to).await?);
+        let mut export = context.client()?.export(ns, context.access()?, from, to).await?;
         let bar = print::progress(export.last + 1 - export.first, proof::BAR)?;
         while let Some(part) = export.next_part().await? {
             output.file.write_all(&part)?;
@@ -65,9 +66,9 @@ impl Args {
 pub fn read(
     context: &Context,
     path: &Path,
-    from: Start,
-    to: Option<Seq>,
-    mut show: impl FnMut(&[Entry]) -> Result<()>,
+    from: First,
+    to: Option<Point>,
+    mut show: impl FnMut(&[(Entry, Era)]) -> Result<()>,
 ) -> Result<Exit> {
     let (network, mut file) = (proof::trusted_network(context)?, files::open(path)?);
     let Report::Export(summary) =
@@ -77,6 +78,12 @@ pub fn read(
             Exit::Usage
                 .because(format_args!("{} is not an export: `keelway verify` shows it", path.display()))
         );
+    };
+    let (ns, era) = (summary.head.ns, summary.era);
+    let to = to.map(|to| values::number_in(to, ns, era)).transpose()?;
+    let from = match from {
+        First::Plain(start) => start,
+        First::InEra(seq, of) => Start::At(values::number_in(Point::Number { seq, era: Some(of) }, ns, era)?),
     };
     let first = match from {
         Start::Earliest => summary.first,
@@ -93,11 +100,15 @@ pub fn read(
             summary.first, summary.last, summary.head.size
         ));
     }
+    let with_era = |entry: Entry| {
+        let begun = summary.resumed.iter().rfind(|(_, first)| *first <= entry.seq);
+        (entry, begun.map_or(0, |(era, _)| *era))
+    };
     file.rewind()?;
     for page in audit::pages(network, file)? {
         let mut entries = page?;
         entries.retain(|entry| (first..=to.unwrap_or(Seq::MAX)).contains(&entry.seq));
-        show(&entries)?;
+        show(&Vec::from_iter(entries.into_iter().map(with_era)))?;
     }
     Ok(Exit::Done)
 }

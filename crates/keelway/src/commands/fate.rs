@@ -14,7 +14,7 @@ use super::steps::{self, Step};
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use keelway_client::{App, Draft, Outcome, Read, ReadError, Start};
+use keelway_client::{App, Draft, Outcome, Point, Read, ReadError, Start};
 use keelway_format::{
     Action, Author, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
 };
@@ -46,8 +46,11 @@ impl Args {
             Some(steps) => (self.of_creation(context, ns, &steps).await?, "repeating the `ns create`"),
             None => (self.of_write(context, ns, &self.id).await?, "writing again under this ID"),
         };
+        let era = context.client()?.trust().era(ns);
         let (exit, outcome, seq, message) = match (fate, deadline) {
-            (Fate::Saved(seq), _) => (Exit::Done, "saved", Some(seq), format!("saved at {seq}")),
+            (Fate::Saved(seq), _) => {
+                (Exit::Done, "saved", Some(seq), format!("saved at {}", Point::printed(seq, era)))
+            }
             (Fate::Never(why), _) => {
                 (Exit::Refused, "refused", None, format!("not saved, and never will be: {why}"))
             }
@@ -61,7 +64,11 @@ impl Args {
                 (Exit::NotYet, "not_yet", None, format!("not saved so far; {retry} is safe"))
             }
         };
-        out.result(&json!({"outcome": outcome, "seq": seq, "id": self.id, "message": message}), &message)?;
+        let mut json = json!({"outcome": outcome, "seq": seq, "id": self.id, "message": message});
+        if seq.is_some() && era > 0 {
+            json["era"] = era.into();
+        }
+        out.result(&json, &message)?;
         Ok(exit)
     }
 

@@ -3,9 +3,9 @@
 use crate::{exit::Exit, files, print};
 use anyhow::{Context as _, Result, ensure};
 use keelway_client::{
-    AppBatch, AppReader, Claim, Client, Cursor, ParseCursorError, Read, Reader, Start, Turn, Worker,
+    AppBatch, AppReader, Batch, Claim, Client, Cursor, ParseCursorError, Read, Reader, Start, Turn, Worker,
 };
-use keelway_format::{Entry, NsId, json::EntryJson};
+use keelway_format::{Entry, Era, NsId, json::EntryJson};
 use std::collections::HashMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -18,21 +18,48 @@ const SPARE_LINES: usize = 1024;
 pub struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     ns: Option<NsId>,
+    /// The era of its number, unless that is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    era: Option<Era>,
     #[serde(flatten)]
     entry: EntryJson<'a>,
 }
 
 impl<'a> Line<'a> {
-    pub fn new(entry: &'a Entry, with_ns: bool) -> Self {
-        Self { ns: with_ns.then_some(entry.write.body.ns), entry: EntryJson::new(entry) }
+    pub fn new(entry: &'a Entry, era: Era, with_ns: bool) -> Self {
+        let ns = with_ns.then_some(entry.write.body.ns);
+        Self { ns, era: (era > 0).then_some(era), entry: EntryJson::new(entry) }
     }
 
-    pub fn all(entries: &[Entry], with_ns: bool) -> Vec<u8> {
+    pub fn each(batch: &'a AppBatch, with_ns: bool) -> impl Iterator<Item = Self> {
+        with_eras(batch).map(move |(entry, era)| Self::new(entry, era, with_ns))
+    }
+
+    pub fn all(batch: &AppBatch, with_ns: bool) -> Vec<u8> {
         let mut lines = Vec::new();
-        for entry in entries {
-            print::json_line(&mut lines, &Line::new(entry, with_ns)).expect("an entry is JSON");
+        for line in Line::each(batch, with_ns) {
+            print::json_line(&mut lines, &line).expect("an entry is JSON");
         }
         lines
+    }
+}
+
+/// Each entry with the era that wrote it, so that one which outlasts a recovery is printed as before.
+pub fn with_eras(batch: &AppBatch) -> impl Iterator<Item = (&Entry, Era)> {
+    let recovered = batch.cursors.iter().filter(|cursor| cursor.era > 0);
+    let places = HashMap::<NsId, &Cursor>::from_iter(recovered.map(|cursor| (cursor.ns, cursor)));
+    batch.entries.iter().map(move |entry| {
+        (entry, places.get(&entry.write.body.ns).map_or(0, |place| place.era_of(entry.seq)))
+    })
+}
+
+/// One namespace's batch in the form of an app's. Its cursor has no root, and serves only to name the eras.
+pub fn as_app_batch(Batch { entries, page, lineage }: Batch) -> AppBatch {
+    let (last, era) = (entries.last().map_or(0, |last| last.seq), page.head.certificate.statement.era());
+    AppBatch {
+        entries,
+        cursors: vec![Cursor { lineage, ..Cursor::bare(page.head.item.ns, last, era) }],
+        claim: None,
     }
 }
 
@@ -104,7 +131,7 @@ impl Feed {
         let turn = match &mut self.origin {
             Origin::One(reader) => {
                 let batch = reader.next_batch().await.transpose()?;
-                batch.map(|batch| Turn::Entries(AppBatch { entries: batch.entries, ..AppBatch::default() }))
+                batch.map(|batch| Turn::Entries(as_app_batch(batch)))
             }
             Origin::App(reader) => reader.next().await.transpose()?,
             Origin::Group(worker) => worker.next().await.transpose()?,

@@ -94,13 +94,6 @@ impl UserCommand {
     }
 
     pub async fn run(self, context: &std::sync::Arc<Context>, out: &mut Out) -> Result<Exit> {
-        match &self {
-            Self::Pipe(args) if args.only_tends_group() => context.serve_others(),
-            Self::Pipe(_) | Self::Read(_) | Self::Export(_) | Self::App(app::Command::List { .. }) => {
-                context.give_entries()
-            }
-            _ => {}
-        }
         match self {
             Self::Key(command) => command.run(context, out),
             Self::Ns(command) => command.run(context, out).await,

@@ -8,8 +8,8 @@ use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
 use anyhow::{Result, bail, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
-use keelway_client::{Changes, ReadError};
-use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Seq, Setting, Time, limits};
+use keelway_client::{Changes, Point, ReadError};
+use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Setting, Time, limits};
 use keelway_roster::Site;
 use keelway_roster::Standing;
 use serde_json::json;
@@ -49,9 +49,9 @@ pub enum Command {
     Trim {
         #[command(flatten)]
         target: Target,
-        /// The lowest number to keep
+        /// The lowest number to keep, with @ERA after a recovery, or a cursor to drop all that it has read
         #[arg(long, value_name = "N")]
-        below: Seq,
+        below: Point,
     },
     /// Drop all data and refuse every later write, for ever. The name stays taken
     Delete(Target),
@@ -235,7 +235,11 @@ impl Command {
                 return closing::show(context, out, context.ns(&ns)?, follow).await;
             }
             Self::Show { ns } => {
-                return out.fields(&location(context, context.ns(&ns)?).await?).map(|()| Exit::Done);
+                let mut fields = location(context, context.ns(&ns)?).await?;
+                if let (false, Some(era)) = (out.json, fields["era"].as_u64()) {
+                    fields["last_seq"] = format!("{}@{era}", fields["last_seq"]).into();
+                }
+                return out.fields(&fields).map(|()| Exit::Done);
             }
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {
@@ -246,7 +250,10 @@ impl Command {
                 return out.result(&json!({"ns": ns, "name": name}), ns).map(|()| Exit::Done);
             }
             Self::Close(target) => (target, Change::Close),
-            Self::Trim { target, below } => (target, Change::Trim { floor: below }),
+            Self::Trim { target, below } => {
+                let delivery = target.delivery.at(Some(below));
+                (Target { delivery, ..target }, Change::Trim { floor: below.floor() })
+            }
             Self::Delete(target) => (target, Change::Delete),
             Self::Rotate(to) if !to.target.delivery.is_proposal() => {
                 let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);

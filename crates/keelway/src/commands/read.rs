@@ -1,11 +1,11 @@
 //! `keelway read`.
 
-use super::feed::{Feed, Line};
+use super::feed::{Feed, Line, with_eras};
 use crate::print::{self, Escaped, Out};
 use crate::{context::Context, exit::Exit, signals, values};
 use anyhow::{Context as _, Result, ensure};
-use keelway_client::{Access, Read, Start};
-use keelway_format::{Entry, Seq};
+use keelway_client::{Access, Cursor, Point, Read, Start};
+use keelway_format::{Entry, Era, NsId, Seq};
 use std::io::IsTerminal;
 use std::{fs, os::unix::fs::FileExt, path::PathBuf};
 use tokio_util::sync::CancellationToken;
@@ -23,8 +23,8 @@ pub struct Source {
     #[arg(long, group = "origin")]
     pub app: Option<String>,
     /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
-    #[arg(long, value_name = "N", default_value = "earliest", value_parser = start)]
-    from: Start,
+    #[arg(long, value_name = "N", default_value = "earliest")]
+    from: First,
     /// Wait for new entries
     #[arg(long, short)]
     pub follow: bool,
@@ -43,7 +43,7 @@ pub struct Args {
     pub source: Source,
     /// The last entry
     #[arg(long, value_name = "N")]
-    to: Option<Seq>,
+    to: Option<Point>,
     /// In place of NS: a file that `keelway export` saved. It is checked first, and no node is asked
     #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor"])]
     export: Option<PathBuf>,
@@ -52,15 +52,38 @@ pub struct Args {
     raw: bool,
 }
 
-pub fn start(text: &str) -> Result<Start, &'static str> {
-    match text.to_ascii_lowercase().as_str() {
-        "earliest" => Ok(Start::Earliest),
-        "last" => Ok(Start::Last),
-        "next" => Ok(Start::Next),
-        number => number
-            .parse()
-            .map(|seq: Seq| Start::At(seq.max(1)))
-            .or(Err("give a number, `earliest`, `last` or `next`")),
+/// Where a read starts, as people type it.
+#[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "a start is `Copy`")]
+pub enum First {
+    Plain(Start),
+    /// An entry of this era. The read fails if a recovery has lost entries before it.
+    InEra(Seq, Era),
+}
+
+impl std::str::FromStr for First {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Ok(match (text.to_ascii_lowercase().as_str(), text.parse()) {
+            ("earliest", _) => Self::Plain(Start::Earliest),
+            ("last", _) => Self::Plain(Start::Last),
+            ("next", _) => Self::Plain(Start::Next),
+            (_, Ok(Point::Number { seq, era: None })) => Self::Plain(Start::At(seq.max(1))),
+            (_, Ok(Point::Number { seq, era: Some(era) })) => Self::InEra(seq.max(1), era),
+            _ => return Err("give a number, `earliest`, `last` or `next`"),
+        })
+    }
+}
+
+impl First {
+    pub fn start(self, ns: NsId, is_app: bool) -> Result<Start> {
+        match self {
+            Self::Plain(start) => Ok(start),
+            Self::InEra(..) if is_app => {
+                Err(Exit::Usage.because("a number with an era is one namespace's: it cannot start an app"))
+            }
+            Self::InEra(seq, era) => Ok(Start::After(Cursor::bare(ns, seq - 1, era))),
+        }
     }
 }
 
@@ -81,7 +104,9 @@ impl Source {
             ),
             None => context.access()?,
         };
-        let read = Read { access, from: self.from, to, follow: self.follow, ..Read::new(self.ns(context)?) };
+        let ns = self.ns(context)?;
+        let from = self.from.start(ns, self.app.is_some())?;
+        let read = Read { access, from, to, follow: self.follow, ..Read::new(ns) };
         Feed::open(context.client()?, read, self.app.is_some(), self.cursor.clone()).await
     }
 }
@@ -90,10 +115,11 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         if let Some(path) = &self.export {
             return super::export::read(context, path, self.source.from, self.to, |entries| {
-                self.print(out, entries)
+                self.print(out, entries.iter().map(|(entry, era)| (entry, *era)))
             });
         }
-        let mut feed = self.source.open(context, self.to).await?;
+        let to = context.bound(self.source.ns(context)?, self.to).await?;
+        let mut feed = self.source.open(context, to).await?;
         let has_cursor = self.source.cursor.is_some();
         let mut stop = CancellationToken::new();
         if let Some(file) = fs::metadata(STDOUT).ok().filter(|output| has_cursor && output.is_file()) {
@@ -114,15 +140,15 @@ impl Args {
                      `keelway pipe NS --cursor FILE --exec CMD`, or append the output to a file"
                 )
             );
-            self.print(out, &batch.entries)?;
+            self.print(out, with_eras(&batch))?;
         }
     }
 
-    fn print(&self, out: &mut Out, entries: &[Entry]) -> Result<()> {
+    fn print<'a>(&self, out: &mut Out, entries: impl Iterator<Item = (&'a Entry, Era)>) -> Result<()> {
         let to_terminal = std::io::stdout().is_terminal();
-        for entry in entries {
+        for (entry, era) in entries {
             match (self.raw, entry.write.payload()) {
-                (false, _) => print_entry(out, entry, self.source.app.is_some())?,
+                (false, _) => print_entry(out, entry, era, self.source.app.is_some())?,
                 (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
                 (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
                 (true, None) => {}
@@ -147,11 +173,11 @@ fn end_torn_line(out: &mut Out, size: u64) -> Result<()> {
     Ok(())
 }
 
-fn print_entry(out: &mut Out, entry: &Entry, with_ns: bool) -> Result<()> {
+fn print_entry(out: &mut Out, entry: &Entry, era: Era, with_ns: bool) -> Result<()> {
     if out.json {
-        return out.json(&Line::new(entry, with_ns));
+        return out.json(&Line::new(entry, era, with_ns));
     }
-    let Entry { seq, time, write } = entry;
+    let (seq, Entry { time, write, .. }) = (Point::printed(entry.seq, era), entry);
     if with_ns {
         out.raw(format!("{}  ", write.body.ns).as_bytes())?;
     }

@@ -167,8 +167,11 @@ impl Asked<'_> {
     ) -> Result<Written> {
         let change = Change::set(settings);
         let id = is_named.then(|| Policy::creation_id(&change));
-        let changes = Changes::new(vec![change]).named(id).expecting(expect_seq);
-        Ok(self.context.client()?.change_all(self.ns, self.key, &changes).await)
+        let client = self.context.client()?;
+        // The expected number comes from the creation's own receipts.
+        let changes =
+            Changes::new(vec![change]).named(id).expecting(expect_seq).in_era(client.trust().era(self.ns));
+        Ok(client.change_all(self.ns, self.key, &changes).await)
     }
 
     async fn policy(&self) -> Result<Vec<Entry>> {

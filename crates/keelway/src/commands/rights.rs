@@ -7,7 +7,7 @@ use crate::context::{Context, Signer};
 use crate::values::{self, RoleName, When};
 use crate::{exit::Exit, keys::KeyList, print, print::Out, report::Report};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{AppError, Outcome, ReadError, Written};
+use keelway_client::{AppError, Outcome, Point, ReadError, Written};
 use keelway_format::{Change, Grants, Invitation, NotYet, NsId, PublicKey, Role, limits};
 use serde_json::json;
 
@@ -76,11 +76,15 @@ pub struct Revoking {
 
 impl Revoking {
     pub fn grants(&self) -> Result<Grants> {
+        Ok(self.grants_and_point()?.0)
+    }
+
+    fn grants_and_point(&self) -> Result<(Grants, Option<Point>)> {
         let words = self.grants.join(" ").to_ascii_lowercase();
-        Ok(match (words.as_str(), words.strip_prefix("after").map(|seq| seq.trim().parse())) {
-            ("stand", _) => Grants::Stand,
-            ("fall", _) => Grants::Fall,
-            (_, Some(Ok(seq))) => Grants::FallAfter(seq),
+        Ok(match (words.as_str(), words.strip_prefix("after").map(|seq| seq.trim().parse::<Point>())) {
+            ("stand", _) => (Grants::Stand, None),
+            ("fall", _) => (Grants::Fall, None),
+            (_, Some(Ok(point))) => (Grants::FallAfter(point.seq()), Some(point)),
             _ => bail!(Exit::Usage.because(format!(
                 "--grants takes `stand`, `fall` or `after N`, not `{words}`: put it after the keys"
             ))),
@@ -98,7 +102,7 @@ impl Revoking {
 
 impl Revoke {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        self.what.grants()?;
+        let (_, point) = self.what.grants_and_point()?;
         let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
         if !self.what.ungranted {
             match revocable::policy(context, ns).await {
@@ -120,7 +124,7 @@ impl Revoke {
                 },
             }
         }
-        self.delivery.send(context, out, ns, self.what.changes(&keys)?).await
+        self.delivery.at(point).send(context, out, ns, self.what.changes(&keys)?).await
     }
 }
 

@@ -1,15 +1,14 @@
 //! `keelway write`.
 
-use super::{lines, proof, rights};
+use super::{change::NumberFlags, lines, proof, rights};
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::numbers::{self, EraFlag};
 use crate::{print, print::Out, report::Report, signals, stdio::Waiting, values};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, future};
 use keelway_client::Draft;
-use keelway_format::{Action, Invitation, NsId, Payload, Seq, limits};
+use keelway_format::{Action, Invitation, NsId, Payload, limits};
 use std::cell::RefCell;
 use std::ffi::OsString;
 use std::io::{IsTerminal, Read};
@@ -29,11 +28,8 @@ pub struct Args {
     /// A name under which at most one write is ever saved, or the ID of an earlier write to retry
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     id: Option<String>,
-    /// Take this number or none
-    #[arg(long, value_name = "N")]
-    expect_seq: Option<Seq>,
     #[command(flatten)]
-    numbers: EraFlag,
+    numbers: NumberFlags,
     /// What `keelway invite` printed for this key, or a file that holds it
     #[arg(long)]
     invitation: Option<String>,
@@ -57,19 +53,14 @@ impl Args {
         if self.lines {
             return unknown_if_unheard(write_lines(context, out, ns, invitation, self.exact).await);
         }
+        let (expect_seq, era) = self.numbers.resolve(ns, None)?;
         let payload = self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
         let draft = Draft::shared(ns, signer.key, data(payload.into(), invitation));
-        let draft = Draft {
-            id: self.id.clone(),
-            expect_seq: self.expect_seq,
-            numbering: self.numbers.era.into(),
-            ..draft
-        };
-        let send = async |numbering| Ok(context.client()?.send(draft.clone().numbering(numbering)).await);
-        let written = numbers::send(context, &draft, send).await?;
-        let exit = Report::new(&written, self.id.as_deref(), Some(&signer.name)).show(out)?;
+        let written = context.client()?.send(Draft { id: self.id.clone(), expect_seq, era, ..draft }).await;
+        let report = Report::new(&written, self.id.as_deref(), Some(&signer.name));
+        let exit = report.naming_eras(context, &written, "--era ").await.show(out)?;
         proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
     }

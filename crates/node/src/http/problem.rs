@@ -155,7 +155,7 @@ impl From<NotYet> for Problem {
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),
-            NotYet::OtherEra => early("check its numbers, and sign it for the present era"),
+            NotYet::OtherEra => early("read the log again, and sign the write for the `era` of that answer"),
         }
     }
 }

@@ -7,6 +7,8 @@ use keelway_format::*;
 use keelway_protocol::*;
 use std::{sync::Arc, time::Duration};
 
+const HELD: Outcome = Outcome::NotYet(NotYet::OtherEra);
+
 /// A namespace of 5 entries, and a backup of it.
 fn backed_up(urls: &[&str]) -> (World, Committee) {
     let mut world = World::new(urls);
@@ -358,28 +360,6 @@ fn an_idle_ordered_writer_goes_on_only_if_its_writes_remain() {
     }
 }
 
-#[test]
-fn a_number_is_signed_for_the_era_in_which_the_client_saw_its_namespace() {
-    for has_seen in [false, true] {
-        let (mut world, backup) = backed_up(&["one"]);
-        world.others_write(4);
-        if has_seen {
-            world.read(world.all());
-        }
-        recover(&mut world, &backup, 1);
-        resume(&mut world, 1);
-        world.others_write(3);
-        let trim = Draft::new(world.ns, &world.owner, Action::change(Change::Trim { floor: 10 }));
-        if has_seen {
-            assert_eq!(draft(&mut world, trim.clone()).outcome, Outcome::NotYet(NotYet::OtherEra));
-            assert!(draft(&mut world, trim.clone()).saved().is_err());
-            world.read(world.all());
-        }
-        let written = draft(&mut world, trim);
-        assert_eq!((written.outcome, written.write.unwrap().body.order.era()), (Outcome::Saved(10), 1));
-    }
-}
-
 /// Nine entries were read, and five remain. A new client trims those nine once the new era has written `count` more.
 fn trim_by_a_new_client(count: usize) -> Outcome {
     let (mut world, backup) = backed_up(&["one"]);
@@ -393,85 +373,109 @@ fn trim_by_a_new_client(count: usize) -> Outcome {
 
 #[test]
 fn a_new_client_holds_back_a_stored_number() {
-    assert_eq!([1, 2, 5, 20].map(trim_by_a_new_client), [Outcome::NotYet(NotYet::OtherEra); 4]);
+    assert_eq!([1, 2, 5, 20].map(trim_by_a_new_client), [HELD; 4]);
 }
 
 #[test]
-#[ignore = "open: stored-number-trims-new-era"]
 fn a_new_client_holds_back_a_stored_number_at_the_logs_end() {
-    assert_eq!([3, 4].map(trim_by_a_new_client), [Outcome::NotYet(NotYet::OtherEra); 2]);
+    assert_eq!([3, 4].map(trim_by_a_new_client), [HELD; 2]);
 }
 
 #[test]
-fn a_new_client_that_has_met_the_new_era_still_holds_back_a_stored_number() {
-    let (mut world, backup) = backed_up(&["one"]);
-    recover(&mut world, &backup, 1);
-    let (ns, owner, held) = (world.ns, world.owner.clone(), Outcome::NotYet(NotYet::OtherEra));
-    let change = |change| Draft::new(ns, &owner, Action::change(change));
-    let (trim, bid) = (|floor| change(Change::Trim { floor }), Draft::data(ns, &owner, "bid"));
-    assert_eq!(draft(&mut world, change(Change::Resume { era: 1, open: true })).outcome, Outcome::Saved(6));
-    world.others_write(5);
-    assert!(world.ask(Question::Rights).is_ok());
-    assert_eq!(draft(&mut world, trim(12)).outcome, held);
-    // An archiver goes on from the number that it stored, and has never had 7 and 8.
-    world.read(world.all().from(9));
-    assert_eq!([9, 12].map(|floor| draft(&mut world, trim(floor)).outcome), [held; 2]);
-    assert_eq!(draft(&mut world, bid.clone()).outcome, Outcome::Saved(12));
-    assert_eq!(draft(&mut world, trim(9)).outcome, held);
-    assert_eq!(draft(&mut world, trim(6)).outcome, Outcome::Saved(13));
-    world.others_write(1);
-    assert!(world.ask(Question::Head).is_ok());
-    let write = |seq| Command::Write { draft: bid.clone().expect_seq(seq), timeout: TIMEOUT };
-    let together = [15, 16].map(|seq| world.command(write(seq)));
-    world.run();
-    assert_eq!(together.map(|id| world.written(id).outcome), [15, 16].map(Outcome::Saved));
-}
-
-#[test]
-fn nothing_but_reading_again_renews_what_a_client_drops() {
-    let sights: [fn(&mut World); 5] = [
+fn nothing_that_a_client_has_seen_gives_a_number_its_era() {
+    let sights: [fn(&mut World); 8] = [
         |_| {},
-        |world| assert_eq!(bid(world), Outcome::Saved(9)),
+        |world| assert!(matches!(bid(world), Outcome::Saved(_))),
         |world| assert!(world.ask(Question::Head).is_ok()),
+        |world| assert!(world.ask(Question::Policy).is_ok()),
+        |world| _ = world.read(world.all()),
         |world| _ = world.read(world.all().start(Start::Last)),
-        |world| _ = world.read(world.all().to(6)),
+        |world| _ = world.read(world.all().from(9)),
+        |world| _ = world.read(world.all().from(10).follow()),
     ];
     for (at, sight) in sights.into_iter().enumerate() {
         let (mut world, backup) = backed_up(&["one"]);
-        world.others_write(4);
-        let follow = world.read(world.all().follow());
         recover(&mut world, &backup, 1);
-        resume(&mut world, 1);
-        world.others_write(if at == 1 { 2 } else { 3 });
-        world.run();
-        divergence(&world, follow, 1);
+        let (ns, owner) = (world.ns, world.owner.clone());
+        let change = |change| Draft::new(ns, &owner, Action::change(change));
+        assert_eq!(
+            draft(&mut world, change(Change::Resume { era: 1, open: true })).outcome,
+            Outcome::Saved(6)
+        );
+        world.others_write(4);
+        let floor = trim(&world, 9).in_era(1);
+        assert_eq!(draft(&mut world, floor).outcome, Outcome::Saved(11));
         sight(&mut world);
-        let drops = [trim(&world, 10), Draft::new(world.ns, &world.owner, Action::change(Change::Delete))];
-        let outcomes = drops.clone().map(|one| draft(&mut world, one).outcome);
-        assert_eq!(outcomes, [Outcome::NotYet(NotYet::OtherEra); 2], "sight {at}");
-        world.read(world.all());
-        assert_eq!(drops.map(|one| draft(&mut world, one).outcome), [10, 11].map(Outcome::Saved));
+        let next = world.log().len() as Seq + 1;
+        let numbered = [
+            Draft::data(ns, &owner, "bid").expect_seq(next),
+            trim(&world, next),
+            Draft::revoke_after(ns, &owner, vec![key(9).public()], next - 1).unwrap(),
+            change(Change::Delete),
+        ];
+        assert_eq!(numbered.clone().map(|one| draft(&mut world, one).outcome), [HELD; 4], "sight {at}");
+        let outcomes = numbered.map(|one| draft(&mut world, one.in_era(1)).outcome);
+        assert_eq!(outcomes, [0, 1, 2, 3].map(|count| Outcome::Saved(next + count)), "sight {at}");
     }
 }
 
 #[test]
-#[ignore = "open: a read from a stored number can let a trim drop unread entries"]
-fn a_read_from_a_number_may_be_followed_and_from_the_floor_also_trimmed() {
-    for (start, trimmed) in [(9, Outcome::Saved(16)), (10, Outcome::NotYet(NotYet::OtherEra))] {
-        let (mut world, backup) = backed_up(&["one"]);
+fn a_write_that_names_no_number_of_a_later_era_needs_no_era() {
+    let (mut world, ()) = renumbered(|_| ());
+    let (ns, owner) = (world.ns, world.owner.clone());
+    let grant = Action::change(Change::grant(vec![Role::Writer], vec![key(9).public()]));
+    let drafts =
+        [Draft::data(ns, &owner, "bid"), Draft::new(ns, &owner, grant), trim(&world, 6), trim(&world, 7)];
+    let outcomes = drafts.map(|one| draft(&mut world, one).outcome);
+    assert_eq!(outcomes, [Outcome::Saved(13), Outcome::Saved(14), Outcome::Saved(15), HELD]);
+}
+
+#[test]
+fn a_cursor_a_receipt_and_a_head_carry_their_era() {
+    let points: [fn(&mut World) -> Point; 3] = [
+        |world| {
+            let id = world.read(world.all());
+            cursor_after(world, id).into()
+        },
+        |world| draft(world, Draft::data(world.ns, &world.owner, "bid")).point().unwrap(),
+        |world| match world.ask(Question::Head) {
+            Ok(Answer::Head(head)) => Point::from(&head),
+            other => panic!("{other:?}"),
+        },
+    ];
+    for point in points {
+        let (mut world, old) = renumbered(point);
+        let (new, ns, owner) = (point(&mut world), world.ns, world.owner.clone());
+        let drafts = |point: Point| {
+            [
+                Draft::trim(ns, &owner, point),
+                Draft::revoke_after(ns, &owner, vec![key(9).public()], point),
+                Draft::new(ns, &owner, Action::change(Change::Delete)).in_era_of(point),
+            ]
+            .map(Result::unwrap)
+        };
+        assert_eq!(drafts(old).map(|one| draft(&mut world, one).outcome), [HELD; 3]);
+        let next = Draft::data(ns, &owner, "next").expect(new).unwrap();
+        assert_eq!(draft(&mut world, next).outcome, Outcome::Saved(new.seq() + 1));
+        assert!(drafts(new).into_iter().all(|one| draft(&mut world, one).saved().is_ok()));
+        assert_eq!(Draft::trim(NsId([1; 32]), &owner, new).unwrap_err(), PointError::OtherNamespace(ns));
+        assert_eq!(drafts(old)[0].clone().expect(new).unwrap_err(), PointError::TwoEras(0, 1));
+    }
+}
+
+#[test]
+fn a_reader_that_shares_only_the_creation_keeps_nothing() {
+    for is_resumed in [false, true] {
+        let mut world = World::new(&["one"]);
+        let backup = world.committee.clone();
+        world.others_write(3);
+        let cursor = cursor_at(&mut world, 3);
         recover(&mut world, &backup, 1);
-        resume(&mut world, 1);
-        world.others_write(4);
-        let earlier = trim(&world, 9).numbering(Numbering::Era(1));
-        assert_eq!(draft(&mut world, earlier).outcome, Outcome::Saved(11));
-        world.others_write(1);
-        world.read(world.all().from(start));
-        let next = Draft::data(world.ns, &world.owner, "next").expect_seq(13);
-        assert_eq!(draft(&mut world, next).outcome, Outcome::Saved(13));
-        // A number at the log's very end counts as just read.
-        world.others_write(2);
-        let trim = trim(&world, 13);
-        assert_eq!(draft(&mut world, trim).outcome, trimmed);
+        if is_resumed {
+            resume(&mut world, 1);
+        }
+        let id = world.read(world.all().start(Start::After(cursor)));
+        assert_eq!(divergence(&world, id, 1), (3, Cursor::bare(world.ns, 0, 1)));
     }
 }
 
@@ -501,19 +505,9 @@ fn a_repeat_keeps_its_era_though_the_client_has_seen_the_next() {
         });
         let repeat = trim(&world, 10).id(id.to_string());
         for _ in 0..2 {
-            assert_eq!(draft(&mut world, repeat.clone()).outcome, Outcome::NotYet(NotYet::OtherEra));
+            assert_eq!(draft(&mut world, repeat.clone()).outcome, HELD);
         }
-        assert_eq!(draft(&mut world, repeat.numbering(Numbering::Era(1))).outcome, Outcome::Saved(13));
-    }
-}
-
-#[test]
-fn a_shared_client_holds_back_only_the_numbers_that_it_has_shown_twice() {
-    let held = Outcome::NotYet(NotYet::OtherEra);
-    for (floor, expected) in [(6, Outcome::Saved(13)), (7, held), (10, held), (11, Outcome::Saved(13))] {
-        let (mut world, ()) = renumbered(|_| ());
-        let trim = trim(&world, floor).numbering(Numbering::FirstSeen);
-        assert_eq!(draft(&mut world, trim).outcome, expected, "below {floor}");
+        assert_eq!(draft(&mut world, repeat.in_era(1)).outcome, Outcome::Saved(13));
     }
 }
 
@@ -595,7 +589,7 @@ fn a_trim_or_a_deletion_does_not_hide_a_loss() {
         world.others_write(7);
         assert!(world.ask(Question::Head).is_ok());
         let change = Draft::new(world.ns, &world.owner, Action::change(change.clone()));
-        assert!(draft(&mut world, change.numbering(Numbering::Era(1))).saved().is_ok());
+        assert!(draft(&mut world, change.in_era(1)).saved().is_ok());
         let [kept, lost] =
             cursors.map(|cursor| world.read(Read { follow, ..world.all().start(Start::After(cursor)) }));
         assert!(matches!(

@@ -93,7 +93,8 @@ impl Run {
             Step::Trim => {
                 let app = self.owners[at].app.clone();
                 let floor = self.dice.within(1..=self.ledger.last(app.ns, self.ledger.era(app.ns)) + 1);
-                self.send_via(node, [Draft::new(app.ns, &app.owner, Action::change(Change::Trim { floor }))]);
+                let trim = Draft::new(app.ns, &app.owner, Action::change(Change::Trim { floor }));
+                self.send_via(node, [trim.in_era(self.ledger.era(app.ns))]);
             }
             Step::Retain => {
                 let (app, max_bytes) =

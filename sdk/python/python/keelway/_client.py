@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
 Start: TypeAlias = int | Literal["earliest", "last", "next"]
+Point: TypeAlias = int | str | Saved | Head
 Resume: TypeAlias = str | os.PathLike[str] | None
 
 _ID = re.compile("[0-9a-fA-F]{64}")
@@ -119,13 +120,14 @@ class _Operations:
         *,
         key: Key | None = None,
         id: str | None = None,
-        expect_seq: int | None = None,
-        era: int | None = None,
+        expect_seq: Point | None = None,
+        era: Point | None = None,
         invitation: str | None = None,
     ) -> Task[Saved]:
         """Saves one entry, or raises Refused, NotYet or Unknown. Of one key's writes with one `id`, at
-        most one is ever saved. With `expect_seq`, the write takes that number or none. `era` is the one in
-        which you read that number, and by default that in which this client gave it."""
+        most one is ever saved. With `expect_seq`, the write takes that number or none, or it comes
+        directly after that cursor, `Saved` or `Head`. Those carry their era. A plain number is one of
+        `era`, which may be given as any of them too, and is 0 by default."""
         return self._connection.write(
             self._id(ns), self._signer(key), data, id, (expect_seq, era), invitation
         )
@@ -148,8 +150,8 @@ class _Operations:
         ns: str,
         keys: str | Iterable[str],
         *,
-        grants_fall_after: int | None = None,
-        era: int | None = None,
+        grants_fall_after: Point | None = None,
+        era: Point | None = None,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
@@ -166,7 +168,7 @@ class _Operations:
         id: str | None,
         kind: str,
         value: float | None = None,
-        era: int | None = None,
+        era: Point | None = None,
     ) -> Task[Saved]:
         return self._connection.change(self._id(ns), self._signer(key), kind, value, id, era)
 
@@ -235,15 +237,22 @@ class _Operations:
         return self._change(ns, key, id, "close_at", None if time is None else float(time))
 
     def _trim(
-        self, ns: str, floor: int, *, era: int | None = None, key: Key | None = None, id: str | None = None
+        self,
+        ns: str,
+        floor: Point,
+        *,
+        era: Point | None = None,
+        key: Key | None = None,
+        id: str | None = None,
     ) -> Task[Saved]:
-        """Drops the data entries numbered below `floor`. `era` is as in `write`."""
-        return self._change(ns, key, id, "trim", floor, era)
+        """Drops the data entries before `floor`: a number, a `Saved`, whose own entry stays, or the place
+        of a cursor or a `Head`. `era` is as in `write`."""
+        return self._connection.trim(self._id(ns), self._signer(key), floor, id, era)
 
     def _delete(
-        self, ns: str, *, era: int | None = None, key: Key | None = None, id: str | None = None
+        self, ns: str, *, era: Point | None = None, key: Key | None = None, id: str | None = None
     ) -> Task[Saved]:
-        """Drops all data, for ever."""
+        """Drops all data, for ever. In a recovered namespace it needs `era`, as `write` takes it."""
         return self._change(ns, key, id, "delete", era=era)
 
     def _head(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Head]:

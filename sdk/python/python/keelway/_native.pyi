@@ -34,6 +34,7 @@ __all__ = [
 _T_co = TypeVar("_T_co", covariant=True)
 _Subject: TypeAlias = dict[str, str]
 _Claim: TypeAlias = tuple[int, list[int]]
+_Point: TypeAlias = int | str | Saved | Head
 _Group: TypeAlias = tuple[str, _Subject, bool, Key]
 _Batch: TypeAlias = tuple[list[Entry], dict[str, str], _Claim | None]
 _Turn: TypeAlias = _Batch | _Claim | ReadError | None
@@ -99,6 +100,8 @@ class Head:
     def root(self) -> str: ...
     @property
     def time(self) -> float: ...
+    @property
+    def era(self) -> int: ...
 
 @final
 class Policy:
@@ -188,16 +191,23 @@ class Connection:
         key: Key,
         data: bytes | str,
         id: str | None,
-        expected: tuple[int | None, int | None],
+        expected: tuple[_Point | None, _Point | None],
         invitation: str | None,
     ) -> Task[Saved]: ...
     def grant(self, ns: str, key: Key, keys: list[str], roles: list[str], id: str | None) -> Task[Saved]: ...
     def set(self, ns: str, key: Key, settings: dict[str, object], id: str | None) -> Task[Saved]: ...
     def revoke(
-        self, ns: str, key: Key, keys: list[str], fall_after: int | None, id: str | None, era: int | None
+        self,
+        ns: str,
+        key: Key,
+        keys: list[str],
+        fall_after: _Point | None,
+        id: str | None,
+        era: _Point | None,
     ) -> Task[Saved]: ...
+    def trim(self, ns: str, key: Key, floor: _Point, id: str | None, era: _Point | None) -> Task[Saved]: ...
     def change(
-        self, ns: str, key: Key, kind: str, value: float | None, id: str | None, era: int | None
+        self, ns: str, key: Key, kind: str, value: float | None, id: str | None, era: _Point | None
     ) -> Task[Saved]: ...
     def writer(self, ns: str, key: Key) -> Lane: ...
     def head(self, subject: _Subject, key: Key | None, token: str | None) -> Task[Head]: ...

@@ -223,7 +223,7 @@ export function needsEra({ action, expectSeq }: Pick<Body, "action" | "expectSeq
 }
 
 /** The entries that a write names by number: it drops up to one, lets its grants stand, or follows it directly. */
-export function numbersOf({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): number[] {
+function numbersOf({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): number[] {
   const change = action.kind === "change" ? action.change : undefined;
   return [
     (expectSeq ?? 0) - 1,

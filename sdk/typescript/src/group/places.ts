@@ -83,7 +83,7 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
   return lag;
 }
 
-/** Nothing moves unless the group can go on from each place. A bare number is one of the present log. */
+/** Nothing moves unless the group can go on from each place. A number without an era is one of era 0. */
 export async function seek(
   log: GroupLog,
   catalog: Catalog,
@@ -92,16 +92,20 @@ export async function seek(
 ): Promise<void> {
   const checked = await lookAtEach(given, async ([ns, place]) => {
     const refusal = (why: string) => new RangeError(`cannot move the group in namespace ${ns}: ${why}`);
+    let known = 0;
     try {
       const { head, era } = await looks.page(ns);
+      known = era;
       if (place.seq > head.size) throw refusal(`its log ends at entry ${head.size}`);
-      if (place.root === undefined && (place.isAhead || !place.era)) place = bare(place.seq, era);
+      if (place.isAhead) place = bare(place.seq, place.era);
       if (head.size > 0) await looks.check(ns, place);
       return [printPlace(ns, { ...place, era })];
     } catch (error) {
       if (error instanceof ReadError && catalog.hasLeft(error)) return [];
-      if (isError(error, "trimmed")) throw refusal(`it is trimmed up to ${ns}:${error.floor! - 1}`);
-      throw isError(error, "diverged") ? refusal(error.message) : error;
+      const present = (seq: number) => printPlace(ns, bare(seq, known));
+      if (isError(error, "trimmed")) throw refusal(`it is trimmed up to ${present(error.floor! - 1)}`);
+      const cure = place.root ? "" : `. If the number is of the present log, give ${present(place.seq)}`;
+      throw isError(error, "diverged") ? refusal(error.message + cure) : error;
     }
   });
   await log.create();

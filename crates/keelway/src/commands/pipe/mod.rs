@@ -48,7 +48,7 @@ pub struct Args {
     /// Only print the group's workers, and how far it is behind
     #[arg(long, requires = "group", conflicts_with_all = ["exec", "to", "follow"])]
     lag: bool,
-    /// Only move the group to these places, each as NAMESPACE:NUMBER of the last entry to pass over
+    /// Only move the group to these places, each as NAMESPACE:NUMBER of the last entry to pass over, with @ERA after a recovery
     #[arg(long, value_name = "CURSOR", num_args = 1.., requires = "group", conflicts_with_all = ["exec", "to", "follow", "lag"])]
     seek: Vec<Cursor>,
 }
@@ -59,10 +59,6 @@ enum Sink {
 }
 
 impl Args {
-    pub fn only_tends_group(&self) -> bool {
-        self.lag || !self.seek.is_empty()
-    }
-
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let group = self.group(context)?;
         match &group {
@@ -140,15 +136,13 @@ impl Sink {
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
             Self::Command(command) => {
-                let status = run(command, fence, &Line::all(&batch.entries, with_ns))
+                let status = run(command, fence, &Line::all(batch, with_ns))
                     .await
                     .context("cannot run the command")?;
                 ensure!(status.success(), "the command ended with {status}");
                 Ok(())
             }
-            Self::Webhook(webhook) => {
-                webhook.post(fence, Line::all(&batch.entries, true).into(), stop, is_owed).await
-            }
+            Self::Webhook(webhook) => webhook.post(fence, Line::all(batch, true).into(), stop, is_owed).await,
         }
     }
 }

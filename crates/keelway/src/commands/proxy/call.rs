@@ -1,7 +1,7 @@
 //! What all the proxy's calls share: the token, the key that signs, the parameters and the form of answers.
 
 use super::Proxy;
-use crate::{context::Signer, exit::Exit, home::Label, report::Report};
+use crate::{context::Signer, exit::Exit, home::Label, report::Report, values};
 use anyhow::{Result, ensure};
 use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
@@ -9,8 +9,8 @@ use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
 use futures::TryStreamExt;
-use keelway_client::{Client, Doubt, Outcome, Written};
-use keelway_format::{NsId, Refusal};
+use keelway_client::{Client, Doubt, Outcome, Point, Written};
+use keelway_format::{Era, NsId, Refusal, Seq};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
@@ -153,6 +153,35 @@ pub enum Failures {
 #[schema(value_type = String, format = Binary)]
 #[expect(dead_code, reason = "it only describes them")]
 pub struct Binary(Vec<u8>);
+
+/// A number, `NUMBER@ERA` after a recovery, or a cursor.
+#[derive(Clone, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "give a whole number, NUMBER@ERA or a cursor")]
+pub enum Number {
+    Whole(u64),
+    Text(String),
+}
+
+impl Number {
+    pub fn point(&self) -> Result<Point> {
+        match self {
+            Self::Whole(seq) => Ok(Point::from(*seq)),
+            Self::Text(text) => text.parse().map_err(usage),
+        }
+    }
+
+    /// The expected number and the era of a write with these parameters, whose action names `other`.
+    pub fn resolve(
+        ns: NsId,
+        expect_seq: Option<&Self>,
+        era: Option<&Self>,
+        other: Option<Point>,
+    ) -> Result<(Option<Seq>, Option<Era>)> {
+        let expected = expect_seq.map(Self::point).transpose()?;
+        let era = era.map(Self::point).transpose()?.map(Point::as_era).transpose().map_err(usage)?;
+        Ok((expected.map(Point::expected), values::era_of(ns, expected.into_iter().chain(other), era)?))
+    }
+}
 
 /// A JSON body, whatever type its request names.
 pub struct Body<T>(pub T);

@@ -118,7 +118,6 @@ impl Args {
             format!("the token must have at least {MIN_TOKEN_BYTES} characters: leave it out to get one");
         ensure!(token.len() >= MIN_TOKEN_BYTES, Exit::Usage.because(too_short));
         let signer = context.signer()?;
-        context.serve_others();
         context.client_with(budget::tuning())?.ready().await?;
         let stop = signals::defer()?;
         let load = |name: Label| Ok((name.clone(), Signer { key: context.home.key(&name)?.into(), name }));

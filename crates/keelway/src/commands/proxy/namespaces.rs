@@ -1,11 +1,10 @@
 //! Creating namespaces, and changing their settings.
 
-use super::call::{Answer, As, Body, Call, Failures, Ns, Outcomes, usage};
-use super::writes::numbering;
+use super::call::{Answer, As, Body, Call, Failures, Ns, Number, Outcomes, usage};
 use crate::commands::{change::spare_roster, create::checked_name, ns, repeats::Asked};
 use crate::report::Report;
 use axum::Json;
-use keelway_client::Changes;
+use keelway_client::{Changes, Point};
 use keelway_format::{Change, NsId, Setting, Time};
 use serde::Deserialize;
 use serde_json::Value;
@@ -112,31 +111,33 @@ pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Cre
 pub struct Changing {
     /// Of one key's changes under this ID, at most one is ever saved. An `Idempotency-Key` header does the same.
     id: Option<String>,
-    /// The change takes this number or none.
-    expect_seq: Option<u64>,
-    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them,
-    /// and 0 for a trim, a deletion or a fall of grants.
-    era: Option<u32>,
+    /// The change takes this number, or the one after this cursor, or none.
+    #[param(inline)]
+    expect_seq: Option<Number>,
+    /// After a recovery, the era that a deletion or a number without `@ERA` means, or a cursor of it. The default is 0.
+    #[param(inline)]
+    era: Option<Number>,
 }
 
 impl Call<Changing> {
     pub async fn change(&self, ns: NsId, changes: Changes) -> Answer<Report> {
-        // These cannot be undone, and another caller may be the one who has seen a later era.
-        let drops = |change: &Change| keelway_format::Action::change(change.clone()).last_named(None) > 0;
-        let era = self.query.era.or(changes.list().iter().any(drops).then_some(0));
-        self.change_in(era, ns, changes).await
+        self.change_at(None, ns, changes).await
     }
 
-    async fn change_in(&self, era: Option<u32>, ns: NsId, changes: Changes) -> Answer<Report> {
+    /// For changes that were made from `point`, which says what era they are for.
+    pub async fn change_at(&self, point: Option<Point>, ns: NsId, changes: Changes) -> Answer<Report> {
         self.proxy.need_admin()?;
         spare_roster(&self.proxy.context, ns, changes.list()).map_err(usage)?;
         let id = self.id(self.query.id.clone())?;
         if id.as_deref() == Some("") {
             return Err(usage("the change's ID is empty: give one, or leave it out").into());
         }
-        let changes = changes.named(id).expecting(self.query.expect_seq).numbering(numbering(era));
+        let Changing { expect_seq, era, .. } = &self.query;
+        let (expect_seq, era) = Number::resolve(ns, expect_seq.as_ref(), era.as_ref(), point)?;
+        let changes = changes.named(id).expecting(expect_seq).in_era(era);
         let written = self.client.change_all(ns, &self.signer.key, &changes).await;
-        Ok(Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list()))
+        let report = Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list());
+        Ok(report.naming_eras(&self.proxy.context, &written, "era=").await)
     }
 }
 
@@ -175,14 +176,15 @@ pub async fn delete(Ns { ns }: Ns, call: Call<Changing>) -> Answer<Report> {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Trim {
-    /// The lowest number to keep.
-    below: u64,
+    /// The lowest number to keep, or a cursor to drop all that it has read.
+    below: Number,
 }
 
 /// Drops old data, for ever.
 #[utoipa::path(post, path = "/v1/ns/{ns}/trim", tag = "namespaces", params(Ns, As, Changing), request_body = Trim, responses(Outcomes))]
 pub async fn trim(Ns { ns }: Ns, call: Call<Changing>, Body(Trim { below }): Body<Trim>) -> Answer<Report> {
-    call.change(ns, Changes::new(vec![Change::Trim { floor: below }])).await
+    let below = below.point()?;
+    call.change_at(Some(below), ns, Changes::new(vec![Change::Trim { floor: below.floor() }])).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -197,19 +199,15 @@ pub struct Resumption {
 #[utoipa::path(post, path = "/v1/ns/{ns}/resume", tag = "namespaces", params(Ns, As, Changing), request_body = Resumption, responses(Outcomes))]
 pub async fn resume(
     Ns { ns }: Ns,
-    call: Call<Changing>,
+    mut call: Call<Changing>,
     Body(Resumption { era, shut }): Body<Resumption>,
 ) -> Answer<Report> {
     call.proxy.need_admin()?;
     let open = shut != Some(true);
     let (asked, (_, steps)) =
         (Change::Resume { era, open }, call.client.resumption(ns, (&*call.signer.key).into(), open).await?);
-    call.change_in(
-        Some(era),
-        ns,
-        Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] }),
-    )
-    .await
+    call.query.era.get_or_insert(Number::Whole(era.into()));
+    call.change(ns, Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] })).await
 }
 
 /// The owners and settings, as `keelway ns policy --json` prints them.

@@ -5,7 +5,7 @@
 
 use super::Proxy;
 use super::call::{Answer, As, Call, Failures, Ns, usage};
-use crate::commands::{feed::Line, read::start};
+use crate::commands::{feed::Line, feed::as_app_batch, read::First};
 use anyhow::{Context as _, Result, anyhow};
 use axum::body::{Body, Bytes};
 use axum::http::{StatusCode, Version, header};
@@ -39,9 +39,9 @@ pub struct Reading {
     follow: Option<bool>,
 }
 
-fn read_of(ns: NsId, call: &Call<Reading>) -> Result<Read> {
+fn read_of(ns: NsId, call: &Call<Reading>, is_app: bool) -> Result<Read> {
     let Reading { ref from, cursor, to, follow } = call.query;
-    let from = from.as_deref().map_or(Ok(Start::Earliest), start).map_err(usage)?;
+    let from = from.as_deref().unwrap_or("earliest").parse::<First>().map_err(usage)?.start(ns, is_app)?;
     let (from, access) = (cursor.map_or(from, Start::After), Access::Key(call.signer.key.clone()));
     Ok(Read { access, from, to, follow: follow == Some(true), group: Some(Read::UNRELATED), ..Read::new(ns) })
 }
@@ -53,6 +53,8 @@ pub struct Entry {
     /// Its namespace, where several are read.
     ns: Option<String>,
     seq: u64,
+    /// The era of its number, if it was written after a recovery.
+    era: Option<u32>,
     /// Milliseconds since the Unix epoch.
     time: u64,
     /// `data`, or `create`, `grant`, `revoke` and so on.
@@ -97,14 +99,14 @@ impl Proxy {
 #[utoipa::path(get, path = "/v1/ns/{ns}/page", tag = "entries", params(Ns, As, Reading),
     responses((status = 200, description = "The page.", body = Page), Failures))]
 pub async fn read(Ns { ns }: Ns, call: Call<Reading>) -> Answer<Response> {
-    let (proxy, read) = (&call.proxy, read_of(ns, &call)?);
+    let (proxy, read) = (&call.proxy, read_of(ns, &call, false)?);
     let patience = if read.follow { proxy.context.global.timeout } else { Duration::MAX };
     let mut reader = call.client.read(read).await?;
     let page = async {
         let batch = timeout(patience, reader.next_batch()).await.ok().flatten().transpose()?;
         let last_seq = batch.as_ref().map_or(reader.head(), |batch| &batch.page.head).item.size;
-        let entries =
-            batch.iter().flat_map(|batch| &batch.entries).map(|entry| Line::new(entry, false)).collect();
+        let batch = batch.map(as_app_batch).unwrap_or_default();
+        let entries = Line::each(&batch, false).collect();
         proxy.json(&Page { entries, cursor: reader.cursor().to_string(), last_seq })
     };
     Ok(proxy.budget.with_room(page).await?)
@@ -127,7 +129,7 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
     if let Some(refusal) = too_old(version) {
         return Ok(refusal);
     }
-    let mut read = read_of(ns, &call)?;
+    let mut read = read_of(ns, &call, false)?;
     call.client.check_start(&read).await?;
     let mut reader = call.client.read(read.clone()).await?;
     if !read.follow {
@@ -148,7 +150,7 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
                 }
             };
             let lines = async {
-                Ok(reader.next_batch().await.transpose()?.map(|batch| Line::all(&batch.entries, false)))
+                Ok(reader.next_batch().await.transpose()?.map(|batch| Line::all(&as_app_batch(batch), false)))
             };
             tokio::select! {
                 part = call.proxy.part(lines) => match part? {
@@ -180,11 +182,11 @@ pub async fn stream_app(Ns { ns }: Ns, version: Version, call: Call<Reading>) ->
         );
     }
     let place = call.proxy.budget.large_read()?;
-    let reading = (call.client.read_app(read_of(ns, &call)?, []).await?, call.proxy, place);
+    let reading = (call.client.read_app(read_of(ns, &call, true)?, []).await?, call.proxy, place);
     let parts = stream::try_unfold(reading, async |(mut reader, proxy, place)| {
         let lines = async {
             Ok(reader.next().await.transpose()?.map(|turn| match turn {
-                Turn::Entries(batch) => Line::all(&batch.entries, true),
+                Turn::Entries(batch) => Line::all(&batch, true),
                 Turn::Failed(ns, error) => {
                     format!("{}\n", json!({"ns": ns, "error": error.to_string()})).into()
                 }

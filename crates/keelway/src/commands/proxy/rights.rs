@@ -1,6 +1,6 @@
 //! Keys, grants, revocations, invitations and tokens.
 
-use super::call::{Answer, As, Body, Call, Failures, Ns, Outcomes, usage};
+use super::call::{Answer, As, Body, Call, Failures, Ns, Number, Outcomes, usage};
 use super::namespaces::Changing;
 use crate::commands::revocable::{self, Ungranted};
 use crate::values::{self, RoleName};
@@ -8,7 +8,7 @@ use crate::{context::Signer, home::Label, report::Report};
 use anyhow::{Result, ensure};
 use axum::Json;
 use clap::ValueEnum;
-use keelway_client::{Changes, Outcome, ReadError, Written};
+use keelway_client::{Changes, Outcome, Point, ReadError, Written};
 use keelway_format::{Change, Grants, PublicKey, Time, limits};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -90,7 +90,7 @@ pub struct Revocation {
     /// Public keys, or names of local keys.
     keys: Vec<String>,
     /// The rights that they gave after this entry fall. By default all stand.
-    grants_fall_after: Option<u64>,
+    grants_fall_after: Option<Number>,
     /// Whether to bar keys that were never granted. Otherwise such a key is taken for a mistake, and nothing is sent.
     ungranted: Option<bool>,
 }
@@ -117,12 +117,13 @@ pub async fn revoke(
             },
         }
     }
-    let grants = match revocation.grants_fall_after {
+    let point = revocation.grants_fall_after.as_ref().map(Number::point).transpose()?;
+    let grants = match point.map(Point::seq) {
         None => Grants::Stand,
         Some(0) => Grants::Fall,
         Some(seq) => Grants::FallAfter(seq),
     };
-    call.change(ns, Changes::of_keys(&keys, |keys| Change::Revoke { keys, grants })).await
+    call.change_at(point, ns, Changes::of_keys(&keys, |keys| Change::Revoke { keys, grants })).await
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -159,7 +159,7 @@ impl<'a> Turn<'a> {
         };
         match given {
             keelway_client::Turn::Entries(batch) => Self {
-                entries: batch.entries.iter().map(|entry| Line::new(entry, true)).collect(),
+                entries: Line::each(batch, true).collect(),
                 cursors: batch.cursors.iter().map(Cursor::to_string).collect(),
                 ..under("entries", batch.claim)
             },

@@ -1,6 +1,6 @@
 //! Writing data, one payload at a time or in batches.
 
-use super::call::{Answer, As, Binary, Body, Call, Failures, Ns, Outcomes, usage};
+use super::call::{Answer, As, Binary, Body, Call, Failures, Ns, Number, Outcomes, usage};
 use crate::commands::rights::read_invitation;
 use crate::report::Report;
 use anyhow::{Result, ensure};
@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::future::join_all;
-use keelway_client::{Access, Doubt, Draft, Numbering, Outcome, Written};
+use keelway_client::{Access, Doubt, Draft, Outcome, Written};
 use keelway_format::{Action, NsId, Refusal, limits};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -22,19 +22,16 @@ const BATCH_WRITES: usize = 10_000;
 pub struct Writing {
     /// Of one key's writes under this ID, at most one is ever saved. An `Idempotency-Key` header does the same.
     id: Option<String>,
-    /// The write takes this number or none.
-    expect_seq: Option<u64>,
-    /// The era in which you read the numbers that you give. The default is the first in which this proxy saw them.
-    era: Option<u32>,
+    /// The write takes this number, or the one after this cursor, or none.
+    #[param(inline)]
+    expect_seq: Option<Number>,
+    /// After a recovery, the era that a deletion or a number without `@ERA` means, or a cursor of it. The default is 0.
+    #[param(inline)]
+    era: Option<Number>,
     /// An invitation to redeem with this write.
     invitation: Option<String>,
     /// Whether to answer with the receipt too.
     receipt: Option<bool>,
-}
-
-/// A caller may have missed a recovery that another has shown to the proxy.
-pub fn numbering(era: Option<u32>) -> Numbering {
-    era.map_or(Numbering::FirstSeen, Numbering::Era)
 }
 
 fn draft<Q>(
@@ -61,9 +58,10 @@ pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     }
     let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
-    let written =
-        call.client.send(Draft { expect_seq: *expect_seq, numbering: numbering(*era), ..draft }).await;
-    let mut report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
+    let (expect_seq, era) = Number::resolve(ns, expect_seq.as_ref(), era.as_ref(), None)?;
+    let written = call.client.send(Draft { expect_seq, era, ..draft }).await;
+    let report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
+    let mut report = report.naming_eras(&call.proxy.context, &written, "era=").await;
     if *receipt == Some(true) {
         let file = call.client.dated_receipt(&written, Access::Key(call.signer.key.clone())).await;
         report.receipt = file.map(|file| STANDARD.encode(file));

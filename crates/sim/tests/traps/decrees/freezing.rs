@@ -19,7 +19,7 @@ fn recovered(before_the_loss: impl FnOnce(&mut Stage) -> Verdict) -> Result<Stag
 
 fn try_as_owner(stage: &mut Stage, app: &App, action: Action) -> Result<Outcome, Failure> {
     let user = stage.via(G);
-    let write = stage.send(user, Draft::new(app.ns, &app.owner, action), ms(10_000));
+    let write = stage.send(user, Draft::new(app.ns, &app.owner, action).in_era(1), ms(10_000));
     stage.await_outcome(write)
 }
 
@@ -192,7 +192,8 @@ fn a_guest_is_told_that_a_deleted_namespace_is_deleted() {
             let (app, user) = (stage.app.clone(), stage.via(G));
             if is_deleted_while_shut {
                 stage.resume(user, &app, 1, false)?;
-                stage.change(Change::Delete)?;
+                let deletion = try_as_owner(&mut stage, &app, Action::change(Change::Delete))?;
+                expect(matches!(deletion, Outcome::Saved(_)), "the deletion is saved")?;
             }
             let read = stage.read(G, Read::new(app.ns).key(&stage.bidder).timeout(ms(10_000)))?;
             expect(matches!(read, Err(ReadError::Deleted { .. })), "it is told so")
