@@ -1,8 +1,8 @@
 //! Backups, plans and seeds. The input is a file without its checksums, which are put right here.
 
-use crate::paper::{History, Holder, Nodes, Planned, STEWARD, options};
+use crate::paper::{History, Holder, Nodes, OWNER, Planned, STEWARD, options};
 use crate::support::{directory, key};
-use keelway_format::{Change, Retention, decode_all, encode};
+use keelway_format::{Action, Change, Invitation, Payload, Retention, Time, decode_all, encode};
 use keelway_recover::backup::{self, in_turn};
 use keelway_recover::{Plan, apply};
 use std::io::{Cursor, sink};
@@ -65,8 +65,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut trimmed = Holder::of(&[&History::created("other")]);
     trimmed.take(&longer, 9);
     trimmed.trim(longer.ns(), 8);
-    let rotten = Holder::of(&[&longer]);
-    [&b"bid"[..], b"more"].into_iter().for_each(|payload| rotten.rot(payload));
+    let invitation = Invitation::sign(&key(OWNER), longer.ns(), key(9).public(), false, Time(1000));
+    let invited = Action::Data { payload: Payload::Bytes("guest".into()), invitation: Some(invitation.into()) };
+    let rotten = Holder::of(&[&longer.with(9, invited)]);
+    [&b"bid"[..], b"more", b"guest"].into_iter().for_each(|payload| rotten.rot(payload));
     [&HONEST, &trimmed.backup(), &rotten.backup(), &SIGNED.plan.encode(), &SIGNED.seed]
         .map(|file| unframed(file))
         .into()

@@ -71,13 +71,21 @@ impl Changes {
 
     fn draft(&self, ns: NsId, key: Arc<SecretKey>, part: usize) -> Draft {
         let Changes { list, id, expect_seq, era } = self;
-        let name = |part: usize| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), part + 1));
+        let name = |part| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), self.label(part)));
         Draft {
             id: if part == list.len() - 1 { id.clone() } else { name(part) },
             expect_seq: expect_seq.map(|seq| seq.saturating_add(part as u64)),
             era: *era,
             after: part.checked_sub(1).and_then(name).map(|name| WriteId::from_text(&name, Time(0))),
             ..Draft::shared(ns, key, Action::change(list[part].clone()))
+        }
+    }
+
+    /// A resumption leaves out the steps that an earlier try has saved, so their content names them and not their place.
+    fn label(&self, part: usize) -> String {
+        match self.list.last() {
+            Some(Change::Resume { .. }) => Action::change(self.list[part].clone()).content().to_string(),
+            _ => (part + 1).to_string(),
         }
     }
 
@@ -179,6 +187,19 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_resumption_that_starts_again_gives_each_step_the_same_name() {
+        let resume = |open| Change::Resume { era: 1, open };
+        let steps = [resume(false), Change::Trim { floor: 3 }, Change::Delete, resume(true)];
+        let names = |saved: usize| {
+            let changes = Changes::new(steps[saved..].to_vec()).named(Some("thaw".into()));
+            let name = |part| changes.draft(NsId::default(), crate::new_key().into(), part).id;
+            Vec::from_iter((0..steps.len() - saved).map(name))
+        };
+        assert_eq!(HashSet::<_>::from_iter(names(0)).len(), steps.len());
+        (1..steps.len()).for_each(|saved| assert_eq!(names(saved), names(0)[saved..]));
+    }
 
     #[tokio::test]
     async fn each_entry_of_a_long_list_names_the_one_before() {

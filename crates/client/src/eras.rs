@@ -1,9 +1,9 @@
 //! Going on after a recovery. A recovered namespace is frozen until its owners resume it, and so is a new one.
 
-use crate::client::Client;
-use keelway_format::{Action, Change, Entry, Era, NsId, Refusal, SecretKey};
-use keelway_log::Eras;
-use keelway_protocol::{Access, Answer, Command, Draft, Outcome, Question, ReadError, Written};
+use crate::{Changes, client::Client};
+use keelway_format::{Change, Era, NsId, Refusal, SecretKey};
+use keelway_log::Resumption;
+use keelway_protocol::{Access, Answer, Command, Doubt, Draft, Outcome, Question, ReadError, Written};
 
 impl Client {
     /// A handle on the same connection with another [`crate::Options::accept_era`].
@@ -16,8 +16,9 @@ impl Client {
 
     /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
     /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
-    /// Before it opens, this repeats the revocations that a recovery found and had to leave out. It repeats such a
-    /// change of owners first, and then ends as `frozen` unless this key is still an owner.
+    /// Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, a change of
+    /// owners, revocations and a deletion. It ends as `frozen` if this key is no owner after that change, and as
+    /// `deleted` after a deletion.
     ///
     /// It is safe to repeat: nothing is written, and None is returned, if the namespace is already as asked.
     pub async fn resume(
@@ -30,9 +31,7 @@ impl Client {
         Ok(match &steps[..] {
             [] => None,
             [only] => Some(self.change(ns, owner, only.clone()).await),
-            _ => Some(
-                self.change_all(ns, &owner.clone().into(), &crate::Changes::new(steps).in_era(era)).await,
-            ),
+            _ => Some(self.change_all(ns, &owner.clone().into(), &Changes::new(steps).in_era(era)).await),
         })
     }
 
@@ -56,22 +55,13 @@ impl Client {
         let Answer::Policy(policy) = self.ask(ns, access, Question::Policy).await? else {
             unreachable!("the policy was asked for")
         };
-        let era = policy.head.certificate.statement.era();
-        let is_open = |entry: &Entry| match entry.write.body.action.changes() {
-            [Change::Resume { era: resumed, open }] if *resumed == era => Some(*open),
-            _ => None,
-        };
-        let is_open = policy.entries.iter().rev().find_map(is_open).unwrap_or(false);
-        let is_frozen = Eras::of(&policy.entries).last() != era;
-        if era == 0 || (!is_frozen && is_open == open) {
-            return Ok((era, Vec::new()));
-        }
-        let lost = if open { self.lacking_revocations(era, &policy.entries).await? } else { Vec::new() };
-        let shut = (is_frozen && !lost.is_empty()).then_some(Change::Resume { era, open: false });
-        Ok((era, shut.into_iter().chain(lost).chain([Change::Resume { era, open }]).collect()))
+        let resumption @ Resumption { era, .. } = Resumption::new(&policy, open);
+        let opens = open && !resumption.is_done();
+        let lost = if opens { self.lost_writes(era, &policy.entries).await? } else { Vec::new() };
+        Ok((era, resumption.steps(&lost)))
     }
 
-    /// The `Resume` expects number 2, so it never thaws or opens a namespace that has a history.
+    /// The resumption expects number 2, so it never thaws or opens a namespace that has a history.
     pub(crate) fn create_and_resume(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
         let (client, number) = (self.clone(), self.open_changes().open());
         let (ns, key) = (draft.ns, draft.key.clone());
@@ -85,11 +75,25 @@ impl Client {
             if !(1..=client.accept_era).contains(&era) {
                 return finish(client, created);
             }
-            let resume = Draft::shared(ns, key, Action::change(Change::Resume { era, open: true }));
-            let write = Command::Write { draft: resume.expect_seq(2), timeout: client.timeout };
-            client.clone().start_write(write, move |resumed| match resumed.outcome {
-                Outcome::Saved(_) | Outcome::Refused(Refusal::SeqPassed { .. }) => finish(client, created),
-                _ => finish(client, resumed),
+            let unknown = |created, why| Written { outcome: Outcome::Unknown(why), receipt: None, ..created };
+            tokio::spawn(async move {
+                let (era, steps) = match client.has_losses(era) {
+                    false => (era, vec![Change::Resume { era, open: true }]),
+                    true => match client.resumption(ns, Access::Key(key.clone()), true).await {
+                        Ok((era, steps)) if !steps.is_empty() => (era, steps),
+                        Err(ReadError::Timeout(why)) => return finish(client, unknown(created, why)),
+                        Err(ReadError::Stopped) => return finish(client, unknown(created, Doubt::Stopped)),
+                        _ => return finish(client, created),
+                    },
+                };
+                let changes = Changes::new(steps).in_era(era).expecting(Some(2));
+                let resumed = client.change_all(ns, &key, &changes).await;
+                match resumed.outcome {
+                    Outcome::Saved(_) | Outcome::Refused(Refusal::SeqPassed { .. }) => {
+                        finish(client, created)
+                    }
+                    _ => finish(client, resumed),
+                }
             });
         });
     }

@@ -1,7 +1,7 @@
-//! The changes of rights that recoveries have left out, which the stewards have put in the roster.
+//! What recoveries have left out and owners must repeat, which the stewards have put in the roster.
 
 use crate::client::Client;
-use keelway_format::{Author, Change, Decree, DecreeProof, Entry, Era, Hash, LostRevocation, decode};
+use keelway_format::{Author, Decree, DecreeProof, Entry, Era, Hash, LostRevocation, Write, decode};
 use keelway_protocol::{Doubt, Read, ReadError, Start};
 use keelway_roster::Record;
 use std::collections::BTreeMap;
@@ -14,16 +14,16 @@ type ByLabel = BTreeMap<Hash, Vec<LostRevocation>>;
 pub(crate) struct LostRevocations(Mutex<(Era, ByLabel)>);
 
 impl Client {
-    /// What a namespace in `era` with these policy entries must repeat of them.
-    pub(crate) async fn lacking_revocations(
-        &self,
-        era: Era,
-        entries: &[Entry],
-    ) -> Result<Vec<Change>, ReadError> {
+    /// Whether the roster holds any for the namespaces of `era`.
+    pub(crate) fn has_losses(&self, era: Era) -> bool {
         let deadline =
             self.trust().directory().and_then(|all| Some(all.decree(era)?.proof.write.body.id.deadline()));
-        let (Some(DecreeProof::AFTER_LOSSES), [Entry { write: creation, .. }, ..]) = (deadline, entries)
-        else {
+        deadline == Some(DecreeProof::AFTER_LOSSES)
+    }
+
+    /// Those of the namespace in `era` that has these policy entries.
+    pub(crate) async fn lost_writes(&self, era: Era, entries: &[Entry]) -> Result<Vec<Write>, ReadError> {
+        let Some(Entry { write: creation, .. }) = entries.first().filter(|_| self.has_losses(era)) else {
             return Ok(Vec::new());
         };
         let mut known = self.lost_revocations.0.lock().await;
@@ -31,7 +31,7 @@ impl Client {
             *known = (era, self.read_lost_revocations(era).await?);
         }
         let sealed = known.1.get(&LostRevocation::label_of(creation)).into_iter().flatten();
-        Ok(keelway_log::repeats(&Vec::from_iter(sealed.filter_map(|lost| lost.open(creation))), entries))
+        Ok(sealed.filter_map(|lost| lost.open(creation)).collect())
     }
 
     /// They come before the decree of `era`, which an interrupted recovery may have yet to record.

@@ -127,7 +127,9 @@ impl Client {
             let log = Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
             if !log.policy().ok_or(ReadError::NotFound)?.may_start_at(first) {
                 return Err(ExportError::Unsettled(
-                    "the node names a floor that the policy does not show: use another node".into(),
+                    "the node names a floor that the policy does not show: use another node. If a recovery lost \
+                     the trim, the owners must first resume the namespace, or else trim it again"
+                        .into(),
                 ));
             }
             ExportWriter::new(Vec::new(), &directory, head, first, &policy.entries)?

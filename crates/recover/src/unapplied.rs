@@ -39,6 +39,7 @@ impl Unapplied {
     }
 
     /// Keeps the revocations among entries that may not be committed. They are safe to repeat under other numbers.
+    /// It keeps a deletion too, which a plan only prints.
     pub fn add_doubted(&mut self, entries: &Committed) {
         self.doubted.extend(entries.run.decode().into_iter().flatten().filter(crate::plan::is_repeated));
     }

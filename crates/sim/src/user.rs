@@ -22,6 +22,7 @@ pub(crate) const EVERYONE: ClientId = ClientId(0);
 pub struct User {
     client: Client,
     link: Option<(Conn, Socket)>,
+    pub(crate) trust: Trust,
     poll_at: Option<Duration>,
     pub clock_ms: i64,
     last_write: Tag,
@@ -66,9 +67,11 @@ impl World {
         let urls = nodes.iter().copied().map(url_of).collect();
         let config = Config { discover: roams, tuning: self.plan.client, ..Config::new(urls) };
         let entropy = self.dice.of(Source::Entropy(Party::User(self.users.len()))).bytes();
-        let client = Client::new(config, Trust::new(self.network), entropy);
+        let trust = Trust::new(self.network);
+        let client = Client::new(config, trust.clone(), entropy);
         self.users.push(User {
             client,
+            trust,
             link: None,
             poll_at: None,
             clock_ms: 0,

@@ -23,15 +23,16 @@ import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
 import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
-import { lackingChanges } from "./lost.js";
+import { hasLosses, lostWrites } from "./lost.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import { type ChangeAt, type GrantsAt, type Head, type Numbers } from "./points.js";
 import { plainChange, plainGrants, plainNumbers } from "./points.js";
-import { fetchPolicy, type Policy, resumesOf } from "./policy.js";
+import { fetchPolicy, type Policy } from "./policy.js";
 import type { Access } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
 import { datedReceipt } from "./receipt.js";
 import { recover, type Recovered } from "./recovery.js";
+import { resumption } from "./resumption.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
 import { Writer } from "./writer.js";
@@ -185,12 +186,11 @@ export class Client {
     const era = created.outcome === "saved" ? created.era : undefined;
     if (era !== undefined && era <= (options.acceptEra ?? 0)) {
       // It expects number 2, so it never thaws or opens a namespace that has a history.
-      const resumed = await this.change(
-        ns,
-        { kind: "resume", era, open: true },
-        { ...options, expectSeq: 2 },
-      );
-      if (resumed.outcome !== "refused" || resumed.reason !== "seq_passed") saved(resumed);
+      const first = { ...options, expectSeq: 2 };
+      const resumed = await (hasLosses(this.session.link.directory, era)
+        ? this.resumeFrom(ns, true, first)
+        : this.change(ns, { kind: "resume", era, open: true }, first));
+      if (resumed && (resumed.outcome !== "refused" || resumed.reason !== "seq_passed")) saved(resumed);
     }
     return ns;
   }
@@ -198,26 +198,30 @@ export class Client {
   /**
    * As its owners, lets a recovered namespace go on, though its last entries may be lost. Unless it is `open`,
    * it admits only its owners. It writes nothing, and gives `undefined`, if the namespace is already as asked.
-   * Before it opens, this repeats the change of owners and the revocations that a recovery found and had to leave out.
+   * Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, a change of
+   * owners, revocations and a deletion. After a deletion it is refused as `deleted`.
    */
   async resume(
     ns: string,
     options: Pick<WriteOptions, "key" | "timeoutMs"> & { open?: boolean } = {},
   ): Promise<Written | undefined> {
-    const { open = true } = options;
+    const { open = true, key, timeoutMs } = options;
+    return this.resumeFrom(ns, open, { key, timeoutMs });
+  }
+
+  /** Only the first step takes `expectSeq`. */
+  private async resumeFrom(ns: string, open: boolean, options: WriteOptions): Promise<Written | undefined> {
     const policy = await this.wholePolicy(ns, { ...options, key: [this.signer(options)].flat()[0] });
-    const [{ era }, last] = [policy, resumesOf(policy).at(-1)];
-    if (era === 0 || (last?.era === era && last.open === open)) return undefined;
-    const steps = open
-      ? await lackingChanges(this, this.session.link.directory, policy, this.timeout(options))
-      : [];
-    if (steps.length > 0 && last?.era !== era) steps.unshift({ kind: "resume", era, open: false });
-    for (const step of steps) {
-      const written = await this.change(ns, step, { ...options, era });
+    const readLost = () => lostWrites(this, this.session.link.directory, policy, this.timeout(options));
+    const steps = await resumption(policy, open, readLost);
+    for (const [at, step] of steps.entries()) {
+      const expectSeq = at === 0 ? options.expectSeq : undefined;
+      const written = await this.change(ns, step, { ...options, expectSeq, era: policy.era });
+      if (at === steps.length - 1) return written;
       // Its bytes would pass for those of the whole.
       if (written.outcome !== "saved") return { ...written, write: undefined };
     }
-    return this.change(ns, { kind: "resume", era, open }, options);
+    return undefined;
   }
 
   /** Writes one entry. Here and below, `ns` is an ID or a name. */

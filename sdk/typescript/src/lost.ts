@@ -1,4 +1,4 @@
-/** The changes of rights that recoveries have left out, which the stewards have put in the roster. */
+/** What recoveries have left out and owners must repeat, which the stewards have put in the roster. */
 
 import { History } from "./app-history.js";
 import type { Client } from "./client.js";
@@ -26,20 +26,21 @@ const APPS = 32;
 const Sealed = struct({ label: hash, check: hash, text: bytes });
 type Sealed = Value<typeof Sealed>;
 
-/** What a namespace must repeat before it opens: appointments of overseers, at most one change of owners, and then revocations. */
-export async function lackingChanges(
+/** Whether the roster holds any for the namespaces of `era`. */
+export const hasLosses = (directory: Directory, era: number): boolean =>
+  decode(Write, directory.decreeWrite(era)!).id.deadline === AFTER_LOSSES;
+
+/** Those of the namespace that has this policy. */
+export async function lostWrites(
   client: Client,
   directory: Directory,
   { era, entries }: Policy,
   timeoutMs: number,
-): Promise<Change[]> {
-  if (decode(Write, directory.decreeWrite(era)!).id.deadline !== AFTER_LOSSES) return [];
+): Promise<Write[]> {
+  if (!hasLosses(directory, era)) return [];
   const key = hashOf(entries[0]!.write);
   const own = await readSealed(client, era, hashing(Domain.LostLabel).hash(key).digest(), timeoutMs);
-  return repeats(
-    own.flatMap((sealed) => open(sealed, key) ?? []),
-    entries,
-  );
+  return own.flatMap((sealed) => open(sealed, key) ?? []);
 }
 
 /** They come before the decree of `era`, which an interrupted recovery may have yet to record. */
@@ -85,7 +86,7 @@ function areSigners({ threshold, keys }: Owners, { signers }: Write): boolean {
 
 const hashOf = (write: Write): Hash => signedAs(encode(Write, write)).hash;
 
-const changeOf = ({ action }: Write): Change | undefined =>
+export const changeOf = ({ action }: Write): Change | undefined =>
   action.kind === "change" ? action.change : undefined;
 
 function ownersIn({ write }: Entry): Owners[] {
@@ -151,7 +152,7 @@ function appointments(lost: Write[], entries: Entry[], allOwners: Owners[]): Cha
 }
 
 /** A recovery's plan has checked `lost` against the history that saved them. */
-function repeats(lost: Write[], entries: Entry[]): Change[] {
+export function repeats(lost: Write[], entries: Entry[]): Change[] {
   const [allOwners, revoked] = [entries.flatMap(ownersIn), new Map<string, number>()];
   /** Notes up to which number a revoked key's grants stand, and returns whether that takes anything more from it. */
   const tighten = (key: string, grants: Grants) => {

@@ -30,7 +30,7 @@ pub enum ExportError {
     )]
     Uncertified,
     #[error(
-        "no certificate in it covers that namespace's last trim, which an export needs: back up this or another member again"
+        "no certificate in it covers that namespace's last trim, which an export needs: back up this or another member again, after `keelway ns resume` if it was recovered"
     )]
     UncertifiedTrim,
     #[error(

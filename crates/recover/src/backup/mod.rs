@@ -59,6 +59,8 @@ pub(crate) enum Record {
     Overhang(Overhang),
     /// The namespace's root at this size, by which a plan can tell whether another copy's entries fit a gap.
     Root(Seq, Hash),
+    /// The policy entries of the invitations that were used in the next gaps. They show whom an inviter may revoke.
+    Uses(Vec<keelway_format::Entry>),
 }
 
 /// What a node knows beside its namespaces, and a plan needs if that node is lost.

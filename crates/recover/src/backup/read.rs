@@ -3,7 +3,7 @@
 use super::check::{Checker, Spread};
 use super::{BACKUP, Claim, Entries, Gap, Note, Origin, Overhang, Record, place};
 use crate::frames::{FileError, FrameReader};
-use keelway_format::{Directory, Era, FirstPolicy, Hash, NsId, ProofError, Seq, Ticket};
+use keelway_format::{Directory, Entry, Era, FirstPolicy, Hash, NsId, ProofError, Seq, Ticket};
 use keelway_log::audit::CopyError;
 use keelway_store::Remains;
 use std::io::{Read, Seek};
@@ -42,6 +42,8 @@ pub(crate) struct Copy {
     pub gaps: Vec<Gap>,
     pub overhang: Option<Overhang>,
     pub roots: Vec<(Seq, Hash)>,
+    /// See [`Record::Uses`].
+    pub uses: Vec<Entry>,
     /// The offsets of its frames of data.
     pub(super) data: Range<u64>,
     /// Those of the earlier tries whose remains it goes on from.
@@ -152,6 +154,7 @@ impl<R: Read + Seek> Reader<R> {
             let earlier = began.take().unwrap_or(from)..from;
             self.frames.go_to(from)?;
             let (mut gaps, mut overhang, mut roots) = (Vec::<Gap>::new(), None::<Overhang>, Vec::new());
+            let mut uses = Vec::new();
             let after = loop {
                 while Record::is_data(self.frames.advance()?) {}
                 let last = overhang.map_or(claim.size, |overhang| overhang.last);
@@ -166,11 +169,13 @@ impl<R: Read + Seek> Reader<R> {
                         overhang = Some(more)
                     }
                     Record::Root(size, root) => roots.push((size, root)),
+                    Record::Uses(more) => uses.extend(more),
                     Record::Overtaken => began = Some(earlier.start),
                     other => break other,
                 }
             };
-            let copy = Copy { claim: *claim, gaps, overhang, roots, data: from..self.frames.at, earlier };
+            let copy =
+                Copy { claim: *claim, gaps, overhang, roots, uses, data: from..self.frames.at, earlier };
             self.look_ahead(after)?;
             let next = self.ahead.as_ref().map(|(next, _)| place(next.ns, self.network));
             match next.map(|next| next.cmp(&place(copy.claim.ns, self.network))) {
@@ -221,7 +226,7 @@ impl<R: Read + Seek> Reader<R> {
                 Record::Remains(part) => take(Data::Remains(part))?,
                 Record::Entries(entries) => take(Data::Entries(entries))?,
                 Record::Gap(_) => break,
-                Record::Overhang(_) | Record::Root(..) => {}
+                Record::Overhang(_) | Record::Root(..) | Record::Uses(_) => {}
                 _ => return Err(blame(self.frames.damaged())),
             }
         }

@@ -2,18 +2,20 @@
 //!
 //! Damage costs only what is damaged, since this may be the last copy of all the rest.
 
-use super::gaps::{runs, whole_entries};
+use super::gaps::runs;
 use super::{BACKUP, Claim, Drops, Entries, Gap, Note, Origin, Overhang, Record};
 use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
-use keelway_format::{Directory, NsId, Prefix, PublicKey, Seq, Ticket, Time, limits};
+use keelway_format::{Directory, Entry, NsId, Prefix, PublicKey, Seq, Ticket, Time, limits};
 use keelway_marks::mark;
 use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
 use std::collections::VecDeque;
 
 /// How often one namespace may start again. Each try is lost only to a trim that passes the entry being read.
 const TRIES: u32 = 64;
+/// So many make a record of a few hundred kibibytes.
+const USES_PER_RECORD: usize = 1024;
 
 /// What a backup holds beside the namespaces in the index.
 pub struct Source {
@@ -202,9 +204,11 @@ impl Backup {
         let floor = floor.min(size + 1);
         let is_damaged = local.is_damaged || !has_remains;
         let needs_leave = policy.is_some_and(|policy| !policy.may_start_at(floor));
-        let leave = unless_damaged(needs_leave.then(|| store::kept_leave(disk, ns)).transpose())?;
+        // A retention allows any floor, but only the leave shows that a deletion took all the entries.
+        let wants_leave = needs_leave || floor > size;
+        let leave = unless_damaged(wants_leave.then(|| store::kept_leave(disk, ns)).transpose())?;
         let leave = leave.filter(|leave| crate::leave::allows(ns, leave, floor));
-        let is_usable = !is_damaged && policy.is_some() && needs_leave == leave.is_some();
+        let is_usable = !is_damaged && policy.is_some() && (!needs_leave || leave.is_some());
         let agreed = self.unapplied.floors.get(&ns).copied().filter(|agreed| *agreed > floor);
         let drops = Drops { leave: leave.unwrap_or_default(), agreed };
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
@@ -280,8 +284,11 @@ impl Backup {
                 if let Some(tree) = sizes.find_map(|size| store::tree_at(disk, ns, size).ok()) {
                     self.file.put(&Record::Root(tree.size(), tree.root()));
                 }
-                // The index has a copy of each change.
-                let changes = whole_entries(store::read_policy(disk, ns, first, last).unwrap_or_default().0);
+                // The index has a copy of each change, and the grant that each invitation's first use made.
+                let (uses, changes): (Vec<_>, Vec<_>) = policy_within(disk, ns, first, last)
+                    .into_iter()
+                    .partition(|entry| entry.write.body.action.invitation().is_some());
+                uses.chunks(USES_PER_RECORD).for_each(|uses| self.file.put(&Record::Uses(uses.to_vec())));
                 let changes = changes.chunks(1).map(|one| Entries {
                     first: one[0].seq,
                     runs: runs(one),
@@ -293,6 +300,16 @@ impl Backup {
             next => next.map(Stage::Runs),
         }
     }
+}
+
+/// The policy entries from `first` to `last`, as far as the index can be read.
+fn policy_within(disk: &Disk, ns: NsId, first: Seq, last: Seq) -> Vec<Entry> {
+    let (mut all, mut from) = (Vec::new(), Some(first));
+    while let Some((entries, more)) = from.and_then(|from| store::read_policy(disk, ns, from, last).ok()) {
+        from = entries.last().filter(|_| more).map(|entry| entry.seq + 1);
+        all.extend(entries);
+    }
+    all
 }
 
 /// The records of the entries in `all`, of which only the `found` ones can be read.

@@ -5,7 +5,7 @@
 
 mod splice;
 
-use super::revocations::Revocations;
+use super::revocations::{Lost, Revocations, trim_for};
 use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
@@ -17,7 +17,7 @@ use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use keelway_format::{
     Change, Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket,
-    Time, encode,
+    Time, Write, encode,
 };
 use keelway_marks::{mark, rule};
 use splice::Offer;
@@ -58,8 +58,10 @@ pub struct Taken {
     pub totals: BTreeMap<Prefix, Totals>,
     pub tails: Vec<Tail>,
     pub passed_over: Vec<PassedOver>,
-    /// Those that only such copies hold.
+    /// What the copies have taken away and the seeds do not say. Owners repeat it before their namespaces open.
     pub revocations: Vec<LostRevocation>,
+    /// More such changes, whose signatures hold. No copy shows that they counted, so nobody repeats them unasked.
+    pub unjudged: Vec<Write>,
 }
 
 pub(super) struct Backups<R> {
@@ -69,6 +71,8 @@ pub(super) struct Backups<R> {
     now: Time,
     /// Each backup's next copy, and its copy of the roster until the merge reaches that.
     ahead: BTreeMap<NsId, Vec<(usize, Copy)>>,
+    /// The roster's share of [`Taken::unjudged`].
+    unjudged: Vec<Write>,
 }
 
 impl Claim {
@@ -90,8 +94,8 @@ impl<R: Read + Seek> Backups<R> {
     /// Teaches `directory` the backups' decrees and handovers.
     pub fn open(files: Vec<(String, R)>, directory: &mut Directory, now: Time) -> Result<Self, Error> {
         let network = directory.network();
-        let mut backups =
-            Self { names: Vec::new(), readers: Vec::new(), network, now, ahead: BTreeMap::new() };
+        let (names, readers, ahead, unjudged) = Default::default();
+        let mut backups = Self { names, readers, network, now, ahead, unjudged };
         for (at, (name, file)) in files.into_iter().enumerate() {
             backups.names.push(name);
             let reader = Reader::open(file, network).and_then(|(mut reader, _)| {
@@ -148,11 +152,14 @@ impl<R: Read + Seek> Backups<R> {
             self.read_rights(at, &copy, &mut others)?;
         }
         for note in self.notes() {
-            if let Note::Doubted(write) = note {
-                others.add(write);
+            if let Note::Doubted(write) = note
+                && write.body.ns == self.network
+            {
+                others.doubt(write);
             }
         }
-        let mut lost = others.lost(&best);
+        let Lost { proved: mut lost, unjudged } = others.lost(&best);
+        self.unjudged = unjudged;
         // A lost change of stewards goes into the seed.
         lost.retain(|write| matches!(write.body.action.changes(), [Change::Revoke { .. }]));
         Ok(keelway_log::repeats(&lost, saved))
@@ -167,6 +174,7 @@ impl<R: Read + Seek> Backups<R> {
             };
             self.readers[at].read_on(&mut unread, |why| blame(&self.names[at], why), take)?;
         }
+        into.fill(&copy.uses);
         Ok(())
     }
 
@@ -229,12 +237,13 @@ impl<R: Read + Seek> Backups<R> {
     ) -> Result<(Taken, Sources), Error> {
         let mut seeds = SeedWriter::new(out, decree.courier, directory)?;
         let (mut checker, mut taken) = (Checker::new(directory, spread), Taken::default());
+        taken.unjudged.append(&mut self.unjudged);
         let mut held = BTreeMap::<(Prefix, usize), (Hash, Coverage)>::new();
         let committees = PrefixMap::from_iter(decree.committees.iter().map(|new| (new.committee, new)));
         let mut doubted = BTreeMap::<NsId, Revocations>::new();
         for note in self.notes().filter(|_| rule("recover.doubted_revocations_are_repeated")) {
             if let Note::Doubted(write) = note {
-                doubted.entry(write.body.ns).or_default().add(write);
+                doubted.entry(write.body.ns).or_default().doubt(write);
             }
         }
         self.ahead.entry(self.network).or_default();
@@ -246,6 +255,7 @@ impl<R: Read + Seek> Backups<R> {
                     || copies.iter().any(|(_, copy)| {
                         copy.is_damaged()
                             || !copy.claim.is_usable
+                            || !copy.claim.drops.leave.is_empty()
                             || copy.claim.resumed != copies[0].1.claim.resumed
                     });
                 let (mut seeded, mut left_out) = (Revocations::default(), doubted.unwrap_or_default());
@@ -275,7 +285,13 @@ impl<R: Read + Seek> Backups<R> {
                 {
                     self.read_rights(*at, copy, &mut left_out)?;
                 }
-                taken.revocations.extend(left_out.lacking_from(&seeded));
+                if let Some((_, best)) = best {
+                    copies.iter().for_each(|(_, copy)| left_out.take_leave(&copy.claim, best));
+                }
+                let Lost { mut proved, unjudged } = left_out.lost(&seeded);
+                proved.extend(best.and_then(|(_, best)| trim_for(best, decree.era)));
+                taken.revocations.extend(proved.iter().filter_map(|write| seeded.seal(write)));
+                taken.unjudged.extend(unjudged);
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
                     let (digest, coverage) =
                         held.entry((committee, *at)).or_insert((Hash::default(), Coverage::All));

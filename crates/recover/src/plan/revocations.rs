@@ -1,24 +1,44 @@
-//! Finds the revocations and the changes of owners and overseers that only the copies which a seed leaves out hold.
+//! Finds what the copies of a namespace have taken away, and its seed does not say: revocations, changes of owners and
+//! overseers, a deletion, and the entries below a floor. Its owners repeat those before it opens.
 
+use crate::backup::Claim;
 use crate::backup::read::Data;
-use keelway_format::{Action, Change, Entry, Hash, Hashed, LostRevocation, Write, check_writes};
+use keelway_format::{
+    Action, Body, Change, Entry, Era, Hash, Hashed, LostRevocation, Order, Time, Write, WriteId, check_writes,
+};
 use keelway_log::Policy;
+use keelway_marks::rule;
 use std::collections::BTreeSet;
 
 /// Whether the owners repeat this write if a recovery loses it.
 pub(crate) fn is_repeated(write: &Write) -> bool {
     matches!(
         write.body.action.changes(),
-        [Change::Revoke { .. } | Change::SetOwners(_) | Change::SetOverseers { .. }]
+        [Change::Revoke { .. } | Change::SetOwners(_) | Change::SetOverseers { .. } | Change::Delete]
     )
+}
+
+fn is_deletion(write: &Write) -> bool {
+    write.body.action.changes() == [Change::Delete]
 }
 
 /// What bears on rights in one or more copies of a namespace.
 #[derive(Default)]
 pub(super) struct Revocations {
     histories: Vec<Vec<Entry>>,
-    /// Writes that may have followed the seed.
+    /// Committed writes of copies that have lost their beginnings.
+    strays: Vec<Write>,
+    /// Writes that may have followed the seed, and may never have been committed.
     doubted: Vec<Write>,
+}
+
+/// What a seed lacks.
+#[derive(Default)]
+pub(super) struct Lost {
+    /// In order. Each write's signers had the right where it stood.
+    pub proved: Vec<Write>,
+    /// Their signatures hold, but no copy shows that they counted.
+    pub unjudged: Vec<Write>,
 }
 
 impl Revocations {
@@ -37,51 +57,94 @@ impl Revocations {
                 (_, Some(history)) if history.last().is_some_and(|last| last.seq < entry.seq) => {
                     history.push(Entry { write: entry.write.stripped(), ..*entry })
                 }
-                // Its copy has lost its beginning.
-                _ => self.add(&entry.write),
+                _ => self.strays.extend(is_repeated(&entry.write).then(|| entry.write.clone())),
             }
         }
     }
 
-    pub fn add(&mut self, write: &Write) {
+    /// Puts the uses of invitations that lie in the last copy's gaps in their places.
+    pub fn fill(&mut self, uses: &[Entry]) {
+        if let Some(history) = self.histories.last_mut() {
+            history.extend(uses.iter().filter(|entry| entry.seq > 1).cloned());
+            history.sort_by_key(|entry| entry.seq);
+        }
+    }
+
+    /// Takes the deletion for which a copy's node has dropped all its entries, although it had no room to store that.
+    pub fn take_leave(&mut self, claim: &Claim, seed: &Claim) {
+        // A leave can end in an entry that was never committed, and whose number another has taken.
+        let last = if seed.resumed == claim.resumed { seed.size.max(claim.size) } else { claim.size };
+        let deletes = |entry: &Entry| is_deletion(&entry.write) && entry.seq > last;
+        if claim.floor > claim.size
+            && claim.drops.leave.iter().any(deletes)
+            && rule("recover.deletions_are_repeated")
+        {
+            self.extend(&claim.drops.leave);
+        }
+    }
+
+    pub fn doubt(&mut self, write: &Write) {
         self.doubted.extend(is_repeated(write).then(|| write.clone()));
     }
 
-    /// As the roster keeps them.
-    pub fn lacking_from(&self, seed: &Self) -> Vec<LostRevocation> {
-        let seal = |write: &Write| LostRevocation::new(write, &seed.histories[0][0].write);
-        self.lost(seed).iter().map(seal).collect()
+    /// As the roster keeps a write that this seed lacks.
+    pub fn seal(&self, write: &Write) -> Option<LostRevocation> {
+        Some(LostRevocation::new(write, &self.histories.first()?.first()?.write))
     }
 
-    /// What `seed` lacks, in order. Each write's signers had the right where it stood.
-    pub fn lost(&self, seed: &Self) -> Vec<Write> {
-        let Some(seed @ [.., last]) = seed.histories.first().map(Vec::as_slice) else { return Vec::new() };
+    pub fn lost(&self, seed: &Self) -> Lost {
+        let seed = seed.histories.first().map_or(&[][..], Vec::as_slice);
         let held = seed.iter().map(|entry| &entry.write).filter(|write| is_repeated(write));
-        let mut known = BTreeSet::<Hash>::from_iter(held.map(Write::hash));
-        let tail = (last.seq + 1..).zip(&self.doubted);
-        let tail = Vec::from_iter(tail.map(|(seq, write)| Entry { seq, write: write.clone(), ..*last }));
-        let mut lost = Vec::new();
-        for (start, rest) in self.histories.iter().map(|other| (&[][..], other)).chain([(seed, &tail)]) {
-            if rest.iter().any(|entry| is_repeated(&entry.write) && !known.contains(&entry.write.hash())) {
-                let all = start.iter().chain(rest).filter(|entry| entry.write.body.ns == last.write.body.ns);
-                lost.extend(
-                    rightful(all).filter(|write| is_repeated(write) && known.insert(write.hash())).cloned(),
-                );
-            }
+        let (mut known, mut lost) = (BTreeSet::<Hash>::from_iter(held.map(Write::hash)), Lost::default());
+        let committed = || self.histories.iter().flatten().map(|entry| &entry.write).chain(&self.strays);
+        if let Some(last) = seed.last() {
+            let mut judge = |start: &[Entry], rest: &[Entry], known: &mut BTreeSet<Hash>| {
+                if rest.iter().any(|entry| is_lacking(&entry.write, known)) {
+                    let all = start.iter().chain(rest).filter(|one| one.write.body.ns == last.write.body.ns);
+                    let new = rightful(all).filter(|write| is_repeated(write) && known.insert(write.hash()));
+                    lost.proved.extend(new.cloned());
+                }
+            };
+            self.histories.iter().for_each(|history| judge(&[], history, &mut known));
+            // The seed may have the grant that a copy's gap hides. A deletion cannot be undone, so it must be committed.
+            let doubted = self.doubted.iter().filter(|write| !is_deletion(write));
+            let mut tail = Vec::from_iter(committed().filter(|write| is_lacking(write, &known)));
+            tail.extend(doubted);
+            tail.sort_by_key(|write| is_deletion(write));
+            let entry = |(seq, write): (_, &Write)| Entry { seq, write: write.clone(), ..*last };
+            judge(seed, &Vec::from_iter((last.seq + 1..).zip(tail).map(entry)), &mut known);
         }
+        let rest = committed().chain(&self.doubted).filter(|write| is_repeated(write));
+        lost.unjudged.extend(rest.filter(|write| known.insert(write.hash()) && is_signed(write)).cloned());
         lost
     }
+}
+
+/// The trim that a seed of `era` needs, if its own entries may not explain its floor. The stewards vouch for it.
+pub(super) fn trim_for(seed: &Claim, era: Era) -> Option<Write> {
+    (!seed.drops.leave.is_empty() && rule("recover.floors_are_repeated")).then(|| {
+        let (id, trim) = (WriteId::Auto { deadline: Time(0), nonce: 0 }, Change::Trim { floor: seed.floor });
+        Body { order: Order::in_era(era, None), ..Body::new(seed.ns, id, Action::change(trim)) }
+            .with_shares(Vec::new())
+    })
+}
+
+fn is_lacking(write: &Write, known: &BTreeSet<Hash>) -> bool {
+    is_repeated(write) && !known.contains(&write.hash())
+}
+
+fn is_signed(write: &Write) -> bool {
+    check_writes([Hashed::new(write.clone())].iter()) == [Ok(())]
 }
 
 /// The creation and the changes whose signatures hold, and whose signers have the right by those before them.
 fn rightful<'a>(entries: impl Iterator<Item = &'a Entry>) -> impl Iterator<Item = &'a Write> {
     let mut policy = None::<Box<Policy>>;
     entries.filter_map(move |Entry { seq, write, .. }| {
-        let is_signed = || check_writes([Hashed::new(write.clone())].iter()) == [Ok(())];
         let counts = match (&write.body.action, &policy) {
             (Action::Data { .. }, _) => true,
             (Action::Create(first), None) => first.id() == write.body.ns,
-            (Action::Change(_), Some(policy)) => policy.entitles(write) && is_signed(),
+            (Action::Change(_), Some(policy)) => policy.entitles(write) && is_signed(write),
             _ => false,
         };
         counts.then(|| Policy::fold(&mut policy, write, *seq)).map(|()| write)
@@ -91,7 +154,7 @@ fn rightful<'a>(entries: impl Iterator<Item = &'a Entry>) -> impl Iterator<Item 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{Body, FirstPolicy, Grants, NsId, Role, SecretKey, Signers, Time, WriteId};
+    use keelway_format::{FirstPolicy, Grants, NsId, Role, SecretKey, Signers};
 
     #[test]
     fn a_backup_cannot_invent_a_revocation() {
@@ -114,7 +177,8 @@ mod tests {
             let (mut seed, mut other) = (Revocations::default(), Revocations::default());
             seed.extend(std::slice::from_ref(&created));
             other.extend(&[created.clone(), grant, ban.clone()]);
-            assert_eq!(other.lost(&seed).len(), count);
+            let Lost { proved, unjudged } = other.lost(&seed);
+            assert_eq!((proved.len(), unjudged.len()), (count, 1 - count));
         }
     }
 }

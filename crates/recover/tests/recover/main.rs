@@ -4,6 +4,7 @@ mod backups;
 mod notes;
 mod paper;
 mod plans;
+mod repeats;
 mod splices;
 #[path = "../../../format/tests/support/mod.rs"]
 mod support;

@@ -2,7 +2,7 @@
 
 use crate::paper::{History, Holder, Nodes, options};
 use crate::support::{directory, key};
-use keelway_format::{Action, Change, Grants, Seq};
+use keelway_format::{Action, Change, Grants, Seq, Write};
 use keelway_recover::Taken;
 use keelway_recover::backup::{self, ExportError, in_turn};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -84,7 +84,9 @@ fn a_plan_reaches_as_far_as_the_copies_do_together() {
         assert_eq!(named, last, "seed {seed}");
         let is_revocation = |seq: &&Seq| matches!(action(**seq).changes(), [Change::Revoke { .. }]);
         let lost = sound.range(reach + 1..).filter(is_revocation).filter(|_| reach > 0).count();
-        assert_eq!(taken.revocations.len(), lost, "seed {seed}");
+        let repeated = taken.revocations.iter().map(|one| one.open(&stages[0].entries[0].write).unwrap());
+        let is_trim = |write: &Write| matches!(write.body.action.changes(), [Change::Trim { .. }]);
+        assert_eq!(repeated.filter(|write| !is_trim(write)).count(), lost, "seed {seed}");
     }
 }
 

@@ -6,9 +6,12 @@ use crate::dice::ms;
 use crate::script::App;
 use crate::trace::say;
 use crate::world::{Failure, World};
-use keelway_format::{Action, Change, Grants, Prefix, Role, SecretKey};
+use keelway_format::{Action, Author, Change, Decree, DecreeProof, Entry, Grants, PolicyPage, Prefix};
+use keelway_format::{Role, SecretKey, decode};
+use keelway_log::Resumption;
 use keelway_marks::mark;
-use keelway_protocol::{Answer, Draft, Outcome, Question, ReadError};
+use keelway_protocol::{Answer, Command, Draft, Outcome, Question, Read, ReadError, Start};
+use keelway_roster::Record;
 
 pub struct Owner {
     pub app: App,
@@ -35,6 +38,33 @@ impl Owner {
     }
 }
 
+impl World {
+    /// The steps by which a client's `resume` opens the namespace that `user` has read this policy of. None if the
+    /// roster holds losses, and is not read in time.
+    pub fn resumption(&mut self, user: usize, policy: &PolicyPage) -> Result<Option<Vec<Change>>, Failure> {
+        let resumption @ Resumption { era, .. } = Resumption::new(policy, true);
+        let directory = self.users[user].trust.directory();
+        let deadline = directory.and_then(|all| Some(all.decree(era)?.proof.write.body.id.deadline()));
+        if resumption.is_done() || deadline != Some(DecreeProof::AFTER_LOSSES) {
+            return Ok(Some(resumption.steps(&[])));
+        }
+        let read = self.call(user, Command::Read(Read::new(self.network).start(Start::Earliest).follow()));
+        let is_stewards = |entry: &&Entry| entry.write.author() == Author::Owners;
+        let is_decree = |entry: &Entry| Decree::of(&entry.write).is_some_and(|decree| decree.era >= era);
+        let has_decree = |world: &Self| world.reading(read).entries.iter().filter(is_stewards).any(is_decree);
+        if !self.run_until(ms(5_000), has_decree)? {
+            return Ok(None);
+        }
+        let mut lost = Vec::new();
+        for entry in self.reading(read).entries.iter().filter(is_stewards).take_while(|one| !is_decree(one)) {
+            if let Some(Ok(Record::Revocations(sealed))) = entry.write.payload().map(|bytes| decode(bytes)) {
+                lost.extend(sealed.iter().filter_map(|one| one.open(&policy.entries[0].write)));
+            }
+        }
+        Ok(Some(resumption.steps(&lost)))
+    }
+}
+
 impl Run {
     /// The owner revokes its bidder, grants another, and waits for neither.
     pub(super) fn replace_bidder(&mut self, at: usize) {
@@ -48,19 +78,19 @@ impl Run {
         self.send_via(node, actions.map(|action| Draft::new(app.ns, &app.owner, action)));
     }
 
-    /// The owner creates its namespace again if that is gone, resumes it, and repeats the revocations that it lacks.
+    /// The owner creates its namespace again if that is gone, and resumes it as clients do. Before it opens, the
+    /// owner also repeats the revocations that only it remembers.
     /// It stops at the first step that fails, and returns whether the namespace is open.
     pub(super) fn tend(&mut self, at: usize) -> Result<bool, Failure> {
         let nodes = self.dice.shuffled(self.present());
         let user = self.world.user(&nodes, false);
         let is_open = loop {
-            let action = match self.next_chore(user, at)? {
-                Ok(action) => action,
+            let draft = match self.next_chore(user, at)? {
+                Ok(draft) => draft,
                 Err(is_open) => break is_open,
             };
-            let app = &self.owners[at].app;
-            say!(self.world, Story, "-- the owner of {:?} sends {action:?}", app.ns);
-            let sent = self.ledger.send(&mut self.world, user, None, Draft::new(app.ns, &app.owner, action));
+            say!(self.world, Story, "-- the owner of {:?} sends {:?}", draft.ns, draft.action);
+            let sent = self.ledger.send(&mut self.world, user, None, draft);
             if !matches!(self.world.await_outcome(sent)?, Outcome::Saved(_)) {
                 break false;
             }
@@ -72,30 +102,31 @@ impl Run {
     }
 
     /// What the owner writes next, or else whether its namespace is open.
-    fn next_chore(&mut self, user: usize, at: usize) -> Result<Result<Action, bool>, Failure> {
+    fn next_chore(&mut self, user: usize, at: usize) -> Result<Result<Draft, bool>, Failure> {
         let Owner { app, revoked, .. } = &self.owners[at];
         let policy = match self.world.ask(user, app, Question::Policy, ms(5_000))? {
             Ok(Answer::Policy(policy)) => policy,
             Err(ReadError::NotFound) => {
                 mark("sim.namespace_is_created_again");
-                return Ok(Ok(app.creation()));
+                return Ok(Ok(Draft::new(app.ns, &app.owner, app.creation())));
             }
             _ => return Ok(Err(false)),
         };
-        let (era, (resumed, is_open)) =
-            (policy.head.certificate.statement.era(), last_resume(&policy.entries));
+        let Some(steps) = self.world.resumption(user, &policy)? else { return Ok(Err(false)) };
+        let (era, (resumed, _)) = (policy.head.certificate.statement.era(), last_resume(&policy.entries));
         let is_saved = |change: &Change| policy.entries.iter().filter_map(change_in).any(|one| one == change);
-        let owed = revoked.iter().map(revoke).find(|change| !is_saved(change));
-        let change = match owed {
-            _ if resumed < era => Change::Resume { era, open: owed.is_none() },
-            _ if is_open => return Ok(Err(true)),
-            Some(revocation) => {
-                mark("sim.revocation_is_repeated");
-                revocation
-            }
-            None => Change::Resume { era, open: true },
+        let change = match (&steps[..], revoked.iter().map(revoke).find(|change| !is_saved(change))) {
+            ([], _) => return Ok(Err(true)),
+            ([_], Some(_)) if resumed < era => Change::Resume { era, open: false },
+            ([_], Some(revocation)) => revocation,
+            ([next, ..], _) => next.clone(),
         };
-        Ok(Ok(Action::change(change)))
+        match change {
+            Change::Revoke { .. } => mark("sim.revocation_is_repeated"),
+            Change::Trim { .. } => mark("sim.trim_is_repeated"),
+            _ => {}
+        }
+        Ok(Ok(Draft::new(app.ns, &app.owner, Action::change(change)).in_era(era)))
     }
 
     /// Each revoked bidder tries to write.

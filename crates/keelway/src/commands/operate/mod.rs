@@ -7,6 +7,7 @@ pub mod plans;
 mod recover;
 pub mod relocate;
 mod status;
+mod unjudged;
 
 pub use node::Command as NodeCommand;
 

@@ -1,6 +1,6 @@
 //! `keelway recover`
 
-use super::{backup, plans};
+use super::{backup, plans, unjudged};
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
@@ -205,6 +205,7 @@ fn describe(
     json["uncertified"] = taken.tails.iter().map(tail).collect();
     let passed_over = |&PassedOver { ns, size, backup, resumed_in }| json!({"ns": ns, "last_seq": size, "file": files[backup], "resumed_in": resumed_in});
     json["passed_over"] = taken.passed_over.iter().map(passed_over).collect();
+    json["unjudged"] = unjudged::describe(&taken.unjudged);
     let unsettled = unsettled.iter().map(|Unsettled { node, committee, entries }| {
         json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
     });
@@ -261,6 +262,7 @@ fn show(
     if unlisted > 0 {
         out.text(format_args!("There are {unlisted} more such namespaces, which --json lists"))?;
     }
+    unjudged::show(&taken.unjudged, out)?;
     plans::show(plan, out)
 }
 

@@ -2,13 +2,30 @@
 
 use super::*;
 use crate::full::{RESERVE, leave_free};
-use keelway_format::{Action, Change, Retention};
+use keelway_format::{Action, Change, Refusal, Retention};
+use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_recover::backup::{in_turn, verify};
+
+/// Returns the steps.
+fn resume_as_clients_do(stage: &mut Stage) -> Result<Vec<Change>, Failure> {
+    let (user, app) = (stage.via(G), stage.app.clone());
+    let Ok(Answer::Policy(policy)) = stage.ask(user, &app, Question::Policy, ms(5_000))? else {
+        return Err(Failure::Unexpected("the owner reads the policy"));
+    };
+    let steps = stage.resumption(user, &policy)?.ok_or(Failure::Unexpected("the owner reads the roster"))?;
+    for step in &steps {
+        let draft = Draft::new(app.ns, &app.owner, Action::change(step.clone())).in_era(1);
+        let sent = stage.send(user, draft, ms(5_000));
+        stage.await_outcome(sent)?;
+    }
+    Ok(steps)
+}
 
 #[test]
 fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
     const WHOLE: &str = "the backup leaves out no namespace";
-    needs("core.full_members_keep_their_leave", WHOLE, || {
+    const SAID: &str = "the log says what was trimmed";
+    let story = || {
         let mut plan = two_committees(7);
         plan.tuning.reserve_bytes = RESERVE;
         let mut stage = staged(plan, right())?;
@@ -41,9 +58,11 @@ fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
         stage.settle()?;
         stage.heirs(&plan, left()).into_iter().try_for_each(|node| expect_whole(&mut stage, node))?;
         stage.judge_afresh();
-        stage.reopen(G, 1)?;
+        expect(resume_as_clients_do(&mut stage)?.contains(&Change::Trim { floor }), SAID)?;
         stage.expect_log(G, &stage.app.clone(), &["kept"])
-    });
+    };
+    needs("core.full_members_keep_their_leave", WHOLE, story);
+    needs("recover.floors_are_repeated", SAID, story);
 }
 
 fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, Failure> {
@@ -72,13 +91,13 @@ fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, F
 }
 
 #[test]
-#[ignore = "fails: the seed has the deletion only as leave for its floor, and nobody repeats it"]
 fn a_deletion_that_a_full_survivor_has_carried_out_outlasts_a_resume() {
-    holds(|| {
+    const STAYS: &str = "it stays deleted";
+    needs("recover.deletions_are_repeated", STAYS, || {
         let mut stage = recovered_from_a_member_that_was_too_full_for_a_deletion()?;
-        stage.reopen(G, 1)?;
+        resume_as_clients_do(&mut stage)?;
         let outcome = stage.try_bid(G, "too late")?;
-        expect(matches!(outcome, keelway_protocol::Outcome::Refused(_)), "it stays deleted")
+        expect(matches!(outcome, Outcome::Refused(Refusal::Deleted { .. })), STAYS)
     });
 }
 
@@ -86,7 +105,7 @@ fn a_deletion_that_a_full_survivor_has_carried_out_outlasts_a_resume() {
 fn a_namespace_whose_deletion_a_full_survivor_has_missed_takes_no_write() {
     holds(|| {
         let mut stage = recovered_from_a_member_that_was_too_full_for_a_deletion()?;
-        let frozen = keelway_protocol::Outcome::NotYet(keelway_format::NotYet::Frozen { era: 1 });
+        let frozen = Outcome::NotYet(keelway_format::NotYet::Frozen { era: 1 });
         expect(stage.try_bid(G, "too late")? == frozen, "only its owners can open it again")
     });
 }

@@ -1,0 +1,78 @@
+"""Before a recovered namespace opens, its log says all that its copies were known to have taken away."""
+
+import subprocess
+from pathlib import Path
+
+from rig import ALICE, BINARY, OWNER, Client, Connect, Network, fate
+
+
+def resume(client: Client, ns: str, *, open: bool = True) -> int | str:
+    return fate(client.call("resume", ns, open=open))
+
+
+def recover(network: Network, *backups: Path) -> None:
+    network.recover(*backups)
+    for name in "plan", "plan.seed":
+        backups[0].with_name(name).unlink()
+
+
+def back_up_with_bad_bytes(network: Network, payload: bytes) -> Path:
+    """A backup of a stopped node, on which each entry with this payload is damaged."""
+    folder, backup = network.home / "dev/node1", network.home / "damaged.kwb"
+    network.cli("dev", "stop")
+    for segment in folder.glob("data/journal/*.segment"):
+        segment.write_bytes(segment.read_bytes().replace(payload, payload.swapcase()))
+    arguments = ["node", "backup", backup, "--config", folder / "node.toml", "--home", network.home]
+    assert subprocess.run([BINARY, *map(str, arguments)], check=False).returncode == 1
+    return backup
+
+
+def test_a_lost_deletion_is_repeated_unless_the_namespace_has_been_used_since(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    spaces = idle, written, opened = [client.create(name) for name in ("idle", "written", "opened")]
+    early = network.back_up(*spaces)
+    for ns in spaces:
+        network.cli("ns", "delete", ns)
+    late = network.home / "late.kwb"
+    config = str(network.home / "dev/node1/node.toml")
+    # A deleted namespace has one entry left to count, so a later one shows that the node has caught up.
+    marker = client.create("marker")
+    assert fate(client.write(marker, b"<the last write>")) == 2
+    while not (late.exists() and b"<the last write>" in late.read_bytes()):
+        network.cli("node", "backup", str(late), "--config", config, "--replace")
+    recover(network, early)
+    assert [resume(client, ns, open=ns == opened) for ns in spaces] == [2, 2, 2]
+    assert fate(client.write(written, b"new")) == 3
+
+    recover(network, network.back_up(*spaces), late)
+    assert [resume(client, ns) for ns in spaces] == ["refused: deleted", 4, 3]
+    assert resume(client, idle) == "refused: deleted"
+    assert [fate(client.write(ns, b"bid")) for ns in spaces] == ["refused: deleted", 5, 4]
+
+
+def test_a_trim_and_a_ban_behind_a_bad_byte_are_repeated(network: Network, connect: Connect) -> None:
+    client = connect()
+    trimmed, new = client.create("trimmed"), client.create("new")
+    for payload in [b"old"] * 5 + [b"<rotten>"]:
+        client.write(trimmed, payload)
+    client.write(new, b"<rotten>")
+    network.cli("ns", "trim", trimmed, "--below", "4")
+    assert fate(client.call("revoke", new, keys=[ALICE.public])) == 3
+    backup, config = str(network.home / "now.kwb"), str(network.home / "dev/node1/node.toml")
+    # The node has dropped the trimmed entries once its backup counts just the others.
+    kept = network.cli("ns", "show", network.id)[0]["last_seq"] + 5 + 3
+    while network.cli("node", "backup", backup, "--config", config, "--replace")[0]["entries"] != kept:
+        pass
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+
+    assert resume(client, trimmed) == 9
+    export = str(network.home / "trimmed.export")
+    network.cli("export", trimmed, "--out", export)
+    network.cli("verify", export)
+    assert [entry["seq"] for entry in network.cli("read", trimmed, "--from", "4")] == [4, 5, 6, 7, 8, 9]
+
+    # Only its creation is left, so creating it again resumes it.
+    assert client.send(op="create", seed=OWNER.seed, name="new", accept_era=1)["ns"] == new
+    assert [fate(client.write(new, b"bid", key)) for key in (ALICE, OWNER)] == ["refused: revoked", 5]

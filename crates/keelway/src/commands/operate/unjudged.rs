@@ -1,0 +1,34 @@
+//! What a plan says of the revocations and deletions that are well signed, and that no backup shows to have counted.
+
+use crate::print::Out;
+use anyhow::Result;
+use keelway_format::{PublicKey, Write};
+use serde_json::{Value, json};
+
+fn signers(write: &Write) -> impl Iterator<Item = PublicKey> {
+    write.signatures().map(|(key, _)| key)
+}
+
+pub fn describe(writes: &[Write]) -> Value {
+    let describe = |write: &Write| {
+        let (action, signers) = (&write.body.action, Vec::from_iter(signers(write)));
+        json!({"ns": write.body.ns, "kind": action.kind(), "keys": action.keys(), "signers": signers})
+    };
+    writes.iter().map(describe).collect()
+}
+
+/// Each needs its owners' decision, so none is left out.
+pub fn show(writes: &[Write], out: &mut Out) -> Result<()> {
+    for write in writes {
+        let signers = Vec::from_iter(signers(write).map(|key| key.printed().to_string())).join(", ");
+        let (ns, action) = (write.body.ns, &write.body.action);
+        out.text(format_args!("Not repeated in {ns}: {action}, signed by {signers}"))?;
+    }
+    if !writes.is_empty() {
+        out.text(format_args!(
+            "No backup shows that those changes counted. Tell the owners, who can run `keelway ns resume --shut`, \
+             repeat them and then resume"
+        ))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! What a plan leaves for the owners to repeat, and the steps that their resumption makes of it.
+
+use crate::paper::{History, Holder, Nodes, OWNER, options};
+use crate::support::key;
+use keelway_format::{Action, Change, Era, Grants, Invitation, Payload, Role, Run, Time, Write, encode};
+use keelway_log::Resumption;
+use keelway_recover::Committed;
+
+const DESK: u8 = 5;
+const GUEST: u8 = 6;
+
+fn ban() -> Change {
+    Change::Revoke { keys: vec![key(GUEST).public()], grants: Grants::Stand }
+}
+
+fn grant(role: Role) -> Change {
+    Change::Grant { role, keys: vec![key(DESK).public()] }
+}
+
+fn resume(era: Era, open: bool) -> Change {
+    Change::Resume { era, open }
+}
+
+/// What the roster gets, and what the plan only prints.
+fn plan(lot: &History, holders: &[Holder]) -> (Vec<Write>, Vec<Write>) {
+    let files = Vec::from_iter(holders.iter().map(Holder::backup));
+    let taken = Nodes::emptied().plan(options(), &files).unwrap().findings.taken;
+    (taken.revocations.iter().map(|one| one.open(&lot.entries[0].write).unwrap()).collect(), taken.unjudged)
+}
+
+fn steps(log: &History, era: Era, lost: &[Write]) -> Vec<Change> {
+    let entries = Vec::from_iter(log.entries.iter().filter(|one| one.write.body.action.is_policy()).cloned());
+    Resumption { entries: &entries, size: log.log.size(), era, open: true }.steps(lost)
+}
+
+fn last(history: &History) -> Write {
+    history.entries.last().unwrap().write.clone()
+}
+
+#[test]
+fn an_inviters_ban_counts_although_its_guests_bid_is_damaged() {
+    let lot = History::created("lot").changed(grant(Role::Inviter));
+    let invitation = Invitation::sign(&key(DESK), lot.ns(), key(GUEST).public(), false, Time(1000));
+    let bid =
+        Action::Data { payload: Payload::Bytes("<rotten>".into()), invitation: Some(invitation.into()) };
+    let whole = lot.clone().with(GUEST, bid).with(DESK, Action::change(ban()));
+    let survivor = Holder::of(&[&whole]);
+    survivor.rot(b"<rotten>");
+    assert_eq!(plan(&lot, &[survivor]), (vec![last(&whole)], vec![]));
+}
+
+#[test]
+fn a_ban_whose_signers_grant_is_in_a_gap_is_judged_by_the_seed_or_else_printed() {
+    let lot = History::created("lot").written(1, b"bid");
+    let granted = lot.clone().changed(grant(Role::Admin));
+    let whole = granted.clone().written(1, b"lost").with(DESK, Action::change(ban()));
+    let survivor = || {
+        let mut survivor = Holder::of(&[&lot]);
+        survivor.commit(&whole, whole.log.size());
+        survivor.unapplied.has_gaps = true;
+        survivor
+    };
+    assert_eq!(plan(&lot, &[survivor()]), (vec![], vec![last(&whole)]));
+    assert_eq!(plan(&lot, &[survivor(), Holder::of(&[&granted])]), (vec![last(&whole)], vec![]));
+}
+
+#[test]
+fn a_deletion_that_may_never_have_been_committed_is_only_printed() {
+    let lot = History::created("lot").written(1, b"bid");
+    let (deletion, mut survivor) = (last(&lot.clone().changed(Change::Delete)), Holder::of(&[&lot]));
+    let run = Run { time: Time(3), count: 1, writes: encode(&deletion).into() };
+    survivor.unapplied.add_doubted(&Committed { ns: lot.ns(), first: 3, run, old_through: 0 });
+    assert_eq!(plan(&lot, &[survivor]), (vec![], vec![deletion]));
+}
+
+#[test]
+fn a_deletion_behind_a_gap_is_repeated_until_a_later_era_opens_or_takes_data() {
+    let lot = History::created("lot").written(1, b"bid");
+    let survivor = Holder::of(&[&lot.clone().written(1, b"<rotten>").changed(Change::Delete)]);
+    survivor.rot(b"<rotten>");
+    let (lost, _) = plan(&lot, &[survivor]);
+    assert_eq!(steps(&lot, 1, &lost), [resume(1, false), Change::Delete, resume(1, true)]);
+
+    let shut = lot.changed(resume(1, false)).changed(ban());
+    assert_eq!(steps(&shut, 1, &lost), [Change::Delete, resume(1, true)]);
+    assert_eq!(steps(&shut, 2, &lost), [resume(2, false), Change::Delete, resume(2, true)]);
+    assert_eq!(steps(&shut.clone().changed(Change::Delete), 1, &lost), [resume(1, true)]);
+    assert_eq!(steps(&shut.clone().with(OWNER, Action::data("new")), 1, &lost), [resume(1, true)]);
+    assert_eq!(steps(&shut.changed(resume(1, true)), 2, &lost), [resume(2, true)]);
+}
+
+#[test]
+fn a_log_is_trimmed_to_the_floor_that_its_seed_starts_from_and_no_further() {
+    let lot = History::created("lot").written(20, b"bid");
+    let whole = lot.clone().written(1, b"<rotten>").changed(Change::Trim { floor: 5 });
+    let survivor = |floor| {
+        let mut survivor = Holder::of(&[&whole]);
+        survivor.trim(lot.ns(), floor);
+        survivor.rot(b"<rotten>");
+        [survivor]
+    };
+    assert_eq!(plan(&lot, &survivor(1)), (vec![], vec![]), "the entries were never dropped");
+
+    let ((lost, _), trim) = (plan(&lot, &survivor(5)), Change::Trim { floor: 5 });
+    assert_eq!(steps(&lot, 1, &lost), [resume(1, false), trim.clone(), resume(1, true)]);
+    let shut = lot.clone().changed(resume(1, false)).written(1, b"new");
+    assert_eq!(steps(&shut, 1, &lost), [trim.clone(), resume(1, true)]);
+    assert_eq!(steps(&shut.changed(trim), 1, &lost), [resume(1, true)]);
+    assert_eq!(steps(&lot, 2, &lost), [resume(2, true)], "a later seed may have those entries");
+}
