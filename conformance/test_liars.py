@@ -95,3 +95,22 @@ def test_nothing_is_refused_because_a_gateway_calls_its_id_unused(network: Netwo
         "refused: conflict",
         "not_yet: seq_ahead",
     )
+
+
+@pytest.mark.parametrize("off_ms", [YEAR_MS, -1_800_000])
+def test_no_close_is_signed_that_only_a_gateway_wants(
+    network: Network, connect: Connect, off_ms: int
+) -> None:
+    close_at, closes_early = now_ms() + 3_600_000, b"\1\x0e"
+
+    def down(message: bytes) -> bytes:
+        # After its kind come a decline's tag and reason.
+        is_it = message.startswith(DECLINED) and message[9:11] == closes_early
+        return message[:11] + u64(close_at + off_ms) + message[19:] if is_it else message
+
+    client = connect([Liar(network.urls[0], down=down).url])
+    ns = client.create()
+    client.call("close_at", ns, time=close_at)
+    client.write(ns, b"bid")
+    assert fate(client.call("set", ns, settings={"extend_ms": 7_200_000})) == "not_yet: closes_early"
+    assert len(network.log(ns)) == 3

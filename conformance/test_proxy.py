@@ -81,6 +81,18 @@ def running(network: Network, *flags: str) -> Iterator[Proxy]:
             process.kill()
 
 
+def test_a_first_extension_covers_the_last_bid_in_one_entry(network: Network) -> None:
+    network.cli("ns", "create", "lot", "--close-at", "1h")
+    before = network.cli("ns", "closing", "lot")[0]["closes_at"]
+    with running(network, "--admin") as proxy:
+        assert proxy.fate("write", "lot", body=b"bid") == 3
+        assert [proxy.fate("set_", "lot", body={"extend_ms": 86_400_000}, id="soft") for _ in range(2)] == [
+            4,
+            4,
+        ]
+    assert network.cli("ns", "closing", "lot")[0]["closes_at"] > before
+
+
 def test_the_tutorial(network: Network) -> None:
     with running(network, "--admin", "--all-keys") as proxy:
 

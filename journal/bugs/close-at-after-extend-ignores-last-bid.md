@@ -10,3 +10,5 @@ A lot has a bid. Its owner sets `--extend 10m`, and then `--close-at 2s`. A bid 
 [The fix](late-extend-ignores-last-bid.md) runs only for a change that sets an extension, and `ClosingBounds::owed_for` owes nothing while `close_at` is missing or later. A later change of `close_at` is never held against the data that the committee does not count.
 
 The client now [adjusts the time](corrected-extend-keeps-lot-open.md) after a change of either. A `close_at` that passes before the adjustment lands still closes the lot. The test is `test_data_from_before_the_first_extension_counts_through_later_changes`.
+
+[The leader now guards both orders](../first-extension.md), and the time goes in the same entry, so that race is gone. The script is unchanged.

@@ -37,6 +37,8 @@ pub enum Forbidden {
     NotEntitled,
     #[error("its payload is larger than the policy's limit")]
     OverSize,
+    #[error("it lets the namespace close less than its extension after its last data")]
+    ClosesEarly,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,6 +102,8 @@ pub struct Policy {
     ever_extended: bool,
     /// Of the last data entry since an extension was first set.
     data_time: Option<Time>,
+    /// The time of the last data entry, whether or not that counts. None if it has been trimmed.
+    last_data: Option<Time>,
     max_payload: Option<u32>,
     app: Option<NsId>,
     is_catalog: bool,
@@ -131,6 +135,7 @@ impl Policy {
             closes_by: None,
             ever_extended: false,
             data_time: None,
+            last_data: None,
             max_payload: None,
             app: None,
             is_catalog: false,
@@ -156,23 +161,43 @@ impl Policy {
     }
 
     /// Whether a leader may admit a write that the policy allows.
-    pub fn admits(&self, write: &Write) -> Result<(), Forbidden> {
+    pub fn admits(&self, time: Time, write: &Write) -> Result<(), Forbidden> {
         let fits = write
             .payload()
             .zip(self.max_payload)
             .is_none_or(|(payload, most)| payload.len() <= most as usize);
-        require(fits, Forbidden::OverSize)
+        require(fits, Forbidden::OverSize)?;
+        require(!self.cuts_extension_short(time, write), Forbidden::ClosesEarly)
+    }
+
+    fn cuts_extension_short(&self, time: Time, write: &Write) -> bool {
+        let (Some(last), None, Action::Change(change)) = (self.last_data, self.data_time, &write.body.action)
+        else {
+            return false;
+        };
+        let (mut at, mut by, mut extend_ms) = (self.closes_at, self.closes_by, self.extend_ms);
+        for setting in change.settings().iter() {
+            match *setting {
+                Setting::CloseAt(time) => at = time,
+                Setting::CloseBy(time) => by = time,
+                Setting::Extend(ms) => extend_ms = ms,
+                _ => {}
+            }
+        }
+        let closes = at.map(|at| at.max(time)).filter(|closes| by.is_none_or(|by| *closes < by));
+        change.sets_closing() && closes.zip(extend_ms).is_some_and(|(closes, ms)| closes < last.plus_ms(ms))
     }
 
     /// Takes in data that was stamped `time`, or no later than that if it has been trimmed.
     pub fn apply_data(&mut self, time: Time) {
-        self.data_time = self.ever_extended.then_some(time);
+        (self.data_time, self.last_data) = (self.ever_extended.then_some(time), None);
     }
 
     /// Takes in an entry that [`Policy::allows`].
     pub fn apply(&mut self, seq: Seq, time: Time, write: &Write) {
         if matches!(write.body.action, Action::Data { .. }) {
             self.apply_data(time);
+            self.last_data = Some(time);
         }
         let mut signers = write.signatures().map(|(key, _)| key);
         let issuer = signers.next().filter(|_| signers.next().is_none());

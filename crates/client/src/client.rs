@@ -277,8 +277,8 @@ impl Client {
     pub fn send_with(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
         if self.accept_era > 0 && matches!(draft.action, Action::Create(_)) {
             return self.create_and_resume(draft, done);
-        } else if crate::extension::needs_adjustment(&draft.action) {
-            return self.extend(draft, done);
+        } else if crate::early_close::sets_closing(&draft.action) {
+            return self.set_closing(draft, done);
         }
         self.start_write(Command::Write { draft, timeout: self.timeout }, done);
     }

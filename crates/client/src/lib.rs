@@ -31,8 +31,8 @@ mod closing;
 #[doc(hidden)]
 pub mod dial;
 mod driver;
+mod early_close;
 mod eras;
-mod extension;
 mod group;
 mod identity;
 mod line;

@@ -86,6 +86,12 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
+    /// A client that has not sent [`KNOWS_CLOSES_EARLY`](crate::wire::Request::KNOWS_CLOSES_EARLY) gets `NotEntitled`.
+    #[error(
+        "the namespace would close less than its extension after its last data: sign it with a `close_at` of \
+         {close_at} or later"
+    )]
+    ClosesEarly { close_at: Time },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -151,6 +157,7 @@ impl NotYet {
             Self::Frozen { .. } => "frozen",
             Self::OverRate { .. } => "over_rate",
             Self::OverSize { .. } => "over_size",
+            Self::ClosesEarly { .. } => "closes_early",
         }
     }
 }

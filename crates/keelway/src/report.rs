@@ -37,6 +37,9 @@ pub struct Report {
     /// How long until the key's rate allows this write.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_ms: Option<u64>,
+    /// The earliest `close_at` with which the leader would take this setting.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    close_at: Option<u64>,
     #[serde(skip)]
     pub exit: Exit,
     /// Whether the command has `--id`. Those that do not are simply repeated.
@@ -73,6 +76,10 @@ impl Report {
                 Some(retry_ms)
             } else {
                 None
+            },
+            close_at: match written.outcome {
+                Outcome::NotYet(NotYet::ClosesEarly { close_at }) => Some(close_at.0),
+                _ => None,
             },
             exit: written.outcome.into(),
         }

@@ -6,9 +6,7 @@
 //! All of it is concluded as of one head. An answer that was given later counts only if it is of the same history.
 
 use crate::Policy;
-use keelway_format::{
-    Action, Change, Closing, Entry, Era, Hash, Head, Retention, Seq, Setting, Time, WriteId,
-};
+use keelway_format::{Action, Change, Closing, Entry, Era, Hash, Head, Retention, Seq, Time};
 use serde::{Serialize, Serializer};
 
 /// How far a head's stamp may be behind the time by which a retention has dropped entries.
@@ -35,10 +33,6 @@ pub struct ClosingBounds {
     /// The last data entry, if its time counts and is not known.
     unread: Option<Seq>,
     last: Seq,
-    /// The last data entry, if it came before the first extension, and the latest time that it can have.
-    uncounted: Option<(Seq, Time)>,
-    /// The `close_at` that was last asked for, which [an adjustment](ClosingBounds::adjustment_id) may have replaced.
-    asked: Option<Time>,
     /// A time that the log has reached with no later entry.
     now: Time,
     /// The era in which the log was last resumed, and that of its committee.
@@ -74,19 +68,12 @@ impl ClosingBounds {
         self.earliest.see(entry);
         self.latest.see(entry);
         if let Action::Data { .. } = entry.write.body.action {
-            (self.unread, self.uncounted) =
-                (None, (!self.latest.heeds_data()).then_some((entry.seq, entry.time)));
+            self.unread = None;
         }
         self.last = entry.seq;
         self.resumed = self.resumed.max(entry.write.resumed_era().unwrap_or(0));
         for change in entry.write.body.action.changes() {
             self.is_deleted |= matches!(change, Change::Delete);
-            let id = entry.write.body.id;
-            if change.settings().iter().any(|setting| matches!(setting, Setting::CloseAt(_)))
-                && id != WriteId::from_text(&Self::adjustment_id(entry.seq), id.deadline())
-            {
-                self.asked = self.latest.close_at;
-            }
             self.retention = self.retention.after(change).unwrap_or(self.retention);
         }
     }
@@ -109,7 +96,6 @@ impl ClosingBounds {
             self.earliest.see_data(self.now);
             self.latest.see_data(time);
             (self.unread, self.last) = (self.latest.heeds_data().then_some(last), last);
-            self.uncounted = (!self.latest.heeds_data()).then_some((last, time));
         }
         self.now = self.now.max(time);
     }
@@ -138,25 +124,6 @@ impl ClosingBounds {
             self.latest.see_data(aged.min(self.now));
         }
         self.see_head(later, era);
-    }
-
-    /// The last data entry, if it came before the first extension, and the latest time that it can have. A committee
-    /// does not count such data.
-    pub fn uncounted(&self) -> Option<(Seq, Time)> {
-        self.uncounted
-    }
-
-    /// The `close_at` that an open namespace should have and lacks: the one that was asked for, or the end of the
-    /// extension after uncounted data of this time.
-    pub fn owed_for(&self, uncounted: Option<Time>) -> Option<Time> {
-        let extended = uncounted.zip(self.latest.extend_ms).map_or(Time(0), |(time, ms)| time.plus_ms(ms));
-        let owed = self.asked?.max(extended).max(self.now);
-        (self.latest.close_at?.max(self.now) != owed && self.state().closed == Some(false)).then_some(owed)
-    }
-
-    /// The name of entry `seq`, if it only sets [`ClosingBounds::owed_for`].
-    pub fn adjustment_id(seq: Seq) -> String {
-        format!("extension/{seq}")
     }
 
     pub fn state(&self) -> ClosingState {

@@ -19,6 +19,8 @@ pub struct Log {
     policy_hash: Hash,
     policy: Option<Box<Policy>>,
     old_through: Seq,
+    /// The stamp of the last data entry, if there is one.
+    pub(crate) data_time: Time,
 }
 
 impl Log {
@@ -41,6 +43,7 @@ impl Log {
             policy_hash: Hash::default(),
             policy: None,
             old_through: 0,
+            data_time: Time(0),
         };
         policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
         log
@@ -50,6 +53,7 @@ impl Log {
     #[must_use]
     pub fn with_data_time(mut self, time: Time) -> Self {
         let size = self.size();
+        self.data_time = time;
         if let Some(policy) = self.policy.as_mut().filter(|_| keelway_marks::rule("extensions-are-restored"))
         {
             policy.restore_data_time(size, time);
@@ -140,6 +144,7 @@ impl Log {
         }
         if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
             policy.closing.see_data(time);
+            self.data_time = time;
         }
         seq
     }

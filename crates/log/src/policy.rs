@@ -127,6 +127,11 @@ impl Policy {
         }
     }
 
+    /// Whether the last data among the first `size` entries came before the first extension.
+    pub(crate) fn has_uncounted_data(&self, size: Seq) -> bool {
+        (1..self.extends_after).contains(&self.size.last_data_before(size + 1))
+    }
+
     /// Whether data stamped `time` comes too late.
     pub fn is_closed(&self, time: Time) -> bool {
         self.closing.is_closed(time)

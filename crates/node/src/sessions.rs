@@ -10,9 +10,9 @@ use foldhash::HashMap;
 use keelway_core::{Input, Session};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
+use keelway_format::{Decline, DecodeError, NotYet, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use tokio_websockets::CloseCode;
 
@@ -188,6 +188,7 @@ pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
     outlet: Arc<Outlet>,
+    knows_closes_early: AtomicBool,
 }
 
 impl OpenSession {
@@ -208,7 +209,7 @@ impl OpenSession {
         driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outlet }
+        Self { driver, number, outlet, knows_closes_early: false.into() }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
@@ -218,6 +219,10 @@ impl OpenSession {
             let (mut inputs, mut bytes) = (Vec::new(), 0);
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
                 let (before, request) = (message.len(), Request::deserialize(&mut message)?);
+                if request == Request::KNOWS_CLOSES_EARLY {
+                    self.knows_closes_early.store(true, Relaxed);
+                    continue;
+                }
                 bytes += memory_bytes(&request, before - message.len());
                 self.outlet.note_request(&request, is_long, incoming);
                 inputs.extend(self.fit(request));
@@ -284,9 +289,16 @@ impl OpenSession {
             let mut message =
                 Vec::with_capacity(replies.as_slice()[..count].iter().map(|(_, len)| len).sum());
             for (queued, _) in &replies.as_slice()[..count] {
-                match &queued.charge.1 {
-                    Some(live) => message.extend_from_slice(live.encoded()),
-                    None => encode_into(&queued.reply, &mut message),
+                match (&queued.charge.1, &queued.reply) {
+                    (Some(live), _) => message.extend_from_slice(live.encoded()),
+                    // Nobody has the right to make that change, and every client can decode that reason.
+                    (_, &Reply::Declined { tag, why: Decline::NotYet(NotYet::ClosesEarly { .. }) })
+                        if !self.knows_closes_early.load(Relaxed) =>
+                    {
+                        let why = Decline::NotYet(NotYet::NotEntitled);
+                        encode_into(&Reply::Declined { tag, why }, &mut message);
+                    }
+                    (_, reply) => encode_into(reply, &mut message),
                 }
             }
             messages.push(self.outlet.account.track(message.into()));

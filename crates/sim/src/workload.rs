@@ -198,16 +198,12 @@ impl Workload {
                 change(&owner, if self.dice.chance(0.4) { trim } else { retain })
             }
             Step::SoftClose => {
-                let at = Setting::CloseAt(Some(world.time().plus_ms(self.dice.pick(&[300, 2_000]))));
+                let is_soon = self.dice.pick(&[true, false]);
                 let by = Setting::CloseBy(self.dice.chance(0.3).then(|| world.time().plus_ms(5_000)));
-                change(
-                    &owner,
-                    Change::set([
-                        at,
-                        by,
-                        Setting::Extend(Some(self.dice.pick(&[400, 2_000, 20_000, 20_000]))),
-                    ]),
-                )
+                let extend_ms = self.dice.pick(&[400, 2_000, 20_000, 20_000]);
+                // The later time covers all earlier data, but not a bid that races the setting.
+                let at = Setting::CloseAt(Some(world.time().plus_ms(if is_soon { 300 } else { extend_ms })));
+                change(&owner, Change::set([at, by, Setting::Extend(Some(extend_ms))]))
             }
             Step::Limits => {
                 let limits = [

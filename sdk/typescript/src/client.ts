@@ -6,12 +6,12 @@ import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
-import { countEarlierData } from "./extension.js";
+import { moveClose, setsClosing } from "./early-close.js";
 import { encode, toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
-import { changeFor, grantOf, type Settings, settingsOf } from "./format/settings.js";
+import { changeFor, grantOf, type Settings } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
@@ -279,14 +279,15 @@ export class Client {
     const [change, point] = plainChange(this.id(ns), given);
     options = { ...options, ...plainNumbers(this.id(ns), options, point) };
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
-    const writing = this.send(ns, { kind: "change", change: structuredClone(change) }, options);
-    const { extendMs, closeAt } = settingsOf(change);
-    if (extendMs === undefined && closeAt === undefined) return writing;
-    const [key, timeoutMs] = [this.signer(options), this.timeout(options)];
-    const target = { session: this.session, ns: this.id(ns), access: { key: [key].flat()[0] }, timeoutMs };
-    const move = (time: number, terms: WriteOptions) =>
-      this.send(ns, { kind: "change", change: { kind: "close_at", time } }, { key, timeoutMs, ...terms });
-    return writing.then((written) => countEarlierData(written, target, move));
+    const asked = structuredClone(change);
+    const send = (change: Change, id = options.id) =>
+      this.send(ns, { kind: "change", change }, { ...options, id });
+    if (!setsClosing(asked)) return send(asked);
+    const read = () =>
+      this.wholePolicy(ns, { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs });
+    return send(asked).then((first) =>
+      moveClose(asked, first, read, (moved) => send(moved, options.id ?? first.id)),
+    );
   }
 
   /** Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is. */

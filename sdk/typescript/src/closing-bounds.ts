@@ -8,7 +8,6 @@ import { Closing } from "./format/closing.js";
 import type { Entry } from "./format/page.js";
 import type { Settings } from "./format/settings.js";
 import type { Head } from "./format/types.js";
-import { parseId, printId } from "./format/write.js";
 import { resumedEra } from "./lineage.js";
 
 /** How far a head's stamp may be behind the time by which a retention has dropped entries. */
@@ -25,22 +24,15 @@ export interface ClosingState {
 
 const dataAt = (time: number) => ({ kind: "data", time, settings: {} }) as const;
 
-/** The name of entry `seq`, if it only sets `Bounds.owedFor`. */
-export const adjustmentId = (seq: number): string => `extension/${seq}`;
-
 /** The earliest and the latest close that the entries seen so far allow. */
 export class Bounds {
   /** The last data entry, if its time counts and is not known. */
   unread: number | undefined;
-  /** The last data entry, if it came before the first extension, and the latest time that it can have. */
-  uncounted: { seq: number; time: number } | undefined;
   /** A time that the log has reached with no later entry. */
   now = 0;
   private readonly earliest = new Closing();
   private readonly latest = new Closing();
   private readonly settings: Settings = {};
-  /** The `closeAt` that was last asked for, which an adjustment may have replaced. */
-  private asked: number | null = null;
   private lastSeq = 0;
   private resumed = 0;
   private isDeleted = false;
@@ -64,15 +56,11 @@ export class Bounds {
     this.lastSeq = entry.seq;
     if (entry.kind === "data") {
       this.unread = undefined;
-      this.uncounted = this.latest.heedsData ? undefined : { seq: entry.seq, time: entry.time };
       return;
     }
     this.resumed = Math.max(this.resumed, resumedEra(entry));
     this.isDeleted ||= entry.kind === "delete";
     Object.assign(this.settings, entry.settings);
-    const { closeAt } = entry.settings;
-    if (closeAt !== undefined && printId(entry.write.id) !== printId(parseId(adjustmentId(entry.seq), 0)))
-      this.asked = closeAt;
   }
 
   /** Takes in a later head. If it has just the entries that were seen, the log has reached its time without more. */
@@ -104,18 +92,6 @@ export class Bounds {
     this.seeHead(later, era);
   }
 
-  /**
-   * The `closeAt` that an open namespace should have and lacks: the one that was asked for, or the end of the extension
-   * after uncounted data of this time.
-   */
-  owedFor(uncounted?: number): number | undefined {
-    const { closeAt, extendMs } = this.settings;
-    if (this.asked === null || this.state.closed !== false) return undefined;
-    const extended = extendMs && uncounted ? Math.min(uncounted + extendMs, Number.MAX_SAFE_INTEGER) : 0;
-    const owed = Math.max(this.asked, extended, this.now);
-    return Math.max(closeAt ?? 0, this.now) === owed ? undefined : owed;
-  }
-
   get state(): ClosingState {
     const { earliest, latest, now, lastSeq } = this;
     if (this.resumed < this.era && !this.isDeleted) return { closesAt: null, closed: null, lastSeq };
@@ -137,7 +113,6 @@ export class Bounds {
       this.earliest.see(dataAt(this.now));
       this.latest.see(dataAt(time));
       [this.unread, this.lastSeq] = [this.latest.heedsData ? lastSeq : undefined, lastSeq];
-      this.uncounted = this.latest.heedsData ? undefined : { seq: lastSeq, time };
     }
     this.now = Math.max(this.now, time);
   }

@@ -3,6 +3,7 @@
 use crate::support::{Net, agent, now, parse, sign};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{Action, Change, Grants, NsId, Role, SecretKey, Signature, Signers, Token, encode};
+use keelway_format::{Setting, Time};
 use serde_json::{Value, json};
 
 fn numbers(answer: &Value) -> Vec<u64> {
@@ -140,6 +141,24 @@ fn a_write_says_its_outcome_and_what_is_needed_to_recover() {
     let url = net.url(1, &format!("/v1/ns/{ns}/writes?timeout=300ms"));
     let (status, alone) = parse(agent().post(url).send(encode(&sign(ns, &net.owner, Action::data("alone")))));
     assert_eq!((status, &alone["outcome"]), (503, &json!("unknown")));
+}
+
+#[test]
+fn a_first_extension_that_misses_the_last_bid_is_told_the_close_that_would_do() {
+    const DAY_MS: u64 = 86_400_000;
+    let net = Net::start(1);
+    let ns = net.create("lot", true);
+    net.save(0, ns, Action::data("bid"));
+    let bid_at =
+        net.get(0, &format!("/v1/ns/{ns}/entries?from=last")).1["entries"][0]["time"].as_u64().unwrap();
+    let post = |close_at| {
+        let settings = [Setting::CloseAt(Some(Time(close_at))), Setting::Extend(Some(DAY_MS))];
+        net.post(0, &sign(ns, &net.owner, Action::change(Change::set(settings))))
+    };
+    let (status, early) = post(bid_at + DAY_MS - 1);
+    assert_eq!((status, &early["outcome"], &early["code"]), (409, &json!("not_yet"), &json!("closes_early")));
+    assert_eq!(early["close_at"], bid_at + DAY_MS);
+    assert_eq!(post(bid_at + DAY_MS).1["outcome"], "saved");
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use crate::{context::Context, exit::Exit, print, print::Out, values};
 use anyhow::{Result, bail, ensure};
-use keelway_client::{ClosingState, Outcome, PolicyTrail, ReadError};
-use keelway_format::{Action, Body, Change, Entry, NsId, Refusal, Seq, Setting, limits};
+use keelway_client::{ClosingState, Outcome, PolicyTrail, ReadError, Written};
+use keelway_format::{Action, Body, Change, Entry, NotYet, NsId, Refusal, Setting, Write, limits};
 use std::time::Duration;
 
 /// How far apart a command may have read the time and signed its change: a tenth of the wait, within these bounds.
@@ -39,29 +39,33 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
     if is_saved { Ok(()) } else { refuse_past([&body.action]) }
 }
 
-/// Finishes a change of the close that a proposal has made as entry `at`.
-pub async fn adjust(context: &Context, body: &Body, at: Seq) -> Result<()> {
-    let (client, ns, access) = (context.client()?, body.ns, context.access().unwrap_or_default());
-    let extends =
-        |change: &Change| change.settings().iter().any(|one| matches!(one, Setting::Extend(Some(_))));
-    // No data comes before entry 2.
-    if at > 2 && body.action.changes().iter().any(extends) {
-        ensure!(
-            !matches!(client.head(ns, access.clone()).await, Err(ReadError::NotReader)),
-            Exit::NotYet.because(
-                "it is saved, but earlier data may not extend the close yet, and this key may not read the \
-                 namespace to tell: submit it again as an owner or an admin"
-            )
-        );
+/// Submits a proposed write. If the leader wants a later `close_at` first, the profile's key sets that if it may.
+pub async fn submit(context: &Context, write: Write) -> Result<Written> {
+    let client = context.client()?;
+    let written = match context.signer() {
+        Ok(signer) => client.submit_moving_close(write, &signer.key).await,
+        Err(_) => client.submit(write).await,
+    };
+    if let Outcome::NotYet(NotYet::ClosesEarly { close_at }) = written.outcome {
+        print::note(format_args!(
+            "Propose it again with `--close-at {close_at}` or later. If it gives no --close-at, an admin can \
+             submit it as it is."
+        ));
     }
-    match client.adjust_closing(ns, access).await {
-        Ok(None) => Ok(()),
-        Ok(Some(time)) => Err(Exit::NotYet.because(format!(
-            "it is saved, but data from before the first extension makes {time} the right closing time, which this \
-             key could not set: submit it again as an admin, or propose `keelway ns set {ns} --close-at {time}`"
-        ))),
-        Err(doubt) => Err(Exit::Unknown
-            .because(format!("it is saved, but the closing time may have to move ({doubt}): submit it again"))),
+    Ok(written)
+}
+
+/// Says so if `asked` was saved with a later `close_at`, which stays when the extension is changed again.
+pub fn note_if_moved(asked: &Change, written: &Written) {
+    if let (Ok(_), Some(write)) = (written.saved(), &written.write)
+        && let [saved] = write.body.action.changes()
+        && let Some(Setting::CloseAt(Some(time))) =
+            saved.settings().iter().find(|one| !asked.settings().contains(one))
+    {
+        print::note(format_args!(
+            "It also sets --close-at {time}, so that the extension covers the last data. That time stays if \
+             the extension is shortened."
+        ));
     }
 }
 

@@ -226,7 +226,7 @@ impl Submit {
             }
             let write = saved.unwrap_or_else(|| body.with_shares(shares));
             let transfer = Transfer::begin(context, write.body.ns, write.body.action.changes()).await?;
-            let written = client.submit(write.clone()).await;
+            let written = closing::submit(context, write.clone()).await?;
             if let Outcome::NotYet(NotYet::Frozen { era }) = written.outcome
                 && matches!(write.body.action.changes(), [Change::Recover(_)])
                 && write.body.order.era() < era
@@ -250,11 +250,6 @@ impl Submit {
             }
             if let (Action::Create(first), Exit::Done) = (&write.body.action, report.exit) {
                 create::adopt_name(context, &first.name, write.body.ns).await?;
-            }
-            if let Ok(at) = written.saved()
-                && write.body.action.changes().iter().any(Change::sets_closing)
-            {
-                closing::adjust(context, &write.body, at).await?;
             }
             if (step > 0 && report.exit != Exit::Done) || (step < last && report.exit == Exit::Unknown) {
                 print::note(change::SOME_MAY_STAND);

@@ -5,7 +5,7 @@
 
 use super::closing::{self, Waits};
 use super::{catalog, revocable};
-use crate::{context::Context, print};
+use crate::{context::Context, print, values};
 use anyhow::Result;
 use keelway_client::{App, AppError, Changes, Outcome, ReadError, Written};
 use keelway_format::{
@@ -35,6 +35,7 @@ impl Asked<'_> {
     pub async fn send(&self, changes: Changes) -> Result<Written> {
         let client = self.context.client()?;
         let written = client.change_all(self.ns, self.key, &changes).await;
+        closing::note_if_moved(&changes.list()[0], &written);
         let (Outcome::Refused(Refusal::Conflict { at }), Some(id)) = (written.outcome, changes.id()) else {
             return Ok(written);
         };
@@ -50,11 +51,31 @@ impl Asked<'_> {
         let Some(last) = named(id.into()) else { return Ok(written) };
         let parts = Vec::from_iter(parts.chain([last]));
         let earlier = Option::from_iter(parts.iter().map(|entry| change_of(entry).cloned()));
-        let Some(earlier) = earlier.filter(|_| self.is_spelt_by(changes.list(), &parts)) else {
+        let moved = || {
+            let asked = self.as_of(last, &changes.list()[0]);
+            keelway_log::saved_as(&entries, last.seq, &asked).map(|saved| vec![saved.clone()])
+        };
+        let Some(earlier) = earlier.filter(|_| self.is_spelt_by(changes.list(), &parts)).or_else(moved)
+        else {
             return Ok(written);
         };
         print::note(format_args!("An earlier run saved this, up to entry {at}."));
         Ok(client.change_all(self.ns, self.key, &Changes::new(earlier).named(Some(id.into()))).await)
+    }
+
+    /// The settings that the same flags gave when `entry` was saved.
+    fn as_of(&self, entry: &Entry, asked: &Change) -> Change {
+        let saved = change_of(entry).map(Change::settings).unwrap_or_default();
+        let then = |setting: &Setting| match (setting, self.waits.of(setting)) {
+            (Setting::CloseAt(_), Some(wait)) => {
+                Setting::CloseAt(Some(entry.time.plus_ms(values::millis(wait))))
+            }
+            _ if self.is_in(entry, setting) => {
+                saved.iter().find(|one| one.is_like(setting)).unwrap_or(setting).clone()
+            }
+            _ => setting.clone(),
+        };
+        Change::set(asked.settings().iter().map(then))
     }
 
     fn is_spelt_by(&self, asked: &[Change], parts: &[&Entry]) -> bool {

@@ -156,12 +156,28 @@ fn a_copy_that_0_4_0_proposed_is_not_sent() {
 }
 
 #[test]
-fn an_extension_is_no_success_for_a_key_that_cannot_see_whether_data_came_before() {
+fn a_proposed_extension_that_misses_the_last_bid_is_saved_only_after_a_later_close() {
     let shell = Shell::with_network(3);
     shell.ok("keelway key new clerk; keelway ns create lot --close-at 1h; keelway write lot bid");
     shell.ok("keelway ns set lot --extend 2h --propose it; keelway sign it");
     let before = shell.ok("keelway ns closing lot");
-    assert!(shell.exits(5, "keelway submit it --key clerk").stderr.contains("submit it again"));
+    let turned_away = shell.json(5, "keelway submit it --key clerk");
+    assert_eq!(turned_away["reason"], "closes_early");
+    assert_eq!(shell.json(0, "keelway ns show lot")["last_seq"], 3);
     shell.ok("keelway submit it");
     assert!(shell.ok("keelway ns closing lot") > before);
+
+    shell.ok("keelway ns set lot --extend 3h --close-at 4h --propose both; keelway sign both");
+    shell.ok("keelway submit both --key clerk");
+}
+
+#[test]
+fn a_setting_whose_close_was_moved_is_saved_when_it_is_repeated() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway write lot bid");
+    let set = "keelway ns set lot --extend 2h --close-at 1h --close-by 3h --id soft";
+    assert!(shell.exits(0, set).stderr.contains("It also sets --close-at"));
+    assert_eq!(shell.json(0, set)["seq"], 3);
+    assert_eq!(shell.json(3, &set.replace("--close-at 1h", "--close-at 150m"))["reason"], "conflict");
+    assert_eq!(shell.json(0, "keelway ns show lot")["last_seq"], 3);
 }

@@ -288,6 +288,9 @@ impl Lead {
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
+                Decision::Accept if let Some(why) = growing.tip.log.closes_early(write, time) => {
+                    draft.decline(&ask, Decline::NotYet(why));
+                }
                 Decision::Accept
                     if let Some(why) = draft.bar_to_data
                         && !growing.tip.log.is_free(&write.body.action) =>

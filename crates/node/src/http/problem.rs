@@ -152,6 +152,10 @@ impl From<NotYet> for Problem {
                 new(StatusCode::PAYLOAD_TOO_LARGE, "send less, or have the limit raised")
                     .with("max_payload", max_payload)
             }
+            NotYet::ClosesEarly { close_at } => {
+                early("sign the same settings under the same ID, with this `close_at` or a later one")
+                    .with("close_at", close_at.0)
+            }
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

@@ -1,7 +1,7 @@
 //! The soft close, limits on writers and an app's invitations, through failovers, trims, moves and wrong clocks.
 
 use crate::stage::*;
-use keelway_format::{Change, Invitation, NotYet, NsId, Rate, Refusal, Setting};
+use keelway_format::{Action, Change, Invitation, NotYet, NsId, Rate, Refusal, Setting, Time};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, ms};
 
@@ -56,6 +56,79 @@ fn members_that_never_had_the_last_bid_extend_by_it() {
     });
 }
 
+fn offer_settings(stage: &mut Stage, node: usize, change: Change) -> Result<Outcome, Failure> {
+    let (user, app) = (stage.via(node), stage.app.clone());
+    let sent = stage.send(user, Draft::new(app.ns, &app.owner, Action::change(change)), ms(10_000));
+    stage.await_outcome(sent)
+}
+
+/// Sends settings as a client does, and returns the `close_at` that the leader has named for them, if any.
+fn set_closing(stage: &mut Stage, node: usize, asked: &Change) -> Result<Option<Time>, Failure> {
+    let Outcome::NotYet(NotYet::ClosesEarly { close_at }) = offer_settings(stage, node, asked.clone())?
+    else {
+        return Ok(None);
+    };
+    let outcome = offer_settings(stage, node, keelway_log::closing_at(asked, close_at))?;
+    expect(matches!(outcome, Outcome::Saved(_)), "the time that the leader names will do")?;
+    Ok(Some(close_at))
+}
+
+#[test]
+fn a_first_extension_covers_the_bid_before_it_on_members_that_never_had_that_bid() {
+    needs("extensions-cover-earlier-data", "the auction is open", || {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "before the extension")?;
+        let latest = stage.time().plus_ms(10 * EXTEND_MS);
+        trim_and_move(&mut stage)?;
+        let extend = Change::set([Setting::Extend(Some(10 * EXTEND_MS))]);
+        expect(
+            set_closing(&mut stage, G, &extend)?.is_none(),
+            "a namespace that never closes needs no time",
+        )?;
+        let soon = Change::CloseAt(Some(stage.time().plus_ms(1_000)));
+        let named = set_closing(&mut stage, G, &soon)?;
+        expect(named <= Some(latest), "it counts from the bid")?;
+        stage.run_for(ms(2_000))?;
+        is_open(&mut stage, G)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_bid_that_races_a_first_extension_is_covered_by_it() {
+    needs("extensions-cover-earlier-data", "the auction is open", || {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "seen")?;
+        let close_at = Setting::CloseAt(Some(stage.time().plus_ms(EXTEND_MS)));
+        let signed = Change::set([close_at, Setting::Extend(Some(EXTEND_MS))]);
+        stage.run_for(ms(5_000))?;
+        stage.bid(B, "unseen")?;
+        set_closing(&mut stage, C, &signed)?;
+        stage.run_for(ms(EXTEND_MS - 3_000))?;
+        is_open(&mut stage, B)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_takes_a_close_that_no_later_time_would_put_off() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.bid(A, "before the extension")?;
+        let soon = Some(stage.time().plus_ms(30_000));
+        let capped = [Setting::CloseAt(soon), Setting::CloseBy(soon), Setting::Extend(Some(EXTEND_MS))];
+        expect(set_closing(&mut stage, B, &Change::set(capped))?.is_none(), "close_by ends it anyway")?;
+        let uncapped = Change::set([Setting::CloseBy(None)]);
+        expect(set_closing(&mut stage, B, &uncapped)?.is_some(), "the extension then counts")?;
+        stage.bid(A, "counted")?;
+        expect(
+            set_closing(&mut stage, B, &Change::CloseAt(soon))?.is_none(),
+            "the stored rule covers this bid",
+        )?;
+        stage.end()
+    });
+}
+
 #[test]
 fn a_trim_extends_nothing_and_a_closed_auction_cannot_be_extended() {
     holds(|| {
@@ -65,13 +138,9 @@ fn a_trim_extends_nothing_and_a_closed_auction_cannot_be_extended() {
         let left = ms(closed.0 - stage.time().0);
         stage.run_for(left)?;
         expect(stage.try_bid(G, "too late")? == CLOSED, "it closes a minute after the bid")?;
-        let (user, app) = (stage.via(G), stage.app.clone());
         for setting in [Setting::Extend(Some(10 * EXTEND_MS)), Setting::CloseAt(None), Setting::CloseBy(None)]
         {
-            let draft =
-                Draft::new(app.ns, &app.owner, keelway_format::Action::change(Change::set([setting])));
-            let change = stage.send(user, draft, ms(10_000));
-            expect(stage.await_outcome(change)? == CLOSED, "it stays closed")?;
+            expect(offer_settings(&mut stage, G, Change::set([setting]))? == CLOSED, "it stays closed")?;
         }
         stage.end()
     });

@@ -241,6 +241,7 @@ export const NotYet = variants({
   frozen: { era: u32 },
   over_rate: { retryMs: u64 },
   over_size: { maxPayload: u32 },
+  closes_early: { closeAt: u64 },
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });
