@@ -5,13 +5,19 @@
 
 import type { Bid } from "../src/rules.js";
 
-/** One of this browser's bids. */
-export interface Mine extends Bid {
-  /** Its number if it was saved, or else why not. With neither, it is on its way. */
+/** What became of a bid: its number if it was saved, or else why not. With neither, it is on its way. */
+export interface Fate {
   seq?: number;
+  /** The latest era in which it was known to be saved. */
+  era?: number;
   trouble?: string;
-  /** The tab that is sending it, while it is on its way. */
+}
+
+/** One of this browser's bids. */
+export interface Mine extends Bid, Fate {
+  /** While it is on its way: the tab that is sending it, and the network's time after which no tab may. */
   tab?: string;
+  deadline?: number;
 }
 
 export class History {
@@ -42,10 +48,8 @@ export class History {
     return (JSON.parse(localStorage.getItem(this.prefix + amount) ?? "null") as Mine | null) ?? undefined;
   }
 
-  /** A bid that was saved stays saved, whatever becomes of a repeat. */
   record(bid: Mine): void {
-    if (this.bid(bid.amount)?.seq === undefined)
-      localStorage.setItem(this.prefix + bid.amount, JSON.stringify(bid));
+    localStorage.setItem(this.prefix + bid.amount, JSON.stringify(bid));
     this.changed();
   }
 }

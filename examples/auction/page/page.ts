@@ -2,18 +2,18 @@
 
 import { connect, type Written } from "keelway";
 import { browserKey, browserStore } from "keelway/browser";
-import { Bidder, fetchVenue } from "../src/bidder.js";
+import { BID_LIFETIME_MS, Bidder, fetchVenue } from "../src/bidder.js";
 import {
   type Bid,
   dollars,
+  eraOf,
   isPlain,
   HIGHEST_AMOUNT,
   lowestBid,
   NAME_LENGTH,
-  parseBid,
   type Price,
 } from "../src/rules.js";
-import { History, type Mine } from "./history.js";
+import { type Fate, History } from "./history.js";
 import { openTab, whenClosed } from "./tabs.js";
 import {
   element,
@@ -33,68 +33,88 @@ const [name, amount] = [element<HTMLInputElement>("#name"), element<HTMLInputEle
 const button = element<HTMLButtonElement>("button");
 
 const NOT_SENT = "Not sent: the auction house is out of reach or busy. Try again";
+const LAPSED = "Not placed: it was not accepted in time. Try again";
+const LOST = "Not placed: a recovery of the lot has lost it";
 const REFUSALS: Record<string, string> = {
-  expired: "Not placed: it was not accepted in time. Try again",
-  invitation_expired: "Not placed: it was not accepted in time. Try again",
+  expired: LAPSED,
+  invitation_expired: LAPSED,
+  seq_passed: LAPSED,
   closed: "Too late: the lot had closed",
   revoked: "Not placed: the house has barred you",
 };
 
-function describe(settled: Written): Omit<Mine, keyof Bid> {
-  if (settled.outcome === "saved") return { seq: settled.seq };
+function describe(settled: Written): Fate {
+  if (settled.outcome === "saved") return { seq: settled.seq, era: settled.era ?? 0 };
   if (settled.outcome !== "refused") return { trouble: NOT_SENT };
-  // The same amount was already saved, under another spelling of the bidder's name.
+  // The same amount was already saved, in other bytes.
   if (settled.reason === "conflict") return { seq: settled.at };
   return { trouble: REFUSALS[settled.reason] ?? "Not placed: the house refused it" };
 }
 
 async function main(): Promise<void> {
   const [venue, key, tab] = await Promise.all([fetchVenue(""), browserKey(), openTab()]);
+  let changed = () => showMine(history.bids, { me: key.public });
+  const history = new History(venue.bids, () => changed());
+  // The bids are this browser's own record, so they are shown even if no node answers.
+  changed();
   const client = await connect({ ...venue, key, store: browserStore(), onStatus: showConnection });
-  const history = new History(venue.bids, () => {
-    draw();
-    watchTabs();
-  });
   const highest = () => history.bids.find(({ seq }) => seq)?.amount;
   const bidder = new Bidder("", venue, client, key.public, highest() !== undefined);
   let price: Price | undefined;
   /** The amount that this tab sent last. */
   let latest: number | undefined;
+  /** The era whose recovery this tab has checked the saved bids against. */
+  let era = 0;
+
+  /** Draws what the passing of time changes. */
+  function tick(): void {
+    const scene = { me: key.public, now: client.time(), price };
+    showMine(history.bids, scene);
+    const last = latest === undefined ? undefined : history.bid(latest);
+    if (last) showLatest(last, scene);
+    if (price) showClock(price, scene.now);
+  }
 
   function draw(): void {
+    tick();
     if (!price) return;
     showPrice(price, key.public, highest());
     showName(history.name);
-    showMine(history.bids, price);
-    const last = latest === undefined ? undefined : history.bid(latest);
-    if (last) showLatest(last, price);
-    showClock(price, client.time());
     // Only the person ever sets the amount. One that the price has passed is held back by `min`.
     amount.min = String(lowestBid(price));
     amount.placeholder = `${lowestBid(price)} or more`;
   }
 
   /** Shows a bid until its fate is known. It is recorded before anything is sent, so a reload cannot lose it. */
-  async function track(bid: Bid, send = () => bidder.bid(bid)): Promise<void> {
+  async function track(bid: Bid, deadline: number): Promise<void> {
+    const before = history.bid(bid.amount);
+    const mayBeSent = before !== undefined && before.trouble === undefined;
     latest = bid.amount;
-    history.record({ ...bid, tab });
-    try {
-      history.record({ ...bid, ...describe(await bidder.settle(await send())) });
-    } catch (error) {
-      console.warn(error);
-      history.record({ ...bid, trouble: NOT_SENT });
-    }
+    history.record({ ...bid, tab, deadline });
+    const placing = mayBeSent ? bidder.pursue(bid, deadline) : bidder.bid(bid, deadline);
+    const fate = await placing.then(describe, (error): Fate => (console.warn(error), { trouble: NOT_SENT }));
+    // A failure says nothing of a later try at the same amount.
+    if (fate.seq !== undefined || history.bid(bid.amount)?.deadline === deadline)
+      history.record({ ...bid, era, ...fate });
   }
 
-  /** Takes over the bids of a tab that closes while they are on their way. Each still counts once. */
+  /** Takes over the bids of a tab that closes while they are on their way. Each keeps its deadline. */
   function watchTabs(): void {
     for (const { tab: other } of history.bids) {
       if (other === undefined || other === tab) continue;
       whenClosed(other, () => {
-        for (const { name, amount } of history.bids.filter((bid) => bid.tab === other))
-          void track({ name, amount });
+        for (const { name, amount, deadline = 0 } of history.bids.filter((bid) => bid.tab === other))
+          void track({ name, amount }, deadline);
       });
     }
+  }
+
+  /** Asks whether a bid that was saved before a recovery still is. */
+  async function recheck({ name, amount }: Bid): Promise<void> {
+    const { seq } = describe(await bidder.pursue({ name, amount }, 0));
+    const { seq: shown, era: since = 0 } = history.bid(amount) ?? {};
+    if (shown !== undefined && since < era)
+      history.record({ name, amount, ...(seq === undefined ? { trouble: LOST } : { seq, era }) });
   }
 
   name.maxLength = NAME_LENGTH;
@@ -107,17 +127,23 @@ async function main(): Promise<void> {
   element("form").onsubmit = (event) => {
     event.preventDefault();
     localStorage.setItem("name", name.value);
-    void track({ name: history.name ?? name.value.trim(), amount: amount.valueAsNumber });
+    void track(
+      { name: history.name ?? name.value.trim(), amount: amount.valueAsNumber },
+      client.time() + BID_LIFETIME_MS,
+    );
   };
 
-  for (const { ns, data, written } of client.recovered) {
-    const bid = ns === venue.bids ? parseBid(new TextDecoder().decode(data)) : undefined;
-    if (bid) void track(bid, () => written);
-  }
-  watchTabs();
+  changed = () => (draw(), watchTabs());
+  changed();
   void bidder.watch(showHealth);
-  setInterval(() => price && showClock(price, client.time()), CLOCK_EVERY_MS);
-  for await (price of bidder.prices()) draw();
+  setInterval(tick, CLOCK_EVERY_MS);
+  for await (price of bidder.prices()) {
+    if (eraOf(price) > era) {
+      era = eraOf(price);
+      for (const bid of history.bids) if (bid.seq !== undefined && (bid.era ?? 0) < era) void recheck(bid);
+    }
+    draw();
+  }
 }
 
 main().catch(showTrouble);

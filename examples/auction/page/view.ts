@@ -2,7 +2,7 @@
 
 import type { Status } from "keelway";
 import { BID_LIFETIME_MS, type Health } from "../src/bidder.js";
-import { dollars, type Price } from "../src/rules.js";
+import { bidId, dollars, eraOf, type Price } from "../src/rules.js";
 import type { Mine } from "./history.js";
 
 export const element = <T extends HTMLElement>(selector: string): T => document.querySelector<T>(selector)!;
@@ -83,7 +83,7 @@ export function showClock({ closed, lot }: Price, now: number): void {
 export function showPrice({ lot, leads, bids, closed }: Price, me: string, highest?: number): void {
   const [lead] = leads;
   element("#waiting").hidden = true;
-  element("main").hidden = false;
+  element(".lot").hidden = element("#ranking").hidden = false;
   element("form").hidden = closed;
   show("#title", lot.title);
   show("#description", lot.description);
@@ -113,24 +113,38 @@ function shortfall(amount: number, { lot, leads: [lead] }: Price): string {
   return amount < lead.amount ? "beaten" : `but less than ${dollars(lot.step)} above ${dollars(lead.amount)}`;
 }
 
-function fate({ seq, trouble, amount }: Mine, price: Price): { text: string; tone: string } {
-  if (seq === undefined) return { text: trouble ?? "Sending…", tone: trouble ? "bad" : "quiet" };
-  const note = `Saved as number ${seq}`;
-  if (price.through < seq) return { text: note, tone: "" };
-  if (price.leads[0]?.seq !== seq) return { text: `${note}, ${shortfall(amount, price)}`, tone: "quiet" };
-  return { text: `${note}, ${price.closed ? "won" : "leading"}`, tone: "good" };
+/** What a bid's fate is told by: this browser's key, and the network's time and the price once they are known. */
+export interface Scene {
+  me: string;
+  now?: number;
+  price?: Price | undefined;
 }
 
-export function showMine(mine: Mine[], price: Price): void {
+function fate(bid: Mine, { me, now = 0, price }: Scene): { text: string; tone: string } {
+  const { seq, era = 0, trouble, amount, deadline = 0 } = bid;
+  if (trouble) return { text: trouble, tone: "bad" };
+  if (seq === undefined)
+    return { text: now > deadline ? "Asking whether it arrived in time…" : "Sending…", tone: "quiet" };
+  const [note, lead] = [`Saved as number ${seq}`, price?.leads[0]];
+  // A recovery can give a bid's number to another, so only its key and write ID say which bid leads.
+  if (price && lead?.key === me && bidId(lead) === bidId(bid))
+    return { text: `${note}, ${price.closed ? "won" : "leading"}`, tone: "good" };
+  if (!price || eraOf(price) !== era || price.through < seq) return { text: note, tone: "" };
+  return { text: `${note}, ${shortfall(amount, price)}`, tone: "quiet" };
+}
+
+export function showMine(mine: Mine[], scene: Scene): void {
   const rows = mine.map((bid) => {
-    const { text, tone } = fate(bid, price);
+    const { text, tone } = fate(bid, scene);
     return row(text, bid.amount, tone);
   });
-  element("#mine").replaceChildren(...rows);
+  const list = element("#mine");
+  element("#history").hidden = !scene.price && rows.length === 0;
+  if (!rows.every((row, at) => row.isEqualNode(list.children[at] ?? null))) list.replaceChildren(...rows);
 }
 
 /** Puts a bid's fate beside the button, since on a phone the list of bids is out of sight. */
-export function showLatest(bid: Mine, price: Price): void {
-  const { text, tone } = fate(bid, price);
+export function showLatest(bid: Mine, scene: Scene): void {
+  const { text, tone } = fate(bid, scene);
   show("#latest", `${dollars(bid.amount)}: ${text}`, tone);
 }

@@ -13,7 +13,7 @@ import {
   WriteError,
   type Written,
 } from "keelway";
-import { fold, type Lot, type Price } from "./rules.js";
+import { eraOf, fold, type Lot, type Price } from "./rules.js";
 
 /** Prices are published no more often than this, however fast bids come. */
 const PUBLISH_EVERY_MS = 50;
@@ -61,17 +61,12 @@ export async function openLot(client: Client, name: string, lot: Lot, inviter: s
 export const hammer = (client: Client, { bids }: Room): Promise<number> =>
   insist(() => client.change(bids, { kind: "close" }, { id: "hammer" }));
 
-/** A recovery gives numbers again, so a price says by a cursor which bids it takes in. */
-type Placed = Price & { cursor?: string };
-
-const eraOf = ({ cursor = "" }: Placed): number => parseInt(cursor.split("@")[1] ?? "0");
-
 /** `seq` is the namespace's last number, which may be that of a later change of policy. */
-async function lastPrice(client: Client, room: Room): Promise<{ price: Placed; seq: number; era: number }> {
+async function lastPrice(client: Client, room: Room): Promise<{ price: Price; seq: number; era: number }> {
   const { lastSeq: seq, era } = await client.head(room.prices);
   for (let at = seq; at > 0; at--) {
     for await (const { kind, text } of await client.read(room.prices, { from: at, to: at }))
-      if (kind === "data") return { price: JSON.parse(text) as Placed, seq, era };
+      if (kind === "data") return { price: JSON.parse(text) as Price, seq, era };
   }
   throw new Error("the lot has no price: open it first");
 }
@@ -100,7 +95,7 @@ async function foldBids(client: Client, room: Room, isAfresh: boolean): Promise<
 
   let closing: ClosingState | undefined;
   /** A lot is shown as closed only once its last bid is folded in. */
-  const present = (): Placed => ({
+  const present = (): Price => ({
     ...price,
     lot: { ...price.lot, closesAt: closing?.closesAt ?? price.lot.closesAt },
     closed: closing?.closed === true && closing.lastSeq <= price.through,

@@ -1,11 +1,14 @@
 /** What every bidder does, in a page or simulated. */
 
 import { type Client, ReadError, type Written } from "keelway";
-import type { Bid, Price, Venue } from "./rules.js";
+import { type Bid, bidId, type Price, type Venue } from "./rules.js";
 
 /** How long a bid may take to arrive. Nobody wants one to land long after it was made. */
 export const BID_LIFETIME_MS = 30_000;
 const RESEND_MS = 500;
+/** How far this client's reckoning of the network's time may be ahead of the committee's. */
+const CLOCK_SLACK_MS = 2_000;
+const ASK_AGAIN_MS = 1_000;
 const SIGN_UP_MS = 10_000;
 /** How often a page asks whether the lot's nodes can answer, and how long they have. */
 const PROBE_MS = 3_000;
@@ -17,6 +20,8 @@ const sleep = (ms: number): Promise<void> => new Promise((resolve) => setTimeout
 
 const isStall = (error: unknown): boolean =>
   error instanceof ReadError && ["timeout", "busy", "unavailable"].includes(error.code);
+
+class SignUpError extends Error {}
 
 export async function fetchVenue(site: string): Promise<Venue> {
   return (await (await fetch(`${site}/venue`)).json()) as Venue;
@@ -72,29 +77,52 @@ export class Bidder {
     }
   }
 
-  /** Sends a bid again until it is saved or refused, which it is at the latest once its lifetime is over. */
-  async settle(written: Written): Promise<Written> {
-    while ((written.outcome === "unknown" || written.outcome === "not_yet") && written.write) {
-      await sleep(RESEND_MS);
-      written = await this.client.submit(written.write);
-    }
-    this.isAdmitted ||= written.outcome === "saved";
-    return written;
-  }
-
-  /** A bid is named by its amount, so it counts once however many clicks, tabs or retries send it. */
-  async bid(bid: Bid): Promise<Written> {
-    const invitation = this.isAdmitted ? undefined : await this.signUp();
-    const id = `bid ${bid.amount}`;
-    const written = await this.client.write(this.venue.bids, JSON.stringify(bid), {
-      id,
-      invitation,
-      lifetimeMs: BID_LIFETIME_MS,
-    });
+  /**
+   * Places a bid that may land until `deadline`, by the network's time, and waits until it is saved or refused.
+   * If signing up fails, it throws and has sent nothing.
+   */
+  async bid(bid: Bid, deadline = this.client.time() + BID_LIFETIME_MS): Promise<Written> {
+    const invitation = this.isAdmitted
+      ? undefined
+      : await this.signUp().catch((cause: unknown) => {
+          throw new SignUpError(`signing up failed: ${String(cause)}`);
+        });
+    const lifetimeMs = deadline - this.client.time();
+    if (lifetimeMs <= 0) return this.pursue(bid, deadline);
+    const written = await this.write(bid, { invitation, lifetimeMs });
     // A recovery may have lost the bid that admitted this key.
     if (!invitation && written.outcome === "not_yet" && written.reason === "not_writer") {
       this.isAdmitted = false;
-      return this.bid(bid);
+      return this.pursue(bid, deadline);
+    }
+    return this.settle(written);
+  }
+
+  /** As `bid`, for one that may have been sent already. After `deadline` it only asks what became of it. */
+  async pursue(bid: Bid, deadline: number): Promise<Written> {
+    for (; ; await sleep(ASK_AGAIN_MS)) {
+      try {
+        const isOver = this.client.time() > deadline + CLOCK_SLACK_MS;
+        // Entry 1 is the lot's creation, so this write cannot land. It is still told if its ID is saved.
+        const fate = await this.settle(await this.write(bid, { expectSeq: 1 }));
+        const isUnused = fate.outcome === "refused" && fate.reason === "seq_passed";
+        if (isUnused ? isOver : fate.outcome !== "unknown") return fate;
+        if (this.client.time() < deadline) return await this.bid(bid, deadline);
+      } catch (error) {
+        if (!(error instanceof SignUpError)) throw error;
+      }
+    }
+  }
+
+  private write(bid: Bid, options: Parameters<Client["write"]>[2]): Promise<Written> {
+    return this.client.write(this.venue.bids, JSON.stringify(bid), { ...options, id: bidId(bid) });
+  }
+
+  /** Sends the same bytes again until they are saved or refused, as they are at the latest after their deadline. */
+  private async settle(written: Written): Promise<Written> {
+    while ((written.outcome === "unknown" || written.outcome === "not_yet") && written.write) {
+      await sleep(RESEND_MS);
+      written = await this.client.submit(written.write);
     }
     this.isAdmitted ||= written.outcome === "saved";
     return written;
@@ -107,7 +135,7 @@ export class Bidder {
       body: JSON.stringify({ key: this.key }),
       signal: AbortSignal.timeout(SIGN_UP_MS),
     });
-    if (!response.ok) throw new Error(`signing up failed with status ${response.status}`);
+    if (!response.ok) throw new Error(`the server answered with status ${response.status}`);
     return ((await response.json()) as { invitation: string }).invitation;
   }
 }

@@ -20,6 +20,9 @@ export const Bid = z.object({
 });
 export type Bid = z.infer<typeof Bid>;
 
+/** A bid's write ID. It is the amount, so a bid counts once however many clicks, tabs or retries send it. */
+export const bidId = ({ amount }: Bid): string => `bid ${amount}`;
+
 export interface Lot {
   title: string;
   description: string;
@@ -43,11 +46,16 @@ export interface Price {
   lot: Lot;
   /** The last entry of the bids' namespace that this takes in. */
   through: number;
+  /** The same place as a cursor, since a recovery gives numbers again. */
+  cursor?: string;
   bids: number;
   /** The latest first. */
   leads: Lead[];
   closed: boolean;
 }
+
+/** The era of a price's numbers. */
+export const eraOf = ({ cursor = "" }: Price): number => parseInt(cursor.split("@")[1] ?? "0");
 
 /** What the server tells a page. */
 export interface Venue {

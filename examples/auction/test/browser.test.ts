@@ -302,6 +302,61 @@ test("with no majority the page says so, and one that is reloaded then comes bac
   await page.getByText("Opening price").waitFor();
 });
 
+/** Keeps what a page sends from the nodes while `isCut` is set, from its next load on. */
+async function cuttable(page: Page): Promise<{ isCut: boolean }> {
+  const link = { isCut: false };
+  await page.routeWebSocket(/socket/, (socket) => {
+    const node = socket.connectToServer();
+    socket.onMessage((message) => link.isCut || node.send(message));
+  });
+  await page.reload();
+  return link;
+}
+
+test("a bid whose time ran out is not placed on the next visit, and is shown meanwhile", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  const link = await cuttable(page);
+  await page.getByLabel("Your name").fill("Bidder A");
+  await bid(page, 450);
+  const first = await numberOf(page, 450);
+  link.isCut = true;
+  await bid(page, 500);
+  await page.locator("#mine").getByText("Asking whether it arrived in time").waitFor({ timeout: 60_000 });
+  await page.reload();
+  assert.equal(await numberOf(page, 450), first);
+  await page.locator("#mine li", { hasText: "$500" }).waitFor();
+  link.isCut = false;
+  await page.reload();
+  await page.locator("#mine li", { hasText: "$500" }).getByText("not accepted in time").waitFor();
+  assert.deepEqual(await loggedBids(house.room.bids), [[first, 450]]);
+  await bid(page, 500);
+  await numberOf(page, 500);
+});
+
+test("a bid that was sent is not called unsent when a later sign-up fails", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  let isDeaf = false;
+  await page.routeWebSocket(/socket/, (socket) => {
+    socket.connectToServer().onMessage((message) => isDeaf || socket.send(message));
+  });
+  await page.reload();
+  await page.getByLabel("Your name").fill("Bidder A");
+  const other = await visit(t, house.url, "Bidder A", page);
+  await other.route("**/signup", (route) => route.fulfill({ status: 503 }));
+  isDeaf = true;
+  await bid(page, 450);
+  for await (const { kind } of await auditor.read(house.room.bids, { follow: true }))
+    if (kind === "data") break;
+  await page.close();
+  await other
+    .locator("#mine")
+    .getByText(/Saved|Not sent/)
+    .waitFor();
+  assert.match(await other.locator("#mine").innerText(), /Saved/);
+});
+
 test("on a phone, a bid that fails says so without scrolling", async (t) => {
   const house = await open(t);
   const page = await visit(t, house.url, "Bidder A");
