@@ -33,6 +33,7 @@ pub mod dial;
 mod driver;
 mod early_close;
 mod eras;
+mod give_up;
 mod group;
 mod identity;
 mod line;

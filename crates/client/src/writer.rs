@@ -95,6 +95,11 @@ impl Writer {
         })
     }
 
+    /// Stops waiting: the open writes are `Unknown`, and so all later ones fail.
+    pub fn give_up(&self) {
+        self.0.client.command(self.0.client.id(), Command::GiveUp([self.0.id].into()), None);
+    }
+
     /// The outcome of the earliest write that is known to have failed.
     pub fn failure(&self) -> Option<Outcome> {
         self.0.state().failure.map(|(_, outcome)| outcome)

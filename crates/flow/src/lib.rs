@@ -3,9 +3,11 @@
 mod budget;
 mod bundle;
 mod pool;
+mod room;
 mod rota;
 
 pub use budget::{Budget, Rate};
 pub use bundle::Bundle;
 pub use pool::{Bounds, Pool};
+pub use room::{Room, Size};
 pub use rota::Rota;

@@ -169,8 +169,21 @@ impl Gateway {
     }
 
     /// Whether a session has room for a write, if it and all sessions have so many bytes that wait unchecked.
-    pub fn has_room_beside(&self, session: Session, bytes: (usize, usize)) -> bool {
+    pub fn has_room_beside(
+        &self,
+        session: Session,
+        ns: NsId,
+        bytes: (usize, usize),
+        cx: Context<'_>,
+    ) -> bool {
         self.sessions.has_room_beside(session, bytes, &self.limits)
+            && !self.would_crowd_out(session, cx.directory.owner(ns).committee, bytes)
+    }
+
+    /// Data for a committee that does not answer may take only half of the room, so that it leaves some for the others.
+    fn would_crowd_out(&self, session: Session, committee: Prefix, bytes: (usize, usize)) -> bool {
+        self.routes.get(committee).is_some_and(|route| route.is_mute())
+            && self.sessions.is_half_full(session, bytes, &self.limits)
     }
 
     /// Opens a session, unless it is open.
@@ -205,13 +218,15 @@ impl Gateway {
             return;
         }
         let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
+        let is_data = matches!(&ask.what, What::Write(write) if write.payload().is_some());
+        let is_unwelcome = is_data && self.would_crowd_out(session, committee, (0, 0));
         let open = Open::new(ask, order, committee);
         if let Some((other, tag)) = open.follower().and_then(|_| self.sessions.displaced_by(session)) {
             self.cancel(other, tag);
             self.out.counters.busy_answers += 1;
             self.out.decline(other, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
         }
-        if self.sessions.admit(open, &self.limits, cx.now).is_none() {
+        if is_unwelcome || self.sessions.admit(open, &self.limits, cx.now).is_none() {
             mark("core.gateway_busy");
             self.out.counters.busy_answers += 1;
             return self.out.decline(session, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });

@@ -395,6 +395,11 @@ impl Route {
         gone.into_iter().for_each(|node| self.forsake(node, out, cx));
     }
 
+    /// Whether the committee owes an answer, and has been sought more than once since its last.
+    pub fn is_mute(&self) -> bool {
+        self.waiting > 0 && self.seeks_in_vain > 1
+    }
+
     pub fn is_stalled(&self, now: Duration) -> bool {
         now >= self.heard_at.max(self.sought_at) + STALL * (1 + self.seeks.min(8) / 2)
     }

@@ -164,6 +164,12 @@ impl Sessions {
             .is_some_and(|client| has_room(client.bytes + own, self.bytes + all, limits))
     }
 
+    /// Whether a session, or all sessions, have taken half of their room, counting so many bytes elsewhere.
+    pub fn is_half_full(&self, session: Session, (own, all): (usize, usize), limits: &Limits) -> bool {
+        let own = own + self.clients.get(&session).map_or(0, |client| client.bytes);
+        2 * own >= limits.session_bytes || 2 * (self.bytes + all) >= limits.gateway_bytes
+    }
+
     /// The follow that must end before a session can have another: the last of the session that has the most.
     pub fn displaced_by(&self, session: Session) -> Option<Call> {
         let &(most, heaviest) = self.by_follows.last().filter(|_| self.further_follows >= FURTHER_FOLLOWS)?;

@@ -5,6 +5,7 @@
 //! whatever the level, and past the last level the clients that have held the most for longest are dropped.
 //! `journal/readers-memory.md` has the reasons.
 
+use crate::places::{Place, Places, Size};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -35,7 +36,7 @@ const MODEST_BYTES: usize = 24 << 20;
 /// Whatever others hold, modest addresses may hold this much in all to take a page, and twice as much to work on one.
 const KEPT_FOR_MODEST_BYTES: usize = 24 << 20;
 /// Large posted writes may hold this much while they wait for their outcomes.
-const POSTED_BYTES: usize = 128 << 20;
+const POSTED: Size = Size { bytes: 152 << 20, spare_bytes: 24 << 20 };
 /// No share is smaller, and none is larger than a large message.
 pub const LEAST_SHARE_BYTES: usize = 16 << 10;
 
@@ -56,8 +57,7 @@ pub struct Budget {
     holders: AtomicUsize,
     /// What the modest addresses hold.
     modest_bytes: AtomicIsize,
-    posted_bytes: AtomicUsize,
-    post_ended: Notify,
+    posts: Posts,
     /// What each address holds.
     addresses: Mutex<HashMap<IpAddr, Weak<AtomicUsize>>>,
     opened: AtomicU64,
@@ -67,6 +67,14 @@ pub struct Budget {
     freed: Notify,
     shortage: Notify,
     crowded: Notify,
+}
+
+struct Posts(Arc<Places>);
+
+impl Default for Posts {
+    fn default() -> Self {
+        Self(Places::new(POSTED))
+    }
 }
 
 /// What one connection holds.
@@ -111,7 +119,7 @@ pub struct Common(Arc<Budget>, usize);
 pub struct Waiting(Arc<Account>);
 
 /// A posted write's place. It waits for the node, so it does not stall.
-pub struct Posted(Waiting, usize);
+pub struct Posted(Waiting, Option<Place>);
 
 impl Held {
     fn bytes(&self) -> usize {
@@ -262,20 +270,16 @@ impl Account {
         Waiting(self.clone())
     }
 
-    /// A place for the posted write that is all this account holds. It waits for one only while others are given up.
-    pub async fn post(self: &Arc<Self>) -> Option<Posted> {
-        let (budget, bytes) = (&self.budget, self.held.lock().bytes());
-        let bytes = if bytes > LEAST_SHARE_BYTES { bytes } else { 0 };
-        loop {
-            let ended = budget.post_ended.notified();
-            let is_modest = self.address_bytes.load(Relaxed) <= MODEST_BYTES;
-            let room = POSTED_BYTES + if is_modest { KEPT_FOR_MODEST_BYTES } else { 0 };
-            let take = |posted| (bytes == 0 || posted + bytes <= room).then_some(posted + bytes);
-            if budget.posted_bytes.fetch_update(Relaxed, Relaxed, take).is_ok() {
-                return Some(Posted(self.wait(), bytes));
+    /// A place for the posted write that is all this account holds. Each address's posts of one `kind` are a flow.
+    pub async fn post(self: &Arc<Self>, kind: impl std::hash::Hash) -> Option<Posted> {
+        let (bytes, flow) = (self.held.lock().bytes(), (kind, Arc::as_ptr(&self.address_bytes).addr()));
+        let place = match bytes > LEAST_SHARE_BYTES {
+            true => {
+                Some(self.dropped.run_until_cancelled(self.budget.posts.0.take(flow, bytes, SLOW)).await??)
             }
-            self.dropped.run_until_cancelled(tokio::time::timeout(SLOW, ended)).await?.ok()?;
-        }
+            false => None,
+        };
+        Some(Posted(self.wait(), place))
     }
 
     /// Whether these bytes leave its address modest, and all such addresses within `kept_bytes`.
@@ -443,11 +447,13 @@ impl Drop for Waiting {
     }
 }
 
-impl Drop for Posted {
-    fn drop(&mut self) {
-        if let Self(Waiting(account), bytes @ 1..) = self {
-            account.budget.posted_bytes.fetch_sub(*bytes, Relaxed);
-            account.budget.post_ended.notify_waiters();
+impl Posted {
+    /// Resolves if the write must give up its room.
+    pub async fn dropped(&self) {
+        let Self(Waiting(account), place) = self;
+        match place {
+            Some(place) => _ = place.displaced.run_until_cancelled(account.dropped()).await,
+            None => account.dropped().await,
         }
     }
 }
@@ -597,16 +603,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_post_waits_for_a_place_only_while_others_end_and_a_crowd_leaves_some() {
+    async fn a_crowd_of_posts_leaves_places_for_small_ones_other_addresses_and_other_namespaces() {
         let budget = Arc::<Budget>::default();
-        let post = async |account: Arc<Account>, bytes| (account.hold(bytes), account.post().await);
-        let crowd = (0..POSTED_BYTES / PAGE).map(|_| post(budget.open_account(), PAGE));
-        let mut crowd = futures::future::join_all(crowd).await;
-        assert!(post(budget.open_account(), PAGE).await.1.is_none());
-        assert!(post(budget.open_account(), LEAST_SHARE_BYTES).await.1.is_some());
-        assert!(post(budget.open_account_at([10, 0, 0, 1].into()), PAGE).await.1.is_some());
-        let (next, ()) = tokio::join!(post(budget.open_account(), PAGE), async { drop(crowd.pop()) });
-        assert!(next.1.is_some());
+        let post = async |account: Arc<Account>, ns, bytes| (account.hold(bytes), account.post(ns).await);
+        let crowd = (0..POSTED.bytes / PAGE).map(|_| post(budget.open_account(), "dead", PAGE));
+        let _crowd = futures::future::join_all(crowd).await;
+        assert!(post(budget.open_account(), "dead", PAGE).await.1.is_none());
+        assert!(post(budget.open_account(), "dead", LEAST_SHARE_BYTES).await.1.is_some());
+        let other = post(budget.open_account_at([10, 0, 0, 1].into()), "dead", PAGE).await;
+        assert!(other.1.is_some() && post(budget.open_account(), "sound", PAGE).await.1.is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -224,6 +224,8 @@ pub enum Command {
     Ask { ns: NsId, access: Access, question: Question, timeout: Duration },
     /// Under a read's ID, ends it with no event. Under a writer's, closes it; its writes go on.
     Cancel,
+    /// Makes these writes, and the open ones of these writers, `Unknown`.
+    GiveUp(std::collections::BTreeSet<Id>),
     /// Moves to this namespace's leader, now and after each lost connection.
     DialLeader(NsId),
     /// Moves to the next node.

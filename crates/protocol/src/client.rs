@@ -239,6 +239,7 @@ impl Client {
                 self.reads.close(link, id);
                 self.writes.close_writer(id);
             }
+            Command::GiveUp(ids) => self.writes.give_up(link, &ids),
             Command::DialLeader(ns) => {
                 (self.leader_of, self.tried_leader) = (Some(ns), None);
                 self.look_for_leader();

@@ -14,6 +14,7 @@ use crate::outcome::{Doubt, Outcome, Written};
 use crate::receipt::{HeldReceipt, Receipts};
 use crate::view::View;
 use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
+use keelway_flow::{Room, Size};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
     Action, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write, WriteId,
@@ -62,25 +63,22 @@ pub(crate) struct Writes {
     brakes: Brakes,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
     given_up: BTreeMap<Tag, (NsId, Hash)>,
-    bytes: usize,
+    /// A namespace's data is one flow, and its changes of policy are another.
+    room: Room<(NsId, bool)>,
 }
 
 impl Writes {
     pub fn submit(&mut self, link: &mut Link, id: Id, write: Write, timeout: Duration) {
         let bytes = write.encoded_len() + OVERHEAD_BYTES;
-        let outcome = match check_form(link, &write) {
-            Err(why) => Outcome::Refused(why),
-            Ok(()) if self.bytes + bytes > link.tuning.open_write_bytes => {
-                Outcome::Unknown(Doubt::Overloaded)
-            }
-            Ok(()) => {
-                let hash = write.hash();
-                let open = Open { id, writer: None, bytes, draft: None, signed: Some((write, hash)) };
-                self.bytes += bytes;
-                return self.calls.insert(link.tag(), open, link.after(timeout), Stage::Queued);
-            }
-        };
-        link.emit(Event::Written(id, Written { outcome, write: Some(write), receipt: None }));
+        if let Err(why) = check_form(link, &write) {
+            let written = Written { outcome: Outcome::Refused(why), write: Some(write), receipt: None };
+            return link.emit(Event::Written(id, written));
+        }
+        let (tag, hash) = (link.tag(), write.hash());
+        let open = Open { id, writer: None, bytes, draft: None, signed: Some((write, hash)) };
+        self.calls.insert(tag, open, link.after(timeout), Stage::Held);
+        self.find_room(link, tag);
+        self.calls.set(tag, Stage::Queued);
     }
 
     pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
@@ -91,11 +89,8 @@ impl Writes {
         }
         let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
-        self.bytes += bytes;
         let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
-        if self.bytes > link.tuning.open_write_bytes {
-            self.finish(link, tag, Outcome::Unknown(Doubt::Overloaded), None);
-        }
+        self.find_room(link, tag);
     }
 
     fn ask_for_era(&mut self, link: &Link, ns: NsId, within: Duration) {
@@ -249,6 +244,31 @@ impl Writes {
         }
     }
 
+    pub fn give_up(&mut self, link: &mut Link, ids: &BTreeSet<Id>) {
+        for tag in self.calls.tags() {
+            let Some(Open { id, writer, .. }) = self.calls.get(tag).map(|call| &call.what) else { continue };
+            if ids.contains(id) || writer.is_some_and(|writer| ids.contains(&writer)) {
+                self.finish(link, tag, Outcome::Unknown(Doubt::Busy), None);
+            }
+        }
+    }
+
+    /// Counts a write that has just been opened. If there is no room, it or others are given up.
+    fn find_room(&mut self, link: &mut Link, tag: Tag) {
+        let Some(open) = self.calls.get(tag).map(|call| &call.what) else { return };
+        let (ns, action) = match (&open.draft, &open.signed) {
+            (Some(drafted), _) => (drafted.draft.ns, &drafted.draft.action),
+            (None, Some((write, _))) => (write.body.ns, &write.body.action),
+            (None, None) => unreachable!("a write is opened as a draft or signed"),
+        };
+        let (flow, bytes) = ((ns, matches!(action, Action::Data { .. })), link.tuning.open_write_bytes);
+        let size = Size { bytes, spare_bytes: bytes / 4 };
+        let leaving = self.room.make_way(&flow, open.bytes, size);
+        self.room.enter(tag, flow, open.bytes, size);
+        let (leaving, doubt) = leaving.map_or((vec![tag], Doubt::Overloaded), |others| (others, Doubt::Busy));
+        leaving.into_iter().for_each(|tag| self.finish(link, tag, Outcome::Unknown(doubt), None));
+    }
+
     /// The connection is gone.
     pub fn rewind(&mut self) {
         for (id, writer) in &mut self.writers {
@@ -357,8 +377,10 @@ impl Writes {
         for tag in std::iter::once(tag).chain(self.cut(writer, tag)) {
             let Some(call) = self.calls.remove(tag) else { continue };
             link.send(Request::Cancel { tag });
+            self.room.leave(tag, call.what.bytes);
             let give_up = call.give_up();
-            self.enlist(link, Open { signed: None, ..call.what }, give_up);
+            let tag = self.enlist(link, Open { signed: None, ..call.what }, give_up);
+            self.find_room(link, tag);
         }
         true
     }
@@ -452,7 +474,7 @@ impl Writes {
             self.brakes.closed(link, write.body.ns, tag);
         }
         let Open { id, writer, bytes, signed, .. } = call.what;
-        self.bytes -= bytes;
+        self.room.leave(tag, bytes);
         Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
     }
 }

@@ -45,7 +45,8 @@ export interface OpenWrite {
   readonly draft: Draft | undefined;
   /** Absent if it is not to be stored. */
   readonly outbox: Outbox | undefined;
-  readonly weight: number;
+  weight: number;
+  readonly isData: boolean;
   /** By `performance.now()`, as is `sentAt`. */
   giveUpAt: number;
   readonly resolve: (written: Written) => void;

@@ -36,13 +36,12 @@ import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
 import type { Queries } from "./queries.js";
+import { Room } from "./room.js";
 import { packSpare } from "./spare.js";
 import type { Kept, Outbox } from "./store.js";
 import { presentEra } from "./takeovers.js";
 import type { Owed } from "./watch.js";
 
-/** The most that open writes may hold. Further ones are not sent, and are `unknown` at the next tick. */
-const OPEN_BYTES = 256 << 20;
 /** About what an open write takes beside its payload. */
 const OVERHEAD_BYTES = 1024;
 /** How many writes are remembered after they were given up. */
@@ -112,7 +111,7 @@ export class Writes {
   );
   /** The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others. */
   private readonly givenUp = new Map<number, { ns: string; write: Signed["hash"] }>();
-  private weight = 0;
+  private readonly room = new Room<OpenWrite>();
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   isClosed = false;
 
@@ -304,7 +303,7 @@ export class Writes {
     outbox: Outbox | undefined,
   ): Promise<Written> {
     const bytes = payloadOf(draft.action)?.length ?? 0;
-    return this.admit({ ns, lane, draft, outbox }, bytes, timeoutMs, (write) => {
+    return this.admit({ ns, lane, draft, outbox }, draft.action, bytes, timeoutMs, (write) => {
       if (this.hasRoomFor(write)) this.sign(write);
     });
   }
@@ -366,7 +365,7 @@ export class Writes {
     const { ns, id, order, action } = decode(Write, bytes);
     const signed = signedAs(bytes);
     const lane = left?.lane ?? this.lane();
-    return this.admit({ ns, lane, draft: undefined, outbox }, bytes.length, timeoutMs, (write) => {
+    return this.admit({ ns, lane, draft: undefined, outbox }, action, bytes.length, timeoutMs, (write) => {
       Object.assign(write, {
         id,
         signed,
@@ -406,6 +405,7 @@ export class Writes {
 
   private admit(
     given: Pick<OpenWrite, "ns" | "lane" | "draft" | "outbox">,
+    action: Write["action"],
     bytes: number,
     timeoutMs: number,
     start: (write: OpenWrite) => void,
@@ -421,6 +421,7 @@ export class Writes {
         outbox,
         resolve,
         reject,
+        isData: action.kind === "data",
         weight: bytes + OVERHEAD_BYTES,
         giveUpAt: performance.now() + timeoutMs,
         tag: 0,
@@ -440,8 +441,11 @@ export class Writes {
 
   /** A write without room is not answered at once, or a loop that retries it would never yield. */
   private hasRoomFor(write: OpenWrite): boolean {
-    if (this.weight <= OPEN_BYTES) return true;
     const outcome = { outcome: "unknown", reason: "busy" } as const;
+    const leaving = this.room.makeWay(write);
+    for (const other of leaving ?? []) this.finish(other, outcome);
+    if (leaving) return this.isOpen(write);
+    this.room.turnAway(write);
     write.lane.broken = outcome;
     write.doubt = outcome.reason;
     write.giveUpAt = 0;
@@ -455,7 +459,7 @@ export class Writes {
   /** Gives a write a new tag, at the end of its lane. */
   private enlist(write: OpenWrite): void {
     this.open.set((write.tag = this.link.tag()), write);
-    this.weight += write.weight;
+    this.room.enter(write);
     this.lanes.add(write.lane);
     write.lane.add(write);
   }
@@ -467,7 +471,7 @@ export class Writes {
       if (this.givenUp.size > MOST_GIVEN_UP) this.givenUp.delete(this.givenUp.keys().next().value!);
     }
     this.open.delete(write.tag);
-    this.weight -= write.weight;
+    this.room.leave(write);
     if (write.brake !== "held") this.brakes.closed(write);
     write.lane.remove(write);
     if (write.lane.open.size === 0) this.lanes.delete(write.lane);

@@ -84,7 +84,12 @@ impl Edge {
         let bytes = request_bytes(&request);
         match request {
             Request::Write { tag, write } if self.defers(session, &write, view) => {
-                if self.gateway.has_room_beside(session, self.deferred.bytes(session)) {
+                if self.gateway.has_room_beside(
+                    session,
+                    write.body.ns,
+                    self.deferred.bytes(session),
+                    view.network,
+                ) {
                     mark("core.write_deferred");
                     self.deferred.push((session, tag), write, bytes, cx.now);
                 } else {

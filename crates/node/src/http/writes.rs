@@ -58,14 +58,15 @@ pub async fn post(
     let _charge = waiting.hold(write.memory_bytes());
     let submitted = async {
         let began = Instant::now();
-        let _place = tokio::time::timeout(writing.timeout.0, waiting.post()).await.ok()??;
+        let kind = (ns, write.payload().is_some());
+        let place = tokio::time::timeout(writing.timeout.0, waiting.post(kind)).await.ok()??;
         let timeout = writing.timeout.0.saturating_sub(began.elapsed());
         let mut local = Local::start(&api, account, Command::Submit { write, timeout });
         ticket.into_iter().for_each(|ticket| local.command(Command::UseTicket(Box::new(ticket))));
         loop {
             tokio::select! {
                 event = local.next_event() => if let Event::Written(_, written) = event { break Some(written) },
-                () = waiting.dropped() => break None,
+                () = place.dropped() => break None,
             }
         }
     };

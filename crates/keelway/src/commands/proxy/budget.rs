@@ -1,11 +1,13 @@
 //! The proxy's memory, however many callers it has and however slowly they read.
 //!
-//! Requests wait for room before their bodies are read. An answer counts until its last byte has left, and no page
+//! Requests wait for room before their bodies are read. Calls that wait for a dead committee give way to others.
+//! An answer counts until its last byte has left, and no page
 //! is taken from a reader while answers fill their room. A caller that then takes nothing is cut off.
 
 use crate::exit::Exit;
 use axum::body::Bytes;
 use keelway_client::Tuning;
+use keelway_node::places::{MOST_WAITING, Places, Size};
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -17,10 +19,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Sleep;
 
-const REQUEST_BYTES: usize = 64 << 20;
+const REQUESTS: Size = Size { bytes: 80 << 20, spare_bytes: 16 << 20 };
 const ANSWER_BYTES: usize = 64 << 20;
 /// Further connections wait to be accepted.
 const CONNECTIONS: usize = 4096;
+/// A call that may write counts for this much at least, so that such calls and their line leave connections for others.
+pub const LEAST_WRITE_BYTES: usize = REQUESTS.bytes / (CONNECTIONS - 2 * MOST_WAITING);
 /// Exports, workers and reads of whole apps each keep a batch while their callers are away.
 const LARGE_READS: usize = 32;
 /// How long a caller may take nothing while others wait for room.
@@ -32,8 +36,7 @@ pub fn tuning() -> Tuning {
 }
 
 pub struct Budget {
-    /// A permit for each byte.
-    pub requests: Semaphore,
+    pub requests: Arc<Places>,
     large_reads: Arc<Semaphore>,
     answer_bytes: AtomicUsize,
     freed: Notify,
@@ -41,7 +44,7 @@ pub struct Budget {
 
 impl Default for Budget {
     fn default() -> Self {
-        let (requests, large_reads) = (Semaphore::new(REQUEST_BYTES), Semaphore::new(LARGE_READS).into());
+        let (requests, large_reads) = (Places::new(REQUESTS), Semaphore::new(LARGE_READS).into());
         Self { requests, large_reads, answer_bytes: 0.into(), freed: Notify::new() }
     }
 }

@@ -1,6 +1,6 @@
 //! What all the proxy's calls share: the token, the key that signs, the parameters and the form of answers.
 
-use super::Proxy;
+use super::{Proxy, budget::LEAST_WRITE_BYTES};
 use crate::{context::Signer, exit::Exit, home::Label, report::Report, values};
 use anyhow::{Result, ensure};
 use axum::body::{Bytes, HttpBody};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 const BODY_BYTES: usize = 8 << 20;
@@ -31,19 +32,30 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
         return Ok((StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], Json(Error { error }))
             .into_response());
     }
-    let ((parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
+    let ((mut parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
+    let may_write = !parts.method.is_safe() && parts.uri.path().starts_with("/v1/ns");
     let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| BODY_BYTES.min(bytes as usize));
-    let Ok(Ok(mut room)) = timeout(patience, proxy.budget.requests.acquire_many(most as u32)).await else {
-        return Ok(
-            Report::new(&Written::bare(Outcome::Unknown(Doubt::Overloaded)), None, None).into_response()
-        );
+    let weight = |bytes: usize| if may_write { bytes.max(LEAST_WRITE_BYTES) } else { bytes };
+    let unsent =
+        || Report::new(&Written::bare(Outcome::Unknown(Doubt::Overloaded)), None, None).into_response();
+    let place = match weight(most) {
+        0 => None,
+        bytes => match timeout(patience, proxy.budget.requests.take(parts.uri.path(), bytes, patience)).await
+        {
+            Ok(Some(place)) => Some(place),
+            _ => return Ok(unsent()),
+        },
     };
-    let Some(body) = timeout(patience, collect(body, most)).await.map_err(usage)?.map_err(usage)? else {
+    let displaced = place.as_ref().map(|place| place.displaced.clone()).unwrap_or_default();
+    let Some(body) = displaced.run_until_cancelled(timeout(patience, collect(body, most))).await else {
+        return Ok(unsent());
+    };
+    let Some(body) = body.map_err(usage)?.map_err(usage)? else {
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     };
-    drop(room.split(most - body.len()));
-    let may_write = !parts.method.is_safe() && parts.uri.path().starts_with("/v1/ns");
+    place.iter().for_each(|place| place.shrink_to(weight(body.len())));
+    parts.extensions.insert(displaced);
     let _writing = if may_write { Some(proxy.writing.read().await) } else { None };
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
     answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
@@ -230,6 +242,8 @@ pub struct Call<Q = Nothing> {
     pub client: Client,
     pub signer: Signer,
     pub query: Q,
+    /// It is cancelled when the call must give its room to another.
+    pub displaced: CancellationToken,
     idempotency_keys: Vec<HeaderValue>,
 }
 
@@ -264,6 +278,7 @@ impl<Q: DeserializeOwned> FromRequestParts<Arc<Proxy>> for Call<Q> {
             client: proxy.context.client()?.clone(),
             signer,
             query,
+            displaced: parts.extensions.get().cloned().unwrap_or_default(),
             idempotency_keys,
         })
     }

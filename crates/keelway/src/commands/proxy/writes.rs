@@ -47,6 +47,10 @@ fn draft<Q>(
     Ok(draft.invitation(read_invitation(text, ns, &call.signer).map_err(usage)?))
 }
 
+async fn send<Q>(call: &Call<Q>, drafts: Vec<Draft>) -> Vec<Written> {
+    call.client.send_until(drafts, call.displaced.cancelled()).await
+}
+
 /// Writes the body as one entry.
 #[utoipa::path(post, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
     request_body(content = inline(Binary), content_type = "application/octet-stream"))]
@@ -59,7 +63,7 @@ pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer
     }
     let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
     let (expect_seq, era) = Number::resolve(ns, expect_seq.as_ref(), era.as_ref(), None)?;
-    let written = call.client.send(Draft { expect_seq, era, ..draft }).await;
+    let written = send(&call, vec![Draft { expect_seq, era, ..draft }]).await.remove(0);
     let report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
     let mut report = report.naming_eras(&call.proxy.context, &written, "era=").await;
     if *receipt == Some(true) {
@@ -117,17 +121,27 @@ pub async fn write_batch(
     let mut outcomes = Vec::new();
     if ids.iter().all(Option::is_none) {
         let writer = call.client.writer(ns, &call.signer.key);
-        let mut sent = Vec::new();
-        for draft in drafts.into_iter().take_while(|_| !call.proxy.stop.is_cancelled()) {
-            sent.push(writer.append(draft.action).await);
-        }
-        outcomes = join_all(sent).await;
+        let mut writing = std::pin::pin!(async {
+            let mut sent = Vec::new();
+            let goes_on = |_: &Draft| !call.proxy.stop.is_cancelled() && !call.displaced.is_cancelled();
+            for draft in drafts.into_iter().take_while(goes_on) {
+                sent.push(writer.append(draft.action).await);
+            }
+            join_all(sent).await
+        });
+        outcomes = tokio::select! {
+            outcomes = &mut writing => outcomes,
+            () = call.displaced.cancelled() => {
+                writer.give_up();
+                writing.await
+            }
+        };
         outcomes.resize(ids.len(), Written::bare(Outcome::Unknown(Doubt::Stopped)));
     } else {
         if is_invited {
-            outcomes.push(call.client.send(drafts.remove(0)).await);
+            outcomes = send(&call, vec![drafts.remove(0)]).await;
         }
-        outcomes.extend(join_all(drafts.into_iter().map(|draft| call.client.send(draft))).await);
+        outcomes.extend(send(&call, drafts).await);
     }
     let report = |(written, id): (&Written, Option<String>)| {
         Report::new(written, id.as_deref(), Some(&call.signer.name))
