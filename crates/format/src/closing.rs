@@ -4,7 +4,8 @@ use crate::{Action, Change, Entry, Setting, Time};
 
 /// What a namespace's entries so far say about its close.
 ///
-/// It closes at the later of `close_at` and the last data entry's time plus `extend_ms`, and never after `close_by`.
+/// It closes at the later of `close_at` and the last data entry's time plus `extend_ms`, and never after `close_by`,
+/// a `Close` or a `Delete`.
 /// Data from before the first entry that set an extension does not count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Closing {
@@ -13,6 +14,8 @@ pub struct Closing {
     pub close_by: Option<Time>,
     /// Whether there has been a `Close` or a `Delete`.
     is_ended: bool,
+    /// The time of the first of those, if it came through [`Closing::see`].
+    ended_at: Option<Time>,
     /// None until an extension is set, and then `Time(0)` until there is data.
     last_data: Option<Time>,
 }
@@ -22,7 +25,12 @@ impl Closing {
     pub fn time(&self) -> Option<Time> {
         let last_data = self.last_data.filter(|time| *time > Time(0));
         let extended = last_data.zip(self.extend_ms).map_or(Time(0), |(last, ms)| last.plus_ms(ms));
-        self.close_at.map(|time| time.max(extended)).into_iter().chain(self.close_by).min()
+        self.close_at
+            .map(|time| time.max(extended))
+            .into_iter()
+            .chain(self.close_by)
+            .chain(self.ended_at)
+            .min()
     }
 
     /// Whether data stamped `time` comes too late. If so, all later data does too.
@@ -41,6 +49,7 @@ impl Closing {
             Action::Data { .. } => self.see_data(entry.time),
             action => action.changes().iter().for_each(|change| self.see_change(change)),
         }
+        self.ended_at = self.ended_at.or(self.is_ended.then_some(entry.time));
     }
 
     pub fn see_data(&mut self, time: Time) {

@@ -45,6 +45,8 @@ pub struct Committee {
     outrun: BTreeSet<PublicKey>,
     /// The members whose answers another member lacks.
     pub(crate) unheard: BTreeSet<PublicKey>,
+    /// The members that do not answer its leader's pings. Only the console looks for them.
+    pub(crate) unreached: BTreeSet<PublicKey>,
     /// What a member waits for outside the committee.
     awaits: Option<keelway_core::Awaited>,
     /// The highest index in any member's log.
@@ -283,7 +285,8 @@ impl Survey {
         let seats = self.nodes.get(member)?.seats.as_ref()?;
         let leaders = committee.leader.and_then(|leader| self.nodes.get(&leader)?.seats.as_ref());
         let is_apart = leaders.is_some_and(|leaders| leaders.peer_protocol != seats.peer_protocol);
-        if seats.disk_full || is_apart || committee.is_behind(member) {
+        if seats.disk_full || is_apart || committee.is_behind(member) || committee.unreached.contains(member)
+        {
             return None;
         }
         committee.present.get(member).copied().or((seats.total > seats.seats.len()).then_some(false))
@@ -311,7 +314,11 @@ impl Survey {
         let apart = self.nodes.values().filter(is_apart).map(|node| {
             (self.name(&node.key), "runs a release that cannot talk to this one: upgrade all nodes together")
         });
-        behind.chain(full).chain(apart).collect()
+        let unreached = self.committees.values().flat_map(|committee| {
+            committee.present.keys().filter(|member| committee.unreached.contains(member))
+        });
+        let unreached = unreached.map(|member| (self.name(member), "is cut off from its leader"));
+        unreached.chain(behind).chain(full).chain(apart).collect()
     }
 
     /// What is wrong with each node's clock, with the cure. `None` stands for a committee's time.

@@ -325,8 +325,10 @@ impl Story {
         self.assert_same_policy(&restored);
 
         let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item, 0);
+        let ends = [room.policy().closed_at(), room.policy().deleted_at()].into_iter().flatten();
+        let ended_at = ends.map(|seq| room.entries[seq as usize - 1].time);
         let truth = ClosingState {
-            closes_at: room.policy().closing_time(),
+            closes_at: ended_at.chain(room.policy().closing_time()).min(),
             closed: Some(self.naive.is_closed(room.time) || self.naive.deleted_at().is_some()),
         };
         let ClosingState { closes_at, closed } = bounds.state();

@@ -4,6 +4,8 @@ import { html } from "./dom.js";
 
 const LETTERS = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
 const GENERATORS = [0x3b6a57b2, 0x26508e6d, 0x1ea119fa, 0x3d4233dd, 0x2a1462b3];
+/** As many characters as the command line shows of a key. */
+const SHORT = 11;
 const BECH32M = 0x2bc830a3;
 /** "kw", as the checksum takes it in. */
 const PREFIX = [3, 3, 0, 11, 23];
@@ -21,8 +23,15 @@ function printed(hex) {
   return `kw1${[...words, ...checksum].map((word) => LETTERS[word]).join("")}`;
 }
 
-/** The start of a key, with the whole as its title. @type {(hex: string, characters: number) => Element} */
-export function keyLabel(hex, characters) {
+/** The node's words for a change name each key by its first digits. @type {(words: string, keys: string[]) => string} */
+export const withPrintedKeys = (words, keys) =>
+  words.replace(/\b[0-9a-f]{8}\b/g, (digits) => {
+    const key = keys.find((key) => key.startsWith(digits));
+    return key ? `${printed(key).slice(0, SHORT)}…` : digits;
+  });
+
+/** The start of a key, with the whole as its title. @type {(hex: string, characters?: number) => Element} */
+export function keyLabel(hex, characters = SHORT) {
   const title = printed(hex);
   return html("code", { title }, `${title.slice(0, characters)}…`);
 }

@@ -3,7 +3,7 @@
 import { Problem, get } from "./api.js";
 import { isStalled, label, members, owner } from "./committees.js";
 import { byId, count, counted, html, note, show, table } from "./dom.js";
-import { keyLabel } from "./key.js";
+import { keyLabel, withPrintedKeys } from "./key.js";
 import { forget, remember, seen } from "./known.js";
 import { keys, settings } from "./policy.js";
 
@@ -73,15 +73,17 @@ export class NamespaceView {
   /** @type {(token: string, nodes: NodeRow[]) => Promise<void>} */
   async #load(token, nodes) {
     const path = `v1/ns/${this.id}`;
-    /** @type {[Place, {policy_hash: string, committee: string}]} */
+    /** @type {[Place, {policy_hash: string, era?: number, committee: string}]} */
     const [place, head] = await Promise.all([get(path), get(`${path}/head`, token)]);
+    // A recovery freezes a namespace with no entry.
+    const hash = `${head.policy_hash} ${head.era}`;
     // Under a soft close, any write may move the closing time.
     const mayBeExtended = this.#known?.policy.extend_ms && this.#known.policy.last_seq < place.last_seq;
-    if (this.#known?.hash !== head.policy_hash || mayBeExtended || Date.now() > this.#known.until) {
+    if (this.#known?.hash !== hash || mayBeExtended || Date.now() > this.#known.until) {
       /** @type {Policy} */
       const policy = await get(`${path}/policy`, token);
       const closesAt = policy.closes_at && !policy.closed ? Date.parse(policy.closes_at) : Infinity;
-      this.#known = { policy, hash: head.policy_hash, until: Math.min(closesAt, Date.now() + POLICY_EVERY_MS) };
+      this.#known = { policy, hash, until: Math.min(closesAt, Date.now() + POLICY_EVERY_MS) };
     }
     const { policy } = this.#known;
     const to = Math.min(Math.max(policy.first_seq, this.until ?? Infinity), place.last_seq);
@@ -190,7 +192,7 @@ export class NamespaceView {
         count(entry.seq),
         new Date(entry.time).toISOString().replace("T", " ").slice(0, -1),
         entry.kind.replace("_", " "),
-        entry.signer && keyLabel(entry.signer, 11),
+        entry.signer && keyLabel(entry.signer),
         payload(entry),
       ]);
     const list = table(
@@ -221,8 +223,8 @@ function warn(...notice) {
 }
 
 /** @param {Entry} entry */
-function payload({ kind, data, data_b64 }) {
-  const text = data ?? data_b64 ?? "";
+function payload({ kind, data, data_b64, keys }) {
+  const text = keys ? withPrintedKeys(data ?? "", keys) : (data ?? data_b64 ?? "");
   const cut = text.length - PAYLOAD_CHARACTERS;
   const remark = (/** @type {string} */ words) => html("span", { class: "quiet" }, words);
   const body = html(kind === "data" ? "code" : "i", {}, text.slice(0, PAYLOAD_CHARACTERS));

@@ -19,12 +19,22 @@ function limits({ max_payload, writes_per_key, bytes_per_key }) {
 }
 
 /** @param {Policy} policy */
-function closing({ closed, closes_at, extend_ms, close_by }) {
+function closing({ closed, closes_at, extend_ms, close_by, frozen }) {
+  if (frozen) return "Not known while it is frozen";
   if (closed) return closes_at ? `Closed at ${closes_at}` : "Closed";
   if (closed === null) return "It may have closed: the data that would tell is gone";
   const soft = extend_ms !== null && `a write keeps it open for ${seconds(extend_ms)}`;
   const parts = [closes_at, soft, close_by && `by ${close_by} at the latest`];
   return parts.filter(Boolean).join("; ") || "No time is set";
+}
+
+/** @param {Policy} policy */
+function writers({ deleted_at, frozen, shut, closed, open }) {
+  if (deleted_at !== null) return `None: deleted at ${count(deleted_at)}`;
+  if (frozen) return "None: frozen after a recovery, until its owners run `keelway ns resume`";
+  if (closed) return "None: closed";
+  if (shut) return "Its owners only: shut after a recovery, until they open it with `keelway ns resume`";
+  return open ? "Any key that is not revoked" : "Granted keys only";
 }
 
 /** @type {(policy: Policy, place: Place, committee: string, nodes: NodeRow[]) => Element} */
@@ -41,17 +51,8 @@ export function settings(policy, { members, leader }, committee, nodes) {
   );
   /** @type {[string, Child][]} */
   const rows = [
-    ["Readers", policy.public ? "Anybody" : "Granted keys only"],
-    [
-      "Writers",
-      policy.deleted_at !== null
-        ? `None: deleted at ${count(policy.deleted_at)}`
-        : policy.closed
-          ? "None: closed"
-          : policy.open
-            ? "Any key that is not revoked"
-            : "Granted keys only",
-    ],
+    ["Readers", policy.public ? "Anybody" : policy.frozen || policy.shut ? "Its owners only" : "Granted keys only"],
+    ["Writers", writers(policy)],
     ["Closing", closing(policy)],
     ["Limits", limits(policy)],
     ["Guests' limits", limits(policy.guest_limits ?? policy)],

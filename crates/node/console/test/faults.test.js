@@ -60,6 +60,37 @@ test("a page gives the limits and the soft close, and follows an extension", asy
   await page.reload();
 });
 
+test("a close or a deletion gives its own time, and each key has one form", async () => {
+  for (const verb of ["close", "delete"]) {
+    const lot = create(verb);
+    keelway(["ns", "set", lot, "--close-at", "7d"]);
+    await page.goto(`${address}#${lot}`);
+    const [owner] = json("ns", "policy", lot).owners;
+    await sees("entries", /owned by kw1\w{8}…/);
+    assert.ok(!(await page.locator("#namespace").innerText()).includes(owner.slice(0, 8)));
+    const before = Date.now();
+    keelway(["ns", verb, lot]);
+    const { closes_at } = json("ns", "policy", lot);
+    assert.ok(Math.abs(Date.parse(closes_at) - before) < 3_600_000, closes_at);
+    await sees("policy", `Closed at ${closes_at}`);
+  }
+});
+
+test("a frozen or shut namespace is called so", async () => {
+  const lot = create("recovered");
+  for (const state of ["frozen", "shut"]) {
+    await page.route(`**/${lot}/policy`, async (route) => {
+      const policy = await (await route.fetch()).json();
+      assert.equal(policy[state], false);
+      await route.fulfill({ json: { ...policy, [state]: true } });
+    });
+    await page.goto(`${address}#${lot}`);
+    await page.reload();
+    await sees("policy", `${state} after a recovery`);
+    await page.unrouteAll({ behavior: "wait" });
+  }
+});
+
 test("a namespace that is made private is listed once, with no name", async () => {
   const shy = create("shy");
   await page.goto(`${address}#`);
@@ -115,8 +146,10 @@ test("it warns of a member that answers and stores nothing", async () => {
   const apart = '$1listen = "127.0.0.1:0"\ndial_from = "::1"';
   writeFileSync(file, readFileSync(file, "utf8").replace(/(\[peers][^]*?)listen = .*/, apart));
   keelway(["dev", "start", "node3"]);
-  burst(create("unstored"), 1);
   await page.goto(`${address}#`);
+  await sees("warnings", /node3 answers, but/);
+  await sees("committees", "Degraded");
+  burst(create("unstored"), 1);
   await sees("warnings", "node3 answers, but does not store its leader's batches");
   await sees("committees", "Degraded");
 });

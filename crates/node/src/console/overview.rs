@@ -2,13 +2,13 @@
 
 use super::laggards::Laggards;
 use super::unseen::Parents;
-use super::watcher::Answers;
+use super::watcher::{Answers, CALLS_PER_ROUND};
 use crate::children;
 use crate::http::Api;
 use crate::survey::{Committee, Node, Stall, Survey};
 use bytes::Bytes;
 use keelway_core::{Charted, ClockFault, Hot};
-use keelway_format::{NodeInfo, Prefix, PublicKey};
+use keelway_format::{NodeInfo, Prefix, Printed, PublicKey};
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::cmp::Reverse;
@@ -28,6 +28,10 @@ enum Health {
     Degraded,
     WrongClock,
     Healthy,
+}
+
+fn short(key: &PublicKey) -> String {
+    format!("{:.1$}", key.printed(), Printed::SHORT_CHARS)
 }
 
 /// The network's hottest namespaces, each with its leader.
@@ -51,14 +55,14 @@ pub fn render(
     laggards: &mut Laggards,
 ) -> (Bytes, Parents) {
     let glance = api.glance();
-    let name = |key| api.driver.peers.node(key).map_or_else(|| format!("{key:.8}"), |node| node.name.clone());
+    let name = |key| api.driver.peers.node(key).map_or_else(|| short(&key), |node| node.name.clone());
     let describe_hot = |(leader, hot): (PublicKey, &Hot)| {
         let mut row = json!(hot);
         row["leader"] = name(leader).into();
         row
     };
     let describe_node = |NodeInfo { key, name, operator, site, .. }: &NodeInfo| {
-        let operator = glance.operators.get(operator).cloned().unwrap_or_else(|| format!("{operator:.8}"));
+        let operator = glance.operators.get(operator).cloned().unwrap_or_else(|| short(operator));
         let (up, seats) = (answers.get(key).map(Option::is_some), answers.get(key).and_then(Option::as_ref));
         let (seats, leads) = seats.map_or((0, 0), |seats| (seats.total, seats.leads));
         json!({ "name": name, "operator": operator, "site": site, "up": up, "seats": seats, "leads": leads })
@@ -101,6 +105,7 @@ pub fn render(
         parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
         unseen.iter().for_each(|child| survey.add(child.clone()));
         laggards.mark(&mut survey);
+        laggards.mark_unreached(&mut survey, book.len().div_ceil(CALLS_PER_ROUND));
         overview["warnings"] = json!(survey.warnings());
         (overview["health"], overview["committees"]) = committees(&survey);
     }

@@ -122,13 +122,14 @@ async fn watch(
     }
 }
 
-/// This node is not called, since it may be unable to reach its own public address.
+/// Also has the node ping its fellow members. This node is not called, since it may be unable to reach its own public address.
 async fn ask(api: &Api, http: Http, node: &NodeInfo, limit: usize) -> Option<Seats> {
     if node.key == api.node {
+        _ = api.driver.command(keelway_core::Command::PingColleagues);
         return Some(api.glance().seats.page(None, limit));
     }
     let http = http.reading_at_most(OTHER_BYTES + limit * SEAT_BYTES);
-    let seats: Seats = http.get(&node.url, &format!("/v1/seats?limit={limit}")).await.ok()?;
+    let seats: Seats = http.get(&node.url, &format!("/v1/seats?limit={limit}&ping=true")).await.ok()?;
     (seats.node == node.key).then(|| seats.page(None, limit))
 }
 

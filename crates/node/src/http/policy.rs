@@ -62,6 +62,8 @@ pub async fn get(
                 let policy = replay.stream.policy()?;
                 let mut answer = json!(policy.summary(&head, closing));
                 answer["first_seq"] = policy.floor().into();
+                answer["frozen"] = policy.is_frozen(era).into();
+                answer["shut"] = policy.is_shut().into();
                 answer["key_count"] = policy.holders().count().into();
                 answer["keys"] =
                     policy.holders().take(LISTED_KEYS).map(|key| json!(policy.holder(key))).collect();

@@ -6,7 +6,8 @@ import type { Settings } from "./settings.js";
 /** Give it a namespace's entries in order. Data that later data follows may be left out. */
 export class Closing {
   #settings: Settings = {};
-  #isEnded = false;
+  /** The time of the first `close` or `delete`. */
+  #endedAt = Infinity;
   /** Data from before the first extension was set does not count. */
   #heedsData = false;
   #lastData = -Infinity;
@@ -19,7 +20,7 @@ export class Closing {
     }
     Object.assign(this.#settings, entry.settings);
     this.#heedsData ||= Boolean(this.#settings.extendMs);
-    this.#isEnded ||= kind === "close" || kind === "delete";
+    if (kind === "close" || kind === "delete") this.#endedAt = Math.min(this.#endedAt, entry.time);
   }
 
   /** Whether the times of data entries count from here on. */
@@ -31,12 +32,12 @@ export class Closing {
   get closesAt(): number | null {
     const { closeAt, extendMs, closeBy } = this.#settings;
     const extended = Math.max(closeAt ?? Infinity, extendMs ? this.#lastData + extendMs : 0);
-    const time = Math.min(extended, closeBy ?? Infinity);
+    const time = Math.min(extended, closeBy ?? Infinity, this.#endedAt);
     return time < Infinity ? time : null;
   }
 
   /** Whether data stamped `time` comes too late. */
   isClosed(time: number): boolean {
-    return this.#isEnded || time >= (this.closesAt ?? Infinity);
+    return this.#endedAt < Infinity || time >= (this.closesAt ?? Infinity);
   }
 }
