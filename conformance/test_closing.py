@@ -122,14 +122,14 @@ def test_a_client_that_does_not_know_the_reason_is_told_not_entitled(
     network: Network, any_client: Connect
 ) -> None:
     # The bytes of messages, as docs/formats.md numbers them.
-    knows_closes_early, declined, not_yet = b"\2" + (2**53 - 2).to_bytes(8, "little"), b"\3", b"\1"
+    knows_later_reasons, declined, not_yet = b"\2" + (2**53 - 2).to_bytes(8, "little"), b"\3", b"\1"
     not_entitled, closes_early = b"\2", b"\x0e"
     caught: list[bytes] = []
 
     def catch(message: bytes) -> bytes | None:
-        _, is_it, write = message.partition(knows_closes_early)
-        caught.extend([write] if is_it else [])
-        return declined + write[1:9] + not_yet + not_entitled if is_it else None
+        is_it = message[0] == 0 and (86_400_000).to_bytes(8, "little") in message
+        caught.extend([message] if is_it else [])
+        return declined + message[1:9] + not_yet + not_entitled if is_it else None
 
     client = any_client([Liar(network.urls[0], answer=catch).url], language="rust")
     ns = client.create()
@@ -138,7 +138,7 @@ def test_a_client_that_does_not_know_the_reason_is_told_not_entitled(
     client.call("set", ns, settings={"extend_ms": 86_400_000})
     named = (network.log(ns)[-1]["time"] + 86_400_000).to_bytes(8, "little")
     [write] = caught
-    for first, reason in (b"", not_entitled), (knows_closes_early, closes_early + named):
+    for first, reason in (b"", not_entitled), (knows_later_reasons, closes_early + named):
         with connect_socket(network.urls[0].replace("http", "ws", 1) + "/v1/socket", proxy=None) as node:
             node.recv()
             node.send(first + write)

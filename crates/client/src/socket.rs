@@ -1,7 +1,6 @@
 //! One WebSocket, carrying requests and replies.
 
 use crate::dial::{self, DialError, Dialler, NodeUrl};
-use crate::early_close::sets_closing;
 use crate::options::ConnectError;
 use crate::upgrade::upgrade;
 use futures::future::{BoxFuture, FutureExt, poll_fn};
@@ -85,8 +84,8 @@ impl Socket {
     pub fn queue(&mut self, request: &Request) {
         // Room for a typical write at once, in place of several doublings.
         self.filling.reserve(512);
-        if matches!(request, Request::Write { write, .. } if sets_closing(&write.body.action)) {
-            encode_into(&Request::KNOWS_CLOSES_EARLY, &mut self.filling);
+        if *request == Request::STEWARDS {
+            encode_into(&Request::KNOWS_LATER_REASONS, &mut self.filling);
         }
         encode_into(request, &mut self.filling);
         // The question about stewards opens each connection, and the first write begins a message of its own.

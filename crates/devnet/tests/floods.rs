@@ -155,7 +155,7 @@ fn connections_that_have_all_the_follows_give_some_up_to_a_newcomer() {
 fn a_crowd_is_shown_a_policy_of_200_mb() {
     const SETTINGS: u64 = 100_000;
     let (_turn, (net, ns)) = (turn(), flooded());
-    let sites = Vec::from_iter(('a'..='g').map(|letter| letter.to_string().repeat(255)));
+    let sites = Vec::from_iter((1..=7).map(|at| format!("site{at:<251}")));
     let action = Action::change(Change::SetPlacement(Placement { sites, ..Placement::default() }));
     let mut socket = socket(&net);
     for first in (0..SETTINGS).step_by(500) {

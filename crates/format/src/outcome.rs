@@ -86,12 +86,18 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
-    /// A client that has not sent [`KNOWS_CLOSES_EARLY`](crate::wire::Request::KNOWS_CLOSES_EARLY) gets `NotEntitled`.
+    /// A client that has not sent [`KNOWS_LATER_REASONS`](crate::wire::Request::KNOWS_LATER_REASONS) gets `NotEntitled`.
     #[error(
         "the namespace would close less than its extension after its last data: sign it with a `close_at` of \
          {close_at} or later"
     )]
     ClosesEarly { close_at: Time },
+    /// Such a client gets `NotEntitled` for this too.
+    #[error(
+        "the network cannot place the namespace as it asks: its sites must have a node for each member, of enough \
+         operators. Name more sites or fewer members: see `keelway status --nodes`"
+    )]
+    Unplaceable,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -158,6 +164,7 @@ impl NotYet {
             Self::OverRate { .. } => "over_rate",
             Self::OverSize { .. } => "over_size",
             Self::ClosesEarly { .. } => "closes_early",
+            Self::Unplaceable => "unplaceable",
         }
     }
 }

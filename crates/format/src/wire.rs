@@ -62,8 +62,9 @@ impl Request {
     /// Answered by [`Reply::Stewards`], if they have ever changed or decreed. A node that does not know it passes it over.
     pub const STEWARDS: Self = Self::Cancel { tag: (1 << 53) - 1 };
 
-    /// Says that this connection's client can decode [`crate::NotYet::ClosesEarly`]. It has no answer.
-    pub const KNOWS_CLOSES_EARLY: Self = Self::Cancel { tag: (1 << 53) - 2 };
+    /// Says that this connection's client can decode [`crate::NotYet::ClosesEarly`] and the reasons after it.
+    /// It has no answer.
+    pub const KNOWS_LATER_REASONS: Self = Self::Cancel { tag: (1 << 53) - 2 };
 }
 
 /// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.

@@ -64,6 +64,10 @@ pub enum CommandError {
     #[error("node {0} is drained or retired: choose another")]
     Drained(PublicKey),
     #[error(
+        "node {0} is not at a site that the namespace names: choose another, or first change its `--sites`"
+    )]
+    OutsideSites(PublicKey),
+    #[error(
         "the operator {0} would gain a majority of the seats, or more than its share: choose other operators' nodes, or \
          add the consent of the namespace's owners or the stewards, from `keelway ns consent`"
     )]

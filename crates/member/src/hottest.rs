@@ -21,7 +21,7 @@ const HOTTEST: usize = 8;
 const REPORTED_SECONDS: u64 = 12;
 /// Committees whose times differ need windows of their own.
 const WINDOWS: usize = 32;
-/// A second is reported this long after its end, when its batches have their certificates.
+/// A second is reported this long after its end, when its batches are committed.
 const SETTLE_MS: u64 = 200;
 /// Waits are counted in buckets a quarter of a doubling wide, from 64 µs to about 4 s.
 const BUCKETS: usize = 64;
@@ -46,14 +46,14 @@ struct Window {
     /// The start of each slot's ID, and its weight. They are apart from the rest so that a search is short.
     weights: Vec<(u64, u64)>,
     slots: Vec<(NsId, [u32; BUCKETS])>,
-    /// The names of the public namespaces in the slots. They are noted as batches are certified, because a
+    /// The names of the public namespaces in the slots. They are noted as batches are committed, because a
     /// namespace may be asleep, and its policy out of memory, by the time it is reported.
     names: BTreeMap<NsId, String>,
 }
 
 impl Hottest {
-    /// A batch is certified `took` after it was made.
-    pub(crate) fn certified(&mut self, sections: &[Section], took: Duration, now: Duration, spaces: &Spaces) {
+    /// A batch is committed `took` after it was made.
+    pub(crate) fn committed(&mut self, sections: &[Section], took: Duration, now: Duration, spaces: &Spaces) {
         let mut sections = sections.iter().filter(|section| section.accepted.count > 0).peekable();
         let Some(time) = sections.peek().map(|section| section.time) else { return };
         self.latest = Some((time, now.saturating_sub(took)));
@@ -209,7 +209,7 @@ mod tests {
         let (mut hottest, spaces, at) = (Hottest::default(), Spaces::default(), Duration::from_millis);
         let mut section = Section::new(ns(7), 1, Time(105_500));
         section.accepted.count = 3;
-        hottest.certified(&[section], at(0), at(5_500), &spaces);
+        hottest.committed(&[section], at(0), at(5_500), &spaces);
         let report = |ms| hottest.report(Now { elapsed: at(ms), wall: Time(ms) });
         assert_eq!([5_900, 6_300, 7_300].map(|now| report(now).writes_per_s), [0, 3, 0]);
         assert_eq!(report(6_300).hottest[0].id, "00000007");

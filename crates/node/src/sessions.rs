@@ -188,7 +188,7 @@ pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
     outlet: Arc<Outlet>,
-    knows_closes_early: AtomicBool,
+    knows_later_reasons: AtomicBool,
 }
 
 impl OpenSession {
@@ -209,7 +209,7 @@ impl OpenSession {
         driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outlet, knows_closes_early: false.into() }
+        Self { driver, number, outlet, knows_later_reasons: false.into() }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
@@ -219,8 +219,8 @@ impl OpenSession {
             let (mut inputs, mut bytes) = (Vec::new(), 0);
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
                 let (before, request) = (message.len(), Request::deserialize(&mut message)?);
-                if request == Request::KNOWS_CLOSES_EARLY {
-                    self.knows_closes_early.store(true, Relaxed);
+                if request == Request::KNOWS_LATER_REASONS {
+                    self.knows_later_reasons.store(true, Relaxed);
                     continue;
                 }
                 bytes += memory_bytes(&request, before - message.len());
@@ -291,10 +291,14 @@ impl OpenSession {
             for (queued, _) in &replies.as_slice()[..count] {
                 match (&queued.charge.1, &queued.reply) {
                     (Some(live), _) => message.extend_from_slice(live.encoded()),
-                    // Nobody has the right to make that change, and every client can decode that reason.
-                    (_, &Reply::Declined { tag, why: Decline::NotYet(NotYet::ClosesEarly { .. }) })
-                        if !self.knows_closes_early.load(Relaxed) =>
-                    {
+                    // Nobody has the right to make that write, and every client can decode that reason.
+                    (
+                        _,
+                        &Reply::Declined {
+                            tag,
+                            why: Decline::NotYet(NotYet::ClosesEarly { .. } | NotYet::Unplaceable),
+                        },
+                    ) if !self.knows_later_reasons.load(Relaxed) => {
                         let why = Decline::NotYet(NotYet::NotEntitled);
                         encode_into(&Reply::Declined { tag, why }, &mut message);
                     }

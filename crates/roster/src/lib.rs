@@ -7,6 +7,7 @@
 //! [`placement`] holds the rules by which a committee picks its own members from that list.
 
 mod admissions;
+mod fit;
 mod fold;
 pub mod placement;
 mod record;
@@ -15,6 +16,7 @@ pub mod shares;
 mod site;
 
 pub use admissions::Admissions;
+pub use fit::{Unfit, is_within};
 pub use fold::{Folded, Ignored, Listing, Roster};
 pub use record::{Record, Standing, admission, dismissal};
 pub use recoveries::Recoveries;

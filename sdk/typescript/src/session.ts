@@ -33,8 +33,8 @@ const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 const PROBE_EVERY_MS = 10_000;
 /** Asks who the stewards are. A node answers only if they have ever changed. */
 const STEWARDS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER } as const;
-/** Says that this client can decode the reason `closes_early`. */
-const KNOWS_CLOSES_EARLY = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER - 1 } as const;
+/** Says that this client can decode the reasons `closes_early` and `unplaceable`. */
+const KNOWS_LATER_REASONS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER - 1 } as const;
 
 export class Session implements Party {
   readonly link: Link;
@@ -80,7 +80,7 @@ export class Session implements Party {
   }
 
   status(status: Status): void {
-    this.link.send(KNOWS_CLOSES_EARLY);
+    this.link.send(KNOWS_LATER_REASONS);
     this.link.send(STEWARDS);
     for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
     if (!status.connected) for (const { withdraw } of this.fetching.values()) withdraw();

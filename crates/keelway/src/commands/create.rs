@@ -111,7 +111,8 @@ impl Args {
             );
         }
         checked_name(&self.name)?;
-        self.settings.check_placement(context).await?;
+        let ns = context.client()?.namespace(context.signer()?.key.public(), &self.name);
+        self.settings.check_placement(context, Some(ns)).await?;
         let mut creator = Creator {
             context,
             client: &context.client()?.with_accept_era(self.accept_era.unwrap_or(context.accept_era())),

@@ -136,7 +136,7 @@ pub struct Settings {
     #[arg(long, value_name = "N",
           value_parser = PossibleValuesParser::new(["3", "5", "7", "none"]).try_map(|n| n.parse::<OrNone<u8>>()))]
     members: Option<OrNone<u8>>,
-    /// Ask for members at these sites, with commas, or none
+    /// Store its data only at these sites, with commas, or none
     #[arg(long, value_name = "SITE", value_delimiter = ',')]
     sites: Option<Vec<String>>,
     /// Let these keys take over with `ns recover`, or none. Only their hash is published
@@ -157,8 +157,9 @@ impl Settings {
         Waits { close_at: wait(self.close_at), close_by: wait(self.close_by) }
     }
 
-    /// The nodes follow a placement only as far as they can, and say nothing of the rest.
-    pub async fn check_placement(&self, context: &Context) -> Result<()> {
+    /// A leader takes no placement that cannot be met, but this says more. It also spares a `new` namespace from being
+    /// created without its placement.
+    pub async fn check_placement(&self, context: &Context, new: Option<NsId>) -> Result<()> {
         let members = self.members.and_then(|members| members.0);
         let sites = self.sites.as_deref().filter(|sites| !is_none(sites)).unwrap_or_default();
         if members.is_none() && sites.is_empty() {
@@ -185,7 +186,13 @@ impl Settings {
                 wrong(format!("no node is at the site {site:?}"))
             );
         }
-        Ok(())
+        let (Some(ns), Some(directory)) = (new, context.client()?.trust().directory()) else { return Ok(()) };
+        let present = Vec::from_iter(directory.owner(ns).members.iter().map(|member| member.node));
+        let members = self.members.and_then(|members| members.0);
+        let asked = keelway_format::Placement { own_committee: true, members, sites: sites.to_vec() };
+        roster
+            .fit(&asked, directory.genesis().settings.members, &present)
+            .map_err(|why| wrong(why.to_string()))
     }
 
     /// The fields that the flags set. A closing time that is a wait counts from `now`.
@@ -277,7 +284,7 @@ async fn set(
     settings: Settings,
     delivery: Delivery,
 ) -> Result<Exit> {
-    settings.check_placement(context).await?;
+    settings.check_placement(context, None).await?;
     let waits = settings.waits();
     let now = if waits != Waits::default() { delivery.now(context, ns).await? } else { Time(0) };
     let list = settings.list(&context.home, now)?;

@@ -5,6 +5,7 @@ use super::flight::Answers;
 use super::heads::Due;
 use super::queue::Queue;
 use super::recheck::Recheck;
+use super::sites::{Map, Whereabouts};
 use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
@@ -70,7 +71,8 @@ struct Turn<'a> {
     tip: &'a mut Tip,
     apps: &'a mut Apps,
     voters: &'a [Member],
-    roster: &'a keelway_roster::Roster,
+    whereabouts: &'a Whereabouts,
+    map: Map<'a>,
     tuning: &'a Tuning,
     now: Duration,
 }
@@ -101,7 +103,7 @@ impl Lead {
     pub(super) fn cut(&mut self, stamp: Stamp, replica: &mut Replica, host: &mut Host) {
         let (now, committee, era) = (host.now.elapsed, replica.committee, replica.seat.era());
         let voters = Vec::from_iter(replica.raft.config().all_voters());
-        let bar_to_data = replica.bar_to_data(host);
+        let (bar_to_data, whereabouts) = (replica.bar_to_data(host), self.whereabouts(replica));
         let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
         draft.header.time = stamp.time;
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
@@ -161,7 +163,8 @@ impl Lead {
                         tip,
                         apps,
                         voters: &voters,
-                        roster,
+                        whereabouts: &whereabouts,
+                        map: Map { roster, book: &host.nodes, directory: &host.directory },
                         tuning,
                         now,
                     },
@@ -244,13 +247,14 @@ impl Lead {
         self.announce(draft.answers, draft.stamp.doubt(), replica, host);
         replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked may_propose");
         replica.perform_effects(host);
-        replica.accept_next(draft.growths, Some(ItemTree::new(draft.leaves)), host);
+        replica.accept_own(draft.growths, ItemTree::new(draft.leaves), host);
     }
 
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, era, share, floor, aged, tip, apps, voters, roster, tuning, now } = turn;
+        let Turn { ns, committee, era, share, floor, aged, tip, apps, voters, whereabouts, map, tuning, now } =
+            turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -298,6 +302,12 @@ impl Lead {
                     mark("core.data_turned_away");
                     draft.decline(&ask, why);
                 }
+                Decision::Accept
+                    if let Some(why) =
+                        whereabouts.objection(ns, &write.body.action, growing.tip.log.policy(), map) =>
+                {
+                    draft.decline(&ask, why);
+                }
                 Decision::Accept if draft.stamp.may_be_past(&write.body.action, growing.tip.log.policy()) => {
                     mark("core.write_at_a_doubtful_time");
                     draft.decline(&ask, TIME_IN_DOUBT);
@@ -307,7 +317,7 @@ impl Lead {
                 }
                 Decision::Accept => {
                     if let Err(why) =
-                        apps.admit((growing.tip, write), voters.iter().copied(), roster, time, now)
+                        apps.admit((growing.tip, write), voters.iter().copied(), map.roster, time, now)
                     {
                         draft.decline(&ask, why);
                         continue;

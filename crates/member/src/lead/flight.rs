@@ -134,7 +134,6 @@ impl Lead {
         let (took, sections) = (now - flight.proposed_at, &awaited.batch.header.sections);
         self.pacing.landed(flight.proposed_at, host);
         self.care.certified(sections, took, flight.gateway, host);
-        host.hottest.certified(sections, took, now, &host.spaces);
         self.unsent.extend(flight.assemblers.into_iter().map(|envelope| (envelope, certificate.clone())));
         self.heads.add(flight.heads, certificate, now);
         for (position, item) in flight.charters {

@@ -18,6 +18,7 @@ mod queue;
 mod read_starts;
 mod readings;
 mod recheck;
+mod sites;
 mod steer;
 mod time;
 

@@ -13,6 +13,7 @@ use crate::messages::peer::MemberMessage;
 use crate::replica::{Replica, charter};
 use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
+use keelway_roster::is_within;
 use std::time::Duration;
 
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
@@ -172,6 +173,12 @@ impl Lead {
             |node: &&PublicKey| host.view.roster.nodes.get(*node).is_some_and(|one| !one.standing.may_sit());
         if let Some(node) = nodes.iter().find(is_leaving).filter(|_| rule("core.moves_shun_drained_nodes")) {
             return Err(CommandError::Drained(*node));
+        }
+        let sites = self.care.placement.as_ref().map_or(&[][..], |asked| &asked.sites);
+        let is_outside = |node: &&PublicKey| host.nodes.get(*node).is_some_and(|one| !is_within(sites, one));
+        if let Some(node) = nodes.iter().find(is_outside).filter(|_| rule("core.members_stay_at_their_sites"))
+        {
+            return Err(CommandError::OutsideSites(*node));
         }
         let members = self.seats(nodes, replica, host)?;
         replica.judge_move(nodes, host)?;

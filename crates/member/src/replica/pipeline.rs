@@ -28,12 +28,14 @@ pub(super) struct Slot {
     /// Filled when it is checked.
     growths: Vec<Growth>,
     heads: Option<Stated>,
+    /// When this node made the batch, if it did.
+    made_at: Option<Duration>,
 }
 
 impl Slot {
     pub fn new(entry: &Entry<Member>, placed: Placed) -> Self {
         let candidate = Candidate::new(Batch::bytes_of(entry));
-        Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None }
+        Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None, made_at: None }
     }
 
     /// None for Raft's own entries.
@@ -299,6 +301,12 @@ impl Replica {
         self.frontend.accept((statement, config), items, &slot.candidate.batch, &slot.growths, host);
     }
 
+    /// As [`Self::accept_next`], for the batch that this node has just made.
+    pub fn accept_own(&mut self, growths: Vec<Growth>, items: ItemTree, host: &mut Host) {
+        self.slots[self.checked].made_at = Some(host.now.elapsed);
+        self.accept_next(growths, Some(items), host);
+    }
+
     /// Hands committed batches to the index. They need not be flushed here yet: an update waits for that.
     pub(super) fn apply(&mut self, host: &mut Host) {
         while self.checked > 0 && self.applied < self.raft.commit() {
@@ -315,6 +323,11 @@ impl Replica {
                 self.ledger.joints = [self.ledger.joints[1], self.ledger.time];
             }
             let batch = slot.candidate.batch;
+            // Its maker counts a batch even if it has stopped leading since, so that each is counted once.
+            if let Some(made_at) = slot.made_at {
+                let now = host.now.elapsed;
+                host.hottest.committed(&batch.header.sections, now - made_at, now, &host.spaces);
+            }
             let heads = slot.heads;
             if heads.is_none() && batch.header.sections.iter().any(|section| section.accepted.count > 0) {
                 self.certifier.heads.missed(self.ledger.time, host.now.elapsed);

@@ -32,7 +32,7 @@ export function showHottest({ time, hottest, series, committees }) {
     time,
   );
   const waits = plot(
-    "Commit p99 in ms, from numbering to certificate",
+    "Commit p99 in ms, from numbering to commit",
     lines(([, , p99_us]) => (p99_us === null ? undefined : p99_us / 1000)),
     time,
   );

@@ -1,6 +1,7 @@
 // Compares the console's plot with the log, in headless Chromium. The leader's client port is behind a slow proxy.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
@@ -108,5 +109,33 @@ test("the seconds of a leader that hangs are a gap, until it reports them", asyn
   } finally {
     process.kill(pid, "SIGCONT");
   }
+  await equalsTheLog(since);
+});
+
+test("a batch that waits out a pause of the followers is drawn", async () => {
+  delayMs = 0;
+  const since = await bursts(1);
+  const { leader: name } = json("ns", "show", lot);
+  /** @type {{name: string, pid: number, url: string}[]} */
+  const nodes = json("dev", "status").nodes;
+  const signal = (/** @type {string} */ signal) =>
+    nodes.filter((node) => node.name !== name).forEach(({ pid }) => process.kill(pid, signal));
+  const flags = [
+    "--home",
+    home,
+    "--node",
+    nodes.find((node) => node.name === name)?.url ?? "",
+    "write",
+    lot,
+    "--lines",
+  ];
+  const writer = spawn(process.env.KEELWAY_BIN ?? "keelway", flags);
+  writer.stdin.write("before\n");
+  while (!keelway(["read", lot]).out.includes("before")) await sleep(50);
+  signal("SIGSTOP");
+  writer.stdin.end("bid\n".repeat(50));
+  await sleep(3000);
+  signal("SIGCONT");
+  await once(writer, "exit");
   await equalsTheLog(since);
 });

@@ -156,6 +156,7 @@ impl From<NotYet> for Problem {
                 early("sign the same settings under the same ID, with this `close_at` or a later one")
                     .with("close_at", close_at.0)
             }
+            NotYet::Unplaceable => early("name more sites or fewer members"),
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

@@ -60,6 +60,7 @@ mod seizures;
 mod senders;
 mod shrinking;
 mod signatures;
+mod sites;
 mod sleep;
 mod sources;
 mod spares;

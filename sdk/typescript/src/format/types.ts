@@ -242,6 +242,7 @@ export const NotYet = variants({
   over_rate: { retryMs: u64 },
   over_size: { maxPayload: u32 },
   closes_early: { closeAt: u64 },
+  unplaceable: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

@@ -15,7 +15,7 @@ mod wishes;
 
 use crate::control::roster::Errands;
 use crate::host::Host;
-use keelway_format::{Member, Prefix, PublicKey};
+use keelway_format::{Member, NodeInfo, Prefix, PublicKey};
 use keelway_marks::rule;
 use keelway_member::committees::Committees;
 use keelway_member::lead::Lead;
@@ -87,7 +87,7 @@ impl Census {
     }
 
     /// A few nodes among which a good newcomer is likely: the emptiest, and the emptiest of each group.
-    fn shortlist(&self, host: &Host) -> Vec<PublicKey> {
+    fn shortlist(&self, suits: impl Fn(&NodeInfo) -> bool, host: &Host) -> Vec<PublicKey> {
         fn has_room<K: Ord>(groups: &mut BTreeMap<K, usize>, group: K, max_groups: usize) -> bool {
             (groups.len() < max_groups || groups.contains_key(&group))
                 && *groups.entry(group).and_modify(|count| *count += 1).or_insert(1) <= SHORTLIST_PER_GROUP
@@ -99,6 +99,9 @@ impl Census {
             known.into_iter().chain(unknown).filter(|node| !host.steering.reports.is_silent(node, host))
         {
             let info = &host.control.folded.roster.nodes[node].info;
+            if !suits(info) {
+                continue;
+            }
             let stands_for_group = has_room(&mut sites, Site(&info.site), SHORTLIST_GROUPS)
                 | has_room(&mut operators, info.operator, SHORTLIST_GROUPS);
             shortlist.extend((stands_for_group || shortlist.len() < SHORTLIST).then_some(*node));
@@ -210,7 +213,7 @@ impl Reviewer {
     ) -> (bool, bool) {
         let census = &*self.census.get_or_insert_with(|| Census::take(host));
         let (members, awaited) = Default::default();
-        let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(host) };
+        let shortlist = if led.is_empty() { Vec::new() } else { census.shortlist(|_| true, host) };
         let (unfinished, has_evened_leads) = (false, false);
         let may_even_leads = self.evens_leads_from <= host.now.elapsed;
         let mut review = Review {

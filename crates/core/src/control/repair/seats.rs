@@ -8,9 +8,8 @@ use keelway_marks::{mark, rule};
 use keelway_member::lead::Lead;
 use keelway_member::replica::Replica;
 use keelway_member::steering::{Care, is_shared};
-use keelway_roster::Site;
-use keelway_roster::Standing;
 use keelway_roster::placement::{self, Plan, Seat, Wishes};
+use keelway_roster::{Standing, is_within};
 use std::time::Duration;
 
 /// A node starts no move while it leads this many, or while the newcomer is copying this many.
@@ -200,7 +199,18 @@ impl Review<'_> {
                 && (is_dead(member) || is_absent(member, replica, host) && is_named())
                 && rule("core.unlisted_members_are_replaced")
         };
+        // The roster is on every node whatever its sites, and must never lack a member for their sake.
+        let binds = replica.committee != Prefix::whole(host.directory.network())
+            && rule("core.members_stay_at_their_sites");
+        let is_barred = |node: &NodeInfo| binds && !is_within(&asked.sites, node);
+        let is_outside = |member: &Member| {
+            let listed = roster.nodes.get(&member.node).map(|listing| &listing.info);
+            listed.or_else(|| host.nodes.get(&member.node)).is_some_and(is_barred)
+        };
         let must_go = |member: &Member| {
+            if is_outside(member) {
+                return Some("it is not placed as asked");
+            }
             let Some(listing) = roster.nodes.get(&member.node) else {
                 return is_gone(&member).then_some("a member is silent, and is not in the roster");
             };
@@ -245,15 +255,16 @@ impl Review<'_> {
         };
         let seats: Vec<Seat> = members.iter().map(seat).collect::<Option<_>>()?;
 
-        let preferred = |node: &&PublicKey| {
-            asked.sites.iter().any(|site| Site(site) == Site(&roster.nodes[*node].info.site))
+        let by_site = match asked.sites.is_empty() {
+            true => Vec::new(),
+            false => self.census.shortlist(|node| is_within(&asked.sites, node), host),
         };
-        let by_site = self.census.by_shares.iter().filter(|_| !asked.sites.is_empty()).filter(preferred);
         let on_new_disk =
             members.iter().filter(|member| must_go(member).is_some()).map(|member| &member.node);
-        let nodes = self.shortlist.iter().chain(by_site.take(super::SHORTLIST)).chain(on_new_disk);
+        let nodes = self.shortlist.iter().chain(&by_site).chain(on_new_disk);
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
+        candidates.retain(|one| !is_barred(one.node));
         let is_renewed = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
             let is_same =
@@ -268,7 +279,12 @@ impl Review<'_> {
         }
 
         let usual = usize::from(host.directory.genesis().settings.members);
-        let kept = if replica.ledger.pinned { members.len() } else { members.len().max(usual) };
+        let kept = match () {
+            // The sites need have no more nodes than that.
+            () if members.iter().any(is_outside) => usual,
+            () if replica.ledger.pinned => members.len(),
+            () => members.len().max(usual),
+        };
         let is_in_place = !replica.is_moving();
         // If every committee of the fullest member moved, the gap would only turn round. At these odds about
         // enough of them do to close it.
@@ -284,7 +300,9 @@ impl Review<'_> {
                 Scale::Seats => tidy.then(|| by_lot(SEATS_GAP.max(self.load(&host.out.me, scale, host) / 4))),
                 Scale::Room(_) => is_in_place.then_some(1),
             },
-            is_chosen: replica.ledger.pinned && rule("core.chosen_members_outlast_added_ones"),
+            is_chosen: replica.ledger.pinned
+                && !members.iter().any(is_outside)
+                && rule("core.chosen_members_outlast_added_ones"),
             salt: placement::salt(&replica.committee.ids().end().0),
             caps,
         };
