@@ -23,6 +23,7 @@ A lone write still costs one more message to each follower, a tenth of a second 
 
 **Missed certificates** have one cure, whatever the cause: a change of leader, a restart, a copy, or data of 0.4.0. The member searches its index for entries past their heads, and asks the leader to restate those, 256 every 20 ms.
 So an upgraded folder needs no migration. One that only 0.4.0 ever ran has no heads, and all of it counts as uncovered.
+A member that [catches up past those batches](bugs/lagging-member-never-gets-head.md) also fetches the heads that the leader has stored.
 
 Two wrong guesses:
 

@@ -119,7 +119,7 @@ impl Clocks {
     }
 
     /// The note to leave, if one is due. [`Clocks::noted`] must follow.
-    pub fn note(&self) -> Option<ClockNote> {
+    pub(crate) fn note(&self) -> Option<ClockNote> {
         self.own.note()
     }
 

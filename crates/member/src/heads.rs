@@ -6,17 +6,22 @@
 //! No certificate comes for a batch of an earlier term, after a restart, or for what an earlier release stored. So a
 //! member that may have missed one searches its index for entries that no head covers, and asks the leader to state
 //! those heads again in a new batch. Once a search finds none, nothing more is due.
+//!
+//! A member that stays behind may catch up past every such batch. So one that has caught up since it asked also
+//! fetches the heads that the leader has stored.
 
 use crate::frontend::CERTIFICATE_WAIT;
 use crate::host::Host;
 use crate::job::Work;
 use crate::messages::batch::Batch;
+use crate::reads::root_at;
 use foldhash::HashMap;
 use keelway_format::{
     Certificate, Certified, Charter, Claim, Head, ItemTree, NsId, Prefix, Seq, Statement, Time, verify_each,
 };
 use keelway_marks::{mark, rule};
 use keelway_raft::Index;
+use keelway_store::{Disk, StoreError};
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,6 +99,34 @@ pub(crate) fn prove(mut batches: Vec<Signed>) -> Vec<Certified<Head>> {
     heads.into_iter().map(certify).collect()
 }
 
+/// The charter under which another member's head must be signed. A committee that a decree has replaced proves nothing
+/// about the history that goes on.
+pub(crate) fn signers<'a>(head: &Certified<Head>, host: &'a Host) -> Option<&'a Charter> {
+    let signed = &head.certificate.statement;
+    let charter = host.directory.charter(&signed.committee, signed.generation);
+    charter.filter(|_| signed.era() >= host.era_of(head.item.ns))
+}
+
+/// Those of another member's heads that their charters have signed, and that are of the entries on this disk.
+pub(crate) fn check(
+    disk: &Disk,
+    network: NsId,
+    heads: Vec<(Certified<Head>, Charter)>,
+) -> Result<Vec<Certified<Head>>, StoreError> {
+    let mut good = Vec::new();
+    for (head, charter) in heads {
+        let Head { ns, size, root, .. } = head.item;
+        if size <= keelway_store::size(disk, ns)?
+            && root_at(disk, ns, size)? == Some(root)
+            && head.check_inclusion().is_ok()
+            && (head.certificate.verify(&charter, network).is_ok() || !rule("core.stored_heads_are_checked"))
+        {
+            good.push(head);
+        }
+    }
+    Ok(good)
+}
+
 /// A search of the index for entries that no certified head covers.
 struct Search {
     /// When its next step is due, unless one is out with this token.
@@ -119,6 +152,8 @@ pub(crate) struct Heads {
     search: Option<Search>,
     /// Whether the search has asked for heads. Only then are those of sections with no entries worth keeping.
     has_asked: bool,
+    /// Whether a catch-up has since passed over batches, which may have stated them.
+    pub has_skipped: bool,
 }
 
 impl Heads {
@@ -195,6 +230,12 @@ impl Heads {
         had_latest
     }
 
+    /// A catch-up has passed over the batches up to `time`.
+    pub fn caught_up(&mut self, time: Time, now: Duration) {
+        self.has_skipped = self.has_asked && rule("core.laggards_fetch_stored_heads");
+        self.missed(time, now);
+    }
+
     /// The index may hold entries, stamped up to `time`, for which no certificate will come.
     pub fn missed(&mut self, time: Time, now: Duration) {
         // A log that has stamped nothing has no entries.
@@ -257,7 +298,7 @@ impl Heads {
             search.at = now + search.pause;
             search.pause = (2 * search.pause).min(SEARCH_AGAIN.1);
         } else if next.is_none() {
-            (self.search, self.has_asked) = (None, false);
+            (self.search, self.has_asked, self.has_skipped) = (None, false, false);
         }
         is_found
     }

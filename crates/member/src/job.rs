@@ -6,7 +6,7 @@ use crate::replica::{self, Finding};
 use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished, grounds};
 use crate::{checks, heads};
-use keelway_format::{Charter, Hash, NsId, Prefix, Seq, Time};
+use keelway_format::{Certified, Charter, Hash, Head, NsId, Prefix, Seq, Time};
 use keelway_store::{Disk, Flush, Pos, StoreError, Update};
 
 /// The kind of thread that a job wants.
@@ -39,6 +39,12 @@ pub enum Work {
         token: u64,
         from: NsId,
         until: Time,
+    },
+    /// Holds the heads that another member has stored against their charters and this disk.
+    CheckHeads {
+        committee: Prefix,
+        network: NsId,
+        heads: Vec<(Certified<Head>, Charter)>,
     },
     CheckEnds {
         committee: Prefix,
@@ -75,6 +81,7 @@ pub enum Outcome {
         found: Vec<NsId>,
         next: Option<NsId>,
     },
+    CheckedHeads(Prefix, Vec<Certified<Head>>),
     /// What a catch-up has had checked.
     Found {
         committee: Prefix,
@@ -100,6 +107,7 @@ impl Work {
             Self::Load { .. }
             | Self::Read(_)
             | Self::Chore(_)
+            | Self::CheckHeads { .. }
             | Self::Compare { .. }
             | Self::CheckLeave { .. }
             | Self::Uncovered { .. } => Lane::Read,
@@ -142,6 +150,9 @@ impl Work {
                 let ids = from..=*committee.ids().end();
                 let (found, next) = keelway_store::uncovered(disk, ids, until, heads::ASKED_AT_ONCE)?;
                 Outcome::Uncovered { committee, token, found, next }
+            }
+            Self::CheckHeads { committee, network, heads } => {
+                Outcome::CheckedHeads(committee, heads::check(disk, network, heads)?)
             }
             Self::Compare { committee, token, sizes } => {
                 Outcome::Found { committee, token, finding: replica::compare(disk, sizes)? }

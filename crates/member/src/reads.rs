@@ -100,6 +100,10 @@ pub enum Reading {
         fetch: Fetcher,
         namespaces: Vec<NsId>,
     },
+    Heads {
+        fetch: Fetcher,
+        namespaces: Vec<NsId>,
+    },
     OldUses {
         fetch: Fetcher,
         ns: NsId,
@@ -269,6 +273,7 @@ impl Reading {
             | Self::Dropped { fetch, .. }
             | Self::Expired { fetch, .. }
             | Self::Held { fetch, .. }
+            | Self::Heads { fetch, .. }
             | Self::OldUses { fetch, .. }
             | Self::Leave { fetch, .. }
             | Self::Roots { fetch, .. }
@@ -350,6 +355,11 @@ impl Reading {
                     fetch,
                     Got::Held(namespaces.into_iter().map(held).collect::<Result<_, StoreError>>()?),
                 )
+            }
+            Self::Heads { fetch, namespaces } => {
+                let heads =
+                    namespaces.into_iter().filter_map(|ns| store::certified_head(disk, ns).transpose());
+                Served::Member(fetch, Got::Heads(heads.collect::<Result<_, _>>()?))
             }
             Self::OldUses { fetch, ns, from } => {
                 Served::Member(fetch, Got::OldUses(ns, store::read_old_uses(disk, ns, from)?))

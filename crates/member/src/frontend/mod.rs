@@ -1,7 +1,7 @@
 //! The side of a member that faces gateways. It is the same on the leader and on its followers.
 //!
 //! A follower forwards its gateways' requests to the leader. Just before each batch, the leader sends each follower a
-//! [`Manifest`] of the answers that the batch holds for those requests. The member keeps the batch once it has checked
+//! `Manifest` of the answers that the batch holds for those requests. The member keeps the batch once it has checked
 //! it, and sends the answers and the live pages as soon as it has a certificate. So a leader's messages grow with the
 //! members, and not with the gateways or the readers.
 //!

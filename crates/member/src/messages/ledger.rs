@@ -84,9 +84,9 @@ impl Ledger {
 pub struct Birth {
     /// The parent's at the carve-out. Its rejoins carry each member's gate over.
     pub config: Config<Member>,
-    /// The term in which the child's log begins: that of the carve-out if it is past a [`LEAP`], and otherwise 0.
+    /// The term in which the child's log begins: that of the carve-out if it is past a `LEAP`, and otherwise 0.
     pub term: Term,
-    /// The log time of the joint entry that seated its members. See [`Ledger::joints`].
+    /// The log time of the joint entry that seated its members. See `Ledger::joints`.
     pub seated: Time,
     pub time: Time,
     pub early: EarlyStamps,

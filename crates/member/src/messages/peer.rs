@@ -173,7 +173,7 @@ pub enum Message {
     /// Store this generation of the committee, with which the chain ends. Answered by `Kept`, once it is on disk.
     Keep(Prefix, u64, Vec<Handover>),
     Kept(Prefix, u64),
-    /// Answered by `Marked`, with the same number. See [`crate::link::windows`].
+    /// Answered by `Marked`, with the same number. See `link::windows`.
     Mark(u64),
     Marked(u64),
     /// A long message from the receiver is coming in, and whatever follows it will be answered late.
@@ -364,6 +364,8 @@ pub enum Want {
         /// The index by which a copy holds all that could explain them.
         whole_at: Index,
     },
+    /// The certified heads that the receiver has stored of these. It needs no stamp.
+    Heads(Vec<NsId>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -422,4 +424,5 @@ pub enum Got {
     Roots(Vec<(NsId, Seq, Hash)>),
     /// Each floor, and how much of it is explained. Where a copy may not be whole, it is all or no answer.
     Explained(Vec<(NsId, Seq, Seq)>),
+    Heads(Vec<keelway_format::Certified<keelway_format::Head>>),
 }

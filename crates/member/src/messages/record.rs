@@ -165,7 +165,7 @@ pub enum Row {
     Unsettled(Era, Prefix, [u8; 8]),
     /// The committed entries from this number on of a batch that such a replica had yet to apply.
     Unapplied(NsId, Seq),
-    /// What a writer has [spent](super::notes::Spent) of its rates.
+    /// What a writer has spent of its rates.
     Spent(NsId, Author),
 }
 

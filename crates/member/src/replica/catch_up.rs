@@ -110,6 +110,7 @@ impl Replica {
                     | Want::Roots(..)
                     | Want::Explained { .. }
                     | Want::OldUses(..)
+                    | Want::Heads(_)
             );
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
@@ -155,6 +156,11 @@ impl Replica {
             Want::Held(applied, mut namespaces) if applied <= self.applied => {
                 namespaces.retain(|ns| may_copy(*ns));
                 Reading::Held { fetch, namespaces }
+            }
+            Want::Heads(mut namespaces) => {
+                namespaces.truncate(crate::heads::ASKED_AT_ONCE);
+                namespaces.retain(|ns| may_copy(*ns));
+                Reading::Heads { fetch, namespaces }
             }
             Want::OldUses(ns, from) if may_copy(ns) => Reading::OldUses { fetch, ns, from },
             Want::Leave(mut namespaces) => {

@@ -54,11 +54,7 @@ impl Ends {
     pub fn new(ends: Vec<End>, replica: &Replica, host: &mut Host) -> Self {
         let (mut new, mut certified) = (Self::default(), Vec::new());
         for mut end in ends {
-            // A committee that a decree has replaced proves nothing about the history that goes on.
-            let signed = end.head.as_ref().map(|head| head.certificate.statement);
-            let signed = signed.filter(|signed| signed.era() >= host.era_of(end.ns));
-            let charter =
-                signed.and_then(|signed| host.directory.charter(&signed.committee, signed.generation));
+            let charter = end.head.as_ref().and_then(|head| crate::heads::signers(head, host));
             end.head.take_if(|_| charter.is_none());
             let head = end.head.clone().filter(|_| end.size == end.tree.size());
             new.trees.insert((end.ns, end.tree.size()), end.tree.clone());

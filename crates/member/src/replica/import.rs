@@ -200,6 +200,9 @@ impl Replica {
         if let (Got::Expired(floors), Some(lead)) = (&got, &mut self.lead) {
             return floors.iter().for_each(|floor| lead.count_floor(from, *floor, self.raft.config(), host));
         }
+        if let Got::Heads(heads) = got {
+            return self.on_stored_heads(from, heads, host);
+        }
         if let Got::OldUses(ns, entries) = got {
             return self.on_old_uses(ns, entries, host);
         }
@@ -547,7 +550,7 @@ impl Replica {
             self.import.take().expect("only an import restores").survey.offer;
         self.drop_slots_through(base.index);
         self.keep_approvals(&approvals, host);
-        self.certifier.heads.missed(ledger.time, host.now.elapsed);
+        self.certifier.heads.caught_up(ledger.time, host.now.elapsed);
         self.clock.set(ledger.time, host.now.elapsed);
         self.clock.settle(ledger.time, host.now.elapsed);
         (self.ledger, self.carved) = (ledger.clone(), Carved::new(carved.clone(), base.index));

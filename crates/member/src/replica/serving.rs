@@ -2,10 +2,12 @@
 
 use super::Replica;
 use crate::frontend::{CERTIFICATE_WAIT, Manifest, Progress};
+use crate::heads;
 use crate::host::Host;
+use crate::job::Work;
 use crate::lead::Lead;
-use crate::messages::peer::MemberMessage;
-use keelway_format::{Member, NsId, PublicKey, Time};
+use crate::messages::peer::{MemberMessage, Want};
+use keelway_format::{Certified, Head, Member, NsId, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Index;
 
@@ -127,7 +129,34 @@ impl Replica {
         if self.certifier.heads.searched(token, &found, next, host.now.elapsed)
             && let Some(leader) = self.raft.leader()
         {
+            if self.certifier.heads.has_skipped {
+                let want = Want::Heads(found.clone());
+                host.out.post(self.envelope(leader), MemberMessage::Fetch { stamp: 0, token: 0, want });
+            }
             host.out.post(self.envelope(leader), MemberMessage::Restate(found));
+        }
+    }
+
+    /// Has the heads that the leader has stored checked, if this member may have asked for them.
+    pub(super) fn on_stored_heads(&self, from: Member, heads: Vec<Certified<Head>>, host: &mut Host) {
+        if self.certifier.heads.has_skipped && self.raft.leader() == Some(from) {
+            let with_charter = |head| heads::signers(&head, host).cloned().map(|charter| (head, charter));
+            let heads = heads.into_iter().take(heads::ASKED_AT_ONCE).filter_map(with_charter).collect();
+            host.out.job(Work::CheckHeads {
+                committee: self.committee,
+                network: host.directory.network(),
+                heads,
+            });
+        }
+    }
+
+    /// Stores the heads that have passed that check, unless their namespaces have left this replica meanwhile.
+    pub fn keep_stored_heads(&self, heads: Vec<Certified<Head>>, host: &mut Host) {
+        for head in heads {
+            if self.owns(head.item.ns) && heads::signers(&head, host).is_some() {
+                keelway_marks::mark("core.stored_head_fetched");
+                host.storage.keep_head(head);
+            }
         }
     }
 

@@ -205,3 +205,52 @@ fn a_lone_survivor_of_a_power_cut_has_its_last_head_whether_or_not_it_starts() {
         if wait_ms == 0 { needs("core.heads_are_journalled", COVERED, script) } else { holds(script) }
     }
 }
+
+/// C has lost its heads, and is so far away that each catch-up ends behind the log of a committee that keeps no
+/// entries for it. Another namespace takes writes all the while. Storm 566670202 came to this.
+fn lag_for_ever(meddle: impl Fn(&mut Stage)) -> Result<Stage, keelway_sim::Failure> {
+    let mut plan = plan();
+    plan.tuning.log_window_bytes = 0;
+    let mut stage = Stage::with(plan)?;
+    let (user, busy) = (stage.via(A), stage.app_under(root()));
+    stage.create(A, &busy)?;
+    stage.run_for(ms(6_000))?;
+    drop_heads(&mut stage, C);
+    stage.slow_down(A, C, ms(60));
+    for round in 0..500 {
+        stage.save(user, busy.ns, &busy.owner, Action::data("more"))?;
+        stage.run_for(ms(20))?;
+        match round {
+            0..20 => {}
+            20 => stage.start(C),
+            _ => meddle(&mut stage),
+        }
+    }
+    Ok(stage)
+}
+
+#[test]
+fn a_member_that_catches_up_past_every_restatement_still_gets_the_head() {
+    needs("core.laggards_fetch_stored_heads", COVERED, || {
+        let mut stage = lag_for_ever(|_| {})?;
+        let ns = stage.app.ns;
+        are_covered(&mut stage, &[C], &[ns], 0)
+    });
+}
+
+#[test]
+fn a_member_that_lags_stores_no_fetched_head_under_false_signatures() {
+    const SOUND: &str = "C stores no forged head";
+    needs("core.stored_heads_are_checked", SOUND, || {
+        let stage = lag_for_ever(|stage| {
+            let mut head = stored_head(stage, A, stage.app.ns).expect("the leader has it");
+            std::sync::Arc::make_mut(&mut head.certificate).signatures[0].1 = Signature([7; 64]);
+            // A token, and then the answer that holds stored heads.
+            const HEADS: u8 = 16;
+            let envelope = (root(), stage.member(A), stage.member(C));
+            stage.forge((A, C), envelope, "Fetched", &encode(&(0u64, HEADS, vec![head])));
+        })?;
+        let head = stored_head(&stage, C, stage.app.ns);
+        expect(head.is_some_and(|head| head.certificate.signatures[0].1 != Signature([7; 64])), SOUND)
+    });
+}

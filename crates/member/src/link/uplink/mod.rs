@@ -48,7 +48,7 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub now: Duration,
-    /// See [`crate::link::strain::Strain::patience`]. A sounding also waits for a node that is run late.
+    /// See `Strain::patience`. A sounding also waits for a node that is run late.
     pub patience: Duration,
     pub me: PublicKey,
     pub directory: &'a Directory,
