@@ -57,7 +57,7 @@ def attempt_from(write: Write, via: str, node: int, began: float, answer: Json) 
     outcome = answer.get("outcome", "unknown")
     return Attempt(
         write, via, node, began, monotonic(), outcome, answer.get("seq"), answer.get("reason"), answer.get("at"),
-        answer.get("term"), answer.get("max_payload"),
+        answer.get("term"), answer.get("max_payload"), answer.get("close_at"),
     )  # fmt: skip
 
 

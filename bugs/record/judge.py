@@ -394,6 +394,10 @@ class Judge:
             self.counts["named IDs repeated below a trim"] += 1
         if attempt.outcome == "refused" and seq <= low:
             self.fail("exactly-once", f"{attempt}, though it was already entry {seq}")
+        elif attempt.reason == "closes_early":
+            self.counts["not_yet closes_early"] += 1
+            if not any(self.policy.owes_close_at(write, k, attempt.close_at or 0) for k in range(low, high + 1)):
+                self.fail("closes-early", f"{attempt} named {attempt.close_at}, which no data up to {high} explains")
         elif attempt.outcome == "refused" or (attempt.outcome == "not_yet" and attempt.reason in RIGHTS_REASONS):
             self.counts[f"{attempt.outcome} {attempt.reason}"] += 1
             reason, time = attempt.reason or "", self.latest_clock(attempt.ended)

@@ -232,6 +232,13 @@ def closed_despite_a_late_extension(history: History, judge: Judge, _: Weather) 
     answer(history, judge, "refused", "closed")
 
 
+def close_put_off_for_nothing(history: History, judge: Judge, _: Weather) -> None:
+    late, write = judge.weather.exported + 0.1, owners_write(history, judge, settings(close_at=1, extend_ms=1))
+    history.attempts.append(
+        Attempt(write, "http", 0, late, late, "not_yet", None, "closes_early", None, close_at=2**50)
+    )
+
+
 def large_payload(history: History, judge: Judge, _: Weather) -> None:
     change(history, judge, max_payload=10)
     add(history, judge, owners_write(history, judge, length=11))
@@ -373,6 +380,7 @@ PLANTS: dict[Plant, str] = {
     bid_after_the_extension: "after-the-close",
     closed_within_the_extension: "true-reasons",
     closed_despite_a_late_extension: "late-extension",
+    close_put_off_for_nothing: "closes-early",
     large_payload: "over-size",
     past_a_rate: "over-rate",
     past_a_rate_under_new_leaders: "over-rate-any-leader",

@@ -12,7 +12,7 @@ NEVER = 2**63
 NOW = NEVER - 1
 NO_RANK = -1
 OWNERS_FIELDS = {"public", "open", "recovery", "max_age_ms", "max_bytes"}
-CLOSING_FIELDS = {"close_at", "extend_ms", "close_by"}
+CLOSING_FIELDS = ("close_at", "extend_ms", "close_by")
 GUEST_LIMITS = {"max_payload": 65_536, "writes_per_key": (600, 60_000), "bytes_per_key": (16 << 20, 86_400_000)}
 
 
@@ -91,6 +91,17 @@ class Policy:
         first = next((seq for seq, ms in self.settings["extend_ms"] if ms), NEVER)
         return 0 < self.last_data(k) < first <= k and (self.get("close_at", k) or NEVER) <= time
 
+    def owes_close_at(self, write: Write, k: int, due: int) -> bool:
+        """Whether the write needs the `close_at` of `due` to cover data from before the first extension."""
+        kind, args = write.action
+        fields = dict(args) if kind == "set" else {"close_at": args[0]} if kind == "close_at" else {}
+        close_at, extension, close_by = (fields.get(name, self.get(name, k)) for name in CLOSING_FIELDS)
+        first, last = next((seq for seq, ms in self.settings["extend_ms"] if ms), NEVER), self.last_data(k)
+        if not (fields.keys() & CLOSING_FIELDS and close_at and extension and 0 < last < first):
+            return False
+        least, most = self.stamp(last)
+        return least <= due - extension <= most and close_at < min(due, close_by or NEVER)
+
     def closes_at(self, k: int, surely: bool) -> int:
         """If nobody saw the last data's time, `surely` takes the greatest that it can be, and otherwise the least."""
         time, extension, last = self.get("close_at", k) or NEVER, self.get("extend_ms", k), self.last_data(k)
@@ -138,7 +149,7 @@ class Policy:
         if write.after_nonce is not None and not orphan:
             nonces = self.nonces[write.identity(write.after)]
             orphan = write.after_nonce not in nonces or (len(nonces) > 1 and not surely)
-        closes = kind in ("data", "close_at") or (kind == "set" and bool(CLOSING_FIELDS & dict(args).keys()))
+        closes = kind in ("data", "close_at") or (kind == "set" and bool(dict(args).keys() & CLOSING_FIELDS))
         conditions = {
             "closed": closes and self.closed(k, time, surely),
             "over_size": (write.length or 0) > self.largest(write, k),

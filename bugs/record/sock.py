@@ -13,7 +13,9 @@ REFUSALS = (("malformed", 0), ("too_large", 0), ("bad_signature", 0), ("wrong_ne
             ("predecessor_lost", 0))  # fmt: skip
 NOT_YETS = (("no_namespace", 0), ("not_writer", 0), ("not_entitled", 0), ("seq_ahead", "last_seq"),
             ("predecessor_missing", 0), ("deadline_too_far", "now"), ("no_ticket", 0), ("over_quota", 0),
-            ("blocked", 0), ("disk_full", 0), None, ("frozen", "era"), ("over_rate", "retry_ms"), ("over_size", "max_payload"))  # fmt: skip
+            ("blocked", 0), ("disk_full", 0), None, ("frozen", "era"), ("over_rate", "retry_ms"), ("over_size", "max_payload"),
+            ("closes_early", "close_at"))  # fmt: skip
+KNOWS_CLOSES_EARLY = b"\2" + u64(2**53 - 2)
 
 
 class Page(NamedTuple):
@@ -201,6 +203,7 @@ class Shared:
                 async with self.lock:
                     if not self.socket:
                         self.socket = await Socket.open(self.port)
+                        self.socket.send(KNOWS_CLOSES_EARLY)
                         self.task = asyncio.create_task(self.listen(self.socket))
                 self.tag += 1
                 self.open[self.tag] = future = asyncio.get_running_loop().create_future()

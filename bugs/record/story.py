@@ -277,7 +277,10 @@ class Story:
             fields["extend_ms"] = rng.choice((400, 1500, 4000))
         if self.chance(0.5):
             fields["close_by"] = now_ms() + rng.choice((1000, 3000, 6000))
-        await self.change(self.signing(ADMIN), "set", *wire.settings(**fields).args)
+        for _ in range(3):
+            if not (due := (await self.change(self.signing(ADMIN), "set", *wire.settings(**fields).args)).close_at):
+                break
+            fields["close_at"] = due
         for _ in range(8):
             await asyncio.sleep(rng.random() * 0.8)
             key = self.owner()
@@ -334,9 +337,9 @@ class Story:
             await self.client.follow_on_socket(self.history, self.listened, self.token(key), None, 0)
             await asyncio.sleep(0.2)
 
-    async def change(self, signing: Signing, kind: str, *args: object) -> None:
+    async def change(self, signing: Signing, kind: str, *args: object) -> Attempt:
         raw = wire.sign(self.ns, *signing, self.new_id(self.chance(0.5)), Action(kind, args))
-        await self.send(*self.keep(raw), 12)
+        return await self.send(*self.keep(raw), 12)
 
     async def data(self, key: Key | None = None, invitation: Invitation | None = None, delay: float = 0) -> None:
         await asyncio.sleep(delay)
