@@ -162,7 +162,7 @@ class TypeScript:
 
     async def send(self, request: Request, by: Signer) -> Json:
         [answer] = [answer async for answer in self.call("send", by, **request._asdict())]
-        return {"reason": answer.get("code")} | answer
+        return {"reason": answer.get("code"), "era": 0} | answer
 
     def read(self, ns: str, by: Signer, cursors: Places, seconds: float) -> Events:
         return self.call("read", by, ns=ns, cursors=cursors, seconds=seconds)
@@ -222,7 +222,9 @@ class Proxy:
             "close": ("close", ""),
         }[kind]
         said = await self.call("POST", f"ns/{ns}/{path}", body, key=by.name, id=name, era=era)
-        return {"reason": proxy_failure(said)["code"], "message": said["error"]} if "error" in said else said
+        if "error" in said:
+            return {"reason": proxy_failure(said)["code"], "message": said["error"]}
+        return {"era": 0} | said
 
     async def read(self, ns: str, by: Signer, cursors: Places, seconds: float) -> Events:
         until, cursor = monotonic() + seconds, cursors.get(ns)
