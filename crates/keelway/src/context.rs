@@ -236,14 +236,16 @@ impl Context {
         }
     }
 
-    /// Keeps new stewards and certified places as they are met, since a follow may never end well.
+    /// Keeps new stewards, decrees and certified places as they are met, since a follow may never end well.
     pub async fn keep_trust_meanwhile(self: Arc<Self>) {
-        let mut kept = (0, 0);
+        let mut kept = Default::default();
         loop {
             tokio::time::sleep(Duration::from_millis(200)).await;
-            let rotations = self.client.get().map_or(0, |client| client.trust().stewards().rotations.len());
-            let known = (rotations, self.certified.get().into_iter().flat_map(CertifiedPlaces::all).count());
-            if std::mem::replace(&mut kept, known) != known {
+            let trust = self.client.get().map(Client::trust);
+            let places = self.certified.get().into_iter().flat_map(CertifiedPlaces::all).count();
+            let known = (trust.map(|trust| (trust.stewards(), trust.decree_count())), places);
+            if known != kept {
+                kept = known;
                 self.keep_trust();
             }
         }

@@ -214,13 +214,14 @@ impl Home {
             .kept(&format!("networks/{network}.stewards"))
             .filter_map(|bytes| decode(&bytes).ok())
             .collect();
-        all.sort_by_key(|one| one.rotations.len());
+        all.sort_by_key(|one| (one.rotations.len(), one.decrees.len()));
         all
     }
 
     pub fn keep_stewards(&self, network: NsId, stewards: &Stewardship) -> Result<()> {
-        let path =
-            self.folder(&format!("networks/{network}.stewards"))?.join(stewards.rotations.len().to_string());
+        // After a recovery, other rotations can take the place of as many that were lost.
+        let name = format!("{}-{}", stewards.rotations.len(), stewards.decrees.len());
+        let path = self.folder(&format!("networks/{network}.stewards"))?.join(name);
         if path.exists() { Ok(()) } else { files::replace(&path, encode(stewards)) }
     }
 

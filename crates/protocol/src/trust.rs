@@ -134,7 +134,9 @@ impl Trust {
             let founding = directory.founding();
             self.0.stewards.lock().expect(POISONED).check(&proof.check(founding)?, founding)?;
         }
-        directory.learn_decree(proof)?;
+        if directory.learn_decree(proof)? {
+            self.0.stewards.lock().expect(POISONED).follow_last_decree(&directory);
+        }
         self.0.has_decrees.store(true, Ordering::Release);
         Ok(())
     }
@@ -142,12 +144,17 @@ impl Trust {
     /// Takes in what the node at one of the user's URLs says of the stewards, or what [`Trust::stewards`] gave.
     pub fn learn_stewards(&self, url: Option<&str>, told: Stewardship) -> Result<(), ProofError> {
         let directory = self.read().ok_or(ProofError::BadGenesis)?;
-        self.0.stewards.lock().expect(POISONED).hear(url, told, directory.founding())
+        self.0.stewards.lock().expect(POISONED).hear(url, told, &directory)
     }
 
     /// What new decrees are held against.
     pub fn stewards(&self) -> Stewardship {
         self.0.stewards.lock().expect(POISONED).known.clone()
+    }
+
+    /// How many decrees have been met.
+    pub fn decree_count(&self) -> usize {
+        self.read().map_or(0, |directory| directory.decrees().count())
     }
 
     /// The decree that began `era`, if it has been met.

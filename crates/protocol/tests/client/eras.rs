@@ -680,7 +680,6 @@ fn two_nodes_make_up_for_a_list_that_left_a_decree_out() {
 }
 
 #[test]
-#[ignore = "open: lost-rotation-hides-later-stewards"]
 fn a_client_learns_of_a_rotation_that_follows_a_lost_one() {
     let (mut world, backup) = backed_up(&["one"]);
     world.read(world.all().follow());
@@ -692,4 +691,27 @@ fn a_client_learns_of_a_rotation_that_follows_a_lost_one() {
     let decree = world.committee.decrees[&1].name();
     show_stewards(&mut world, &[8], vec![decree]);
     assert!(world.trust.stewards().rotations != lost, "it still goes by the lost rotation");
+}
+
+#[test]
+fn a_steward_of_a_lost_rotation_decrees_nothing_once_the_next_one_is_known() {
+    for is_told_first in [false, true] {
+        let (mut world, backup) = backed_up(&["one"]);
+        world.read(world.all().follow());
+        show_stewards(&mut world, &[0, 7], Vec::new());
+        let (lost, first) = (world.trust.stewards(), backup.recovered(1));
+        let decree = first.decrees[&1].clone();
+        if is_told_first {
+            show_stewards(&mut world, &[8], vec![decree.name()]);
+        }
+        world.trust.learn_decree(&decree).unwrap();
+        // A home folder, or a node that was cut off, still has the lost rotation.
+        world.trust.learn_stewards(None, lost).unwrap();
+        if !is_told_first {
+            assert_eq!(world.trust.stewards().rotations, decree.rotations);
+            show_stewards(&mut world, &[8], vec![decree.name()]);
+        }
+        let by_former = &first.recovered(2).decrees[&2];
+        assert_eq!(world.trust.learn_decree(by_former), Err(ProofError::FormerStewards { era: 2 }));
+    }
 }

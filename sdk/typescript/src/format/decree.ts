@@ -38,8 +38,8 @@ export class ProvenDecree {
   private constructor(
     readonly decree: Decree,
     readonly proof: DecreeProof,
-    /** Each set of stewards, from the founders to the signers. */
-    readonly lineage: Owners[],
+    /** Those who signed it. */
+    readonly stewards: Stewards,
   ) {
     this.charters = decree.committees.map(({ committee, members }) => ({
       committee,
@@ -54,9 +54,14 @@ export class ProvenDecree {
 
   static async check(proof: DecreeProof, founding: Uint8Array): Promise<ProvenDecree> {
     const stewards = await Stewards.after(proof.rotations, founding);
-    const proven = new ProvenDecree(decreeIn(await stewards.signed(proof.write)), proof, stewards.lineage);
+    const proven = new ProvenDecree(decreeIn(await stewards.signed(proof.write)), proof, stewards);
     if (!proven.fits()) throw new ProofError("bad_decree");
     return proven;
+  }
+
+  /** Each set of stewards, from the founders to the signers. */
+  get lineage(): Owners[] {
+    return this.stewards.lineage;
   }
 
   /** Whether committees of earlier eras at this prefix are replaced. */

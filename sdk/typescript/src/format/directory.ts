@@ -65,7 +65,7 @@ interface Link {
 }
 
 export class Directory {
-  private readonly stewardship = new Stewardship();
+  private readonly stewardship: Stewardship;
   readonly network: string;
   /** Each era's committees, with their generations from the first, without a gap. */
   private readonly eras = new Map<number, Map<string, Link[]>>([[0, new Map()]]);
@@ -75,6 +75,7 @@ export class Directory {
   /** The caller compares `network` with the ID that it trusts. */
   constructor(private readonly founding: Uint8Array) {
     this.network = namespaceId(founding);
+    this.stewardship = new Stewardship(founding, () => this.decrees.get(Math.max(...this.decrees.keys())));
     const genesis = decode(FirstPolicy, founding).network;
     if (genesis.kind !== "founding") throw new ProofError("bad_genesis");
     for (const { prefix, seats } of genesis.committees) {
@@ -144,12 +145,13 @@ export class Directory {
     this.decrees.set(era, next);
     this.eras.set(era, new Map());
     for (const charter of next.charters) this.add({ charter });
+    await this.stewardship.followLastDecree();
     return era;
   }
 
   /** Takes in what the node at one of the user's URLs says of the stewards. */
   learnStewards(url: string, told: ReplyOf<"stewards">): Promise<void> {
-    return this.stewardship.hear(url, told, this.founding);
+    return this.stewardship.hear(url, told);
   }
 
   /** Checks a certificate's signatures. The answers from one batch come in a row, and share one check. */
