@@ -252,10 +252,18 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
         problem = json.load(answer)
         assert (answer.status, problem["code"], problem["next"], problem["era"]) == (409, "diverged", 3, 0)
         assert problem["lineage"] == "~0.1"
-    for query in "from=3&era=0", "from=3&era=0&lineage=~0.1", "from=3&era=1":
+    for query in "from=3&era=0", "from=3&era=0&lineage=~0.1", "from=3&era=1", "from=3@1":
         with get(query) as answer:
             page = json.load(answer)
             assert ([entry["seq"] for entry in page["entries"]], page["era"]) == ([3, 4], 1)
+    for query, status in (
+        ("from=4@0", 409),
+        ("from=4@0&era=1", 400),
+        ("from=4&lineage=~0.1", 400),
+        ("form=4", 400),
+    ):
+        with get(query) as answer:
+            assert answer.status == status
     for query, era in ("to=2", 0), ("from=2&to=2", 0), ("from=4", 1), ("from=next", 1):
         with get(query) as answer:
             assert json.load(answer).get("era", 0) == era

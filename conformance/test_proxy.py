@@ -19,6 +19,7 @@ import httpx
 import pytest
 
 from rig import ALICE, BINARY, Network
+from test_names import NAMES
 
 OPERATIONS: dict[str, Callable[..., Any]] = {}
 
@@ -297,3 +298,19 @@ def test_a_restarted_proxy_keeps_the_era_of_a_repeat(network: Network) -> None:
         assert proxy.fate("trim", ns, body={"below": 3}, id="archived") == "not_yet: other_era"
         assert proxy.fate("write", ns, body=b"another caller's") == 3
         assert proxy.fate("trim", ns, body={"below": 4}) == "not_yet: other_era"
+
+
+def test_it_creates_the_same_names_and_ignores_no_option(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+        for name, fault in NAMES:
+            assert proxy.http.post("/v1/ns", json={"name": name}).status_code == (400 if fault else 200), name
+        calls: list[tuple[str, Any]] = [
+            ("/v1/ns/lot/entries?expectSeq=2", "bid"),
+            ("/v1/ns/lot/batch?expect_seq=2", {"writes": [{"data": "bid"}]}),
+            ("/v1/ns/lot/batch", {"writes": [{"data": "bid", "expect_seq": 2}]}),
+            ("/v1/ns/lot/trim", {"below": 2, "era": 1}),
+            ("/v1/ns/lot/close", {"expect_seq": 9}),
+        ]
+        assert [proxy.http.post(path, json=body).status_code for path, body in calls] == [400] * len(calls)
+        assert proxy.http.request("DELETE", "/v1/ns/lot", json={"expect_seq": 9}).status_code == 400
+        assert len(network.log("lot")) == 1

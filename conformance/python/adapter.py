@@ -46,7 +46,10 @@ class Adapter:
         return {"url": self.client.url}
 
     def create(self, key: keelway.Key, name: str, accept_era: int = 0) -> Json:
-        return {"ns": self.client.create(name, key=key, accept_era=accept_era)}
+        try:
+            return {"ns": self.client.create(name, key=key, accept_era=accept_era)}
+        except ValueError:
+            return {"error": "invalid"}
 
     def resume(self, key: keelway.Key, ns: str, open: bool) -> Json:
         saved = self.client.resume(ns, open=open, key=key)

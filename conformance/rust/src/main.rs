@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use hex::FromHex;
 use keelway_client::format::{
-    Change, Entry, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Setting, Time, Token,
+    Change, Entry, Grants, Invitation, NsId, PublicKey, Refusal, Role, SecretKey, Setting, Time, Token,
 };
 use keelway_client::{
     Changes, Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
@@ -150,8 +150,10 @@ impl Adapter {
             }
             Op::Create { name, accept_era } => {
                 let (ns, created) = client.with_accept_era(accept_era.unwrap_or(0)).create(key()?, &name);
-                created.await.saved()?;
-                json!({"ns": ns})
+                match created.await.saved() {
+                    Err(Outcome::Refused(Refusal::Malformed)) => json!({"error": "invalid"}),
+                    saved => saved.map(|_| json!({"ns": ns}))?,
+                }
             }
             Op::Write { data, id, expect_seq, era, invitation } => {
                 let mut draft = Draft::data(ns, key()?, hex::decode(data)?);

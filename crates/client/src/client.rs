@@ -240,11 +240,18 @@ impl Client {
         FirstPolicy::plain(self.network(), owner, name).id()
     }
 
-    /// Creates a private namespace with one owner. It is safe to repeat.
+    /// Creates a private namespace with one owner. It is safe to repeat. A name that fails [`crate::check_name`],
+    /// which says why, is refused as malformed.
     pub fn create(&self, owner: &SecretKey, name: &str) -> (NsId, Pending) {
+        if crate::check_name(name).is_err() {
+            let (refused, done) = Pending::new();
+            done(Written::bare(Outcome::Refused(keelway_format::Refusal::Malformed)));
+            return (self.namespace(owner.public(), name), refused);
+        }
         self.create_with(owner, FirstPolicy::plain(self.network(), owner.public(), name))
     }
 
+    /// Creates a namespace with any first policy that the nodes take, whatever its name.
     pub fn create_with(&self, owner: &SecretKey, first: FirstPolicy) -> (NsId, Pending) {
         let ns = first.id();
         (ns, self.send(Draft::new(ns, owner, Action::Create(Box::new(first)))))

@@ -39,6 +39,7 @@ mod identity;
 mod line;
 mod lost;
 mod metered;
+mod names;
 mod options;
 mod proofs;
 mod reader;
@@ -71,6 +72,9 @@ pub use keelway_protocol::{
     Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
+pub use names::{NameError, check_name};
+#[doc(hidden)]
+pub use names::{first_unseen, steers_a_terminal};
 pub use options::{ConnectError, Options};
 pub use proofs::{Export, ExportError};
 pub use reader::Reader;

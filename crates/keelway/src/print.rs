@@ -5,8 +5,8 @@
 
 use crate::stdio::Waiting;
 use anyhow::{Context, Result};
-use icu_properties::{CodePointSetData, props::DefaultIgnorableCodePoint};
 use indicatif::{ProgressBar, ProgressStyle};
+use keelway_client::{first_unseen, steers_a_terminal};
 use rustix::fs::FileType;
 use serde::Serialize;
 use std::fmt::{self, Display, Write as _};
@@ -16,25 +16,6 @@ use tokio::{io::Interest, net::unix::pipe::Sender};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
-/// Control characters, line separators, and the marks that change the direction of text.
-fn steers_a_terminal(c: char) -> bool {
-    c.is_control()
-        || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
-
-/// Whether `c` draws nothing, and so would let two names print alike. Joiners and variation selectors
-/// shape emoji and many scripts, so they pass after a visible character outside ASCII.
-fn hides(before: &str, c: char) -> bool {
-    let invisible =
-        |c: char| !c.is_ascii() && CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(c);
-    let shapes = || {
-        let base = before.strip_suffix('\u{fe0f}').filter(|_| c == '\u{200d}').unwrap_or(before);
-        matches!(c, '\u{200c}' | '\u{200d}' | '\u{fe00}'..='\u{fe0f}')
-            && base.ends_with(|base: char| !base.is_ascii() && !invisible(base))
-    };
-    invisible(c) && !shapes()
-}
-
 /// Shows any bytes as one harmless line.
 pub struct Escaped<'a>(pub &'a [u8]);
 
@@ -42,9 +23,7 @@ impl Display for Escaped<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for chunk in self.0.utf8_chunks() {
             let mut rest = chunk.valid();
-            while let Some((at, c)) =
-                rest.char_indices().find(|&(at, c)| steers_a_terminal(c) || hides(&rest[..at], c))
-            {
+            while let Some((at, c)) = first_unseen(rest) {
                 write!(f, "{}{}", &rest[..at], c.escape_default())?;
                 rest = &rest[at + c.len_utf8()..];
             }

@@ -132,6 +132,7 @@ impl Connection {
     }
 
     fn create(&self, name: &str, key: &Key, accept_era: u32) -> PyResult<Task> {
+        keelway_client::check_name(name).map_err(|error| PyValueError::new_err(error.to_string()))?;
         let client = self.0.open()?.with_accept_era(accept_era);
         let first = FirstPolicy::plain(client.network(), key.0.public(), name);
         let ns = first.id();

@@ -24,6 +24,8 @@ import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js"
 import type { Draft, Lane } from "./lane.js";
 import type { Status } from "./link.js";
 import { hasLosses, lostWrites } from "./lost.js";
+import { checkName, ID } from "./names.js";
+import { only, onlyFields } from "./options.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import { type ChangeAt, type GrantsAt, type Head, type Numbers } from "./points.js";
 import { plainChange, plainGrants, plainNumbers } from "./points.js";
@@ -40,7 +42,11 @@ import { Writer } from "./writer.js";
 const TIMEOUT_MS = 30_000;
 const LIFETIME_MS = 30_000;
 const LEASE_MS = { least: 1000, usual: 10_000, most: 3_600_000 };
-const ID = /^[0-9a-f]{64}$/i;
+
+/** The options of each kind of call. */
+const BASIC = ["key", "timeoutMs"] as const;
+const ACCESS = [...BASIC, "token"] as const;
+const WRITE = [...BASIC, "id", "expectSeq", "era", "lifetimeMs"] as const;
 
 export interface Options {
   /** Nodes to try, in order. */
@@ -129,6 +135,7 @@ export class Client {
 
   /** Resolves once a node of the network has answered. */
   static async connect(given: Options): Promise<Client> {
+    only(given, ...BASIC, "urls", "network", "tickets", "store", "discover", "onStatus");
     const options = { ...given, network: given.network.trim().toLowerCase() };
     if (!ID.test(options.network)) throw new TypeError("a network's ID is 64 hexadecimal digits");
     const outbox = options.store && new Outbox(options.store, options.network);
@@ -179,12 +186,22 @@ export class Client {
     name: string,
     options: { key?: Signer; acceptEra?: number; timeoutMs?: number } = {},
   ): Promise<string> {
+    only(options, ...BASIC, "acceptEra");
+    checkName(name);
+    return this.createAny(name, options);
+  }
+
+  /** @internal As `create`, with any name that the nodes take. */
+  async createAny(
+    name: string,
+    { acceptEra = 0, ...options }: { key?: Signer; acceptEra?: number; timeoutMs?: number },
+  ): Promise<string> {
     const owner = this.signer(options).public;
     const ns = this.namespace(name, owner);
     const created = await this.send(ns, { kind: "create", policy: this.firstPolicy(name, owner) }, options);
     saved(created);
     const era = created.outcome === "saved" ? created.era : undefined;
-    if (era !== undefined && era <= (options.acceptEra ?? 0)) {
+    if (era !== undefined && era <= acceptEra) {
       // It expects number 2, so it never thaws or opens a namespace that has a history.
       const first = { ...options, expectSeq: 2 };
       const resumed = await (hasLosses(this.session.link.directory, era)
@@ -203,10 +220,11 @@ export class Client {
    */
   async resume(
     ns: string,
-    options: Pick<WriteOptions, "key" | "timeoutMs"> & { open?: boolean } = {},
+    given: Pick<WriteOptions, "key" | "timeoutMs"> & { open?: boolean } = {},
   ): Promise<Written | undefined> {
-    const { open = true, key, timeoutMs } = options;
-    return this.resumeFrom(ns, open, { key, timeoutMs });
+    only(given, ...BASIC, "open");
+    const { open = true, ...options } = given;
+    return this.resumeFrom(ns, open, options);
   }
 
   /** Only the first step takes `expectSeq`. */
@@ -230,6 +248,7 @@ export class Client {
     data: string | Uint8Array,
     options: WriteOptions & { invitation?: string } = {},
   ): Promise<Written> {
+    only(options, ...WRITE, "invitation");
     return this.send(ns, dataAction(data, invitationOf(options)), options);
   }
 
@@ -248,6 +267,7 @@ export class Client {
 
   /** Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. */
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
+    only(options, "timeoutMs");
     const { writes, parts } = this.session;
     return (split(write).length > 1 ? parts : writes).submit(write, this.timeout(options));
   }
@@ -257,6 +277,7 @@ export class Client {
    * only that the entry is no later than this call. If no node answers, it proves no time.
    */
   receipt(written: Written, options: AccessOptions = {}): Promise<Uint8Array | undefined> {
+    only(options, ...ACCESS);
     return datedReceipt(this.session.queries, written, this.access(options), this.timeout(options));
   }
 
@@ -265,6 +286,7 @@ export class Client {
     ns: string,
     options: Omit<WriteOptions, "id" | "expectSeq" | "era"> & { invitation?: string } = {},
   ): Writer {
+    only(options, ...BASIC, "lifetimeMs", "invitation");
     const [target, lane] = [this.id(ns), this.session.writes.lane(true)];
     const { key, lifetimeMs, timeoutMs } = options;
     return new Writer(
@@ -276,7 +298,9 @@ export class Client {
 
   /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
   change(ns: string, given: ChangeAt, options: WriteOptions = {}): Promise<Written> {
+    only(options, ...WRITE);
     const [change, point] = plainChange(this.id(ns), given);
+    onlyFields(change);
     options = { ...options, ...plainNumbers(this.id(ns), options, point) };
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     const asked = structuredClone(change);
@@ -299,21 +323,29 @@ export class Client {
   grant(
     ns: string,
     keys: string | string[],
-    options: Bulk & { role?: Role | Role[] } = {},
+    options: WriteOptions & { role?: Role | Role[] } = {},
   ): Promise<Written> {
+    only(options, ...WRITE, "role");
     const grant = (keys: string[]) => grantOf([options.role ?? "writer"].flat(), keys);
     return this.inParts(ns, keys, grant, options);
   }
 
   /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */
-  revoke(ns: string, keys: string | string[], options: Bulk & { grants?: GrantsAt } = {}): Promise<Written> {
+  revoke(
+    ns: string,
+    keys: string | string[],
+    options: WriteOptions & { grants?: GrantsAt } = {},
+  ): Promise<Written> {
+    only(options, ...WRITE, "grants");
     const [grants, point] = plainGrants(this.id(ns), options.grants ?? { kind: "stand" });
+    onlyFields({ kind: "revoke", keys: [], grants });
     const { era } = plainNumbers(this.id(ns), options, point);
     return this.inParts(ns, keys, (keys) => ({ kind: "revoke", keys, grants }), { ...options, era });
   }
 
   /** Reads one namespace or several, with no gap or repeat. Resolves once the range is fixed. Throws `ReadError`. */
   async read(ns: string | string[], options: ReadOptions = {}): Promise<Reader> {
+    only(options, ...ACCESS, "from", "to", "follow", "wait", "resume", "savedAs");
     const { from = 1, to = Infinity, follow = false, wait = false, resume = "", savedAs } = options;
     const isNumber = (seq: unknown) => Number.isSafeInteger(seq) && (seq as number) >= 0;
     if (
@@ -350,6 +382,7 @@ export class Client {
 
   /** Reads every namespace that an app's catalog lists, in batches. A follow takes up later ones too. */
   async readApp(app: string, options: AppOptions = {}): Promise<AppReader> {
+    only(options, ...BASIC, "from", "follow", "resume", "onError");
     const places = parseCursor(options.resume ?? "", "the cursor");
     const from = places.size > 0 ? "earliest" : options.from;
     return this.appReader({ ns: this.id(app), isApp: true }, { ...options, from }, (reader) =>
@@ -359,6 +392,7 @@ export class Client {
 
   /** Joins a group of workers, which share what it reads. `group` is a name, or the ID of another key's group. */
   async join(group: string, options: WorkerOptions): Promise<Worker> {
+    onlyForGroup(options, "follow", "onError", "leaseMs", "places");
     const { follow = false, leaseMs = LEASE_MS.usual, places } = options;
     if (!(LEASE_MS.least <= leaseMs && leaseMs <= LEASE_MS.most))
       throw new RangeError("a lease is from 1 second to 1 hour, in milliseconds");
@@ -374,18 +408,21 @@ export class Client {
 
   /** Compares a group's places with its namespaces' logs. */
   async lag(group: string, options: GroupOptions): Promise<Lag> {
+    onlyForGroup(options);
     const [log, source] = this.groupLog(group, options);
     return lagOf(log, await Catalog.open(this, source, { key: options.key }), this.looks(options));
   }
 
   /** Moves a group to a cursor's places, as it must after a trim or a recovery has passed one. Every worker claims anew. */
   async seek(group: string, cursor: string, options: GroupOptions): Promise<void> {
+    onlyForGroup(options);
     const [[log, source], places] = [this.groupLog(group, options), parseCursor(cursor, "the cursor")];
     return seek(log, await Catalog.open(this, source, { key: options.key }), this.looks(options), places);
   }
 
   /** The namespace's state, certified after this call began. `lastSeq` is 0 if it does not exist. */
   async head(ns: string, options: AccessOptions = {}): Promise<Head> {
+    only(options, ...ACCESS);
     const query = { kind: "read", from: 1, limit: 0 } as const;
     const { head, era } = await this.session.queries.ask(
       this.id(ns),
@@ -398,11 +435,13 @@ export class Client {
 
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
   async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
+    only(options, ...ACCESS);
     return (await this.wholePolicy(ns, options)).entries;
   }
 
   /** When the namespace closes, then each new time, and last that it has closed. Leave the loop to stop. */
   closing(ns: string, options: AccessOptions = {}): AsyncGenerator<ClosingState, void> {
+    only(options, ...ACCESS);
     return watchClosing({
       session: this.session,
       ns: this.id(ns),
@@ -413,6 +452,7 @@ export class Client {
 
   /** The app with this catalog. `create` makes a catalog, as it does any namespace. */
   app(catalog: string, options: { key?: Signer; timeoutMs?: number } = {}): App {
+    only(options, ...BASIC);
     return new App(this, this.id(catalog), { key: this.signer(options), timeoutMs: options.timeoutMs });
   }
 
@@ -421,6 +461,7 @@ export class Client {
     ns: string,
     options: { timeoutMs?: number } = {},
   ): Promise<{ leader: NodeInfo | undefined; members: NodeInfo[]; lastSeq: number }> {
+    only(options, "timeoutMs");
     const [id, { queries }] = [this.id(ns), this.session];
     const { leader, members, size } = await queries.ask(id, { kind: "locate" }, {}, this.timeout(options));
     return { leader: members.find(({ key }) => key === leader), members, lastSeq: size };
@@ -432,7 +473,8 @@ export class Client {
   }
 
   private groupLog(group: string, options: GroupOptions): [GroupLog, Source] {
-    const source = { ns: this.id("app" in options ? options.app : options.ns), isApp: "app" in options };
+    const { app, ns } = options as { app?: string; ns?: string };
+    const source = { ns: this.id(app ?? ns!), isApp: app !== undefined };
     return [new GroupLog(this, group, source, this.signer(options)), source];
   }
 
@@ -520,7 +562,7 @@ export class Client {
     ns: string,
     keys: string | string[],
     change: (keys: string[]) => Change,
-    options: Bulk,
+    options: WriteOptions,
   ): Promise<Written> {
     const given = [keys].flat();
     checkPublic(given);
@@ -530,12 +572,21 @@ export class Client {
     do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
     while (all.length > 0);
     if (changes.length === 1) return this.send(ns, { kind: "change", change: changes[0]! }, options);
+    if (options.expectSeq !== undefined)
+      throw new TypeError(
+        `\`expectSeq\` is for one entry, which holds ${LIMITS.keysPerChange} keys: give fewer`,
+      );
     const id = this.id(ns);
     return this.session.parts.draft(id, changes, this.terms(id, options), this.timeout(options));
   }
 }
 
-type Bulk = Omit<WriteOptions, "expectSeq">;
+function onlyForGroup(options: GroupOptions, ...others: (keyof WorkerOptions)[]): void {
+  const given: Partial<WorkerOptions> & { app?: string; ns?: string } = options;
+  only(given, "app", "ns", "key", ...others);
+  if ((given.app === undefined) === (given.ns === undefined))
+    throw new TypeError("a group reads either `app` or `ns`: give one");
+}
 
 const invitationOf = ({ invitation }: { invitation?: string }): Invitation | null =>
   invitation === undefined ? null : parseInvitation(invitation);

@@ -8,6 +8,7 @@ import { digitsOf, parseKey, printKey } from "./format/printed.js";
 import { isPoint, isUsable, message } from "./format/signature.js";
 import { Invitation, type Query, Ticket, Token } from "./format/types.js";
 import { invitationDigest, type Signer, tokenDigest } from "./format/write.js";
+import { only } from "./options.js";
 
 /** What comes before the seed in an Ed25519 key's PKCS #8 form. */
 const PKCS8 = hexToBytes("302e020100300506032b657004220420");
@@ -81,6 +82,7 @@ export interface Terms {
 
 /** Lets `guest` into the namespace with this ID at its first write. `issuer` must rank as an inviter then. */
 export async function invite(issuer: Signer, ns: string, guest: string, terms: Terms): Promise<string> {
+  only(terms, "expires", "mayRead", "app");
   const scope = { mayRead: terms.mayRead ?? false, app: checkFlag(terms.app ?? false) ? ns : undefined };
   // The top 16 bits of an invitation's expiry hold its version, which is 1.
   const expires = 2 ** 48 + Math.max(0, Math.min(terms.expires, 2 ** 48 - 1));

@@ -1,6 +1,7 @@
 /** Pipelined writes that land in the order in which they were made. */
 
 import type { Invitation } from "./format/types.js";
+import { only } from "./options.js";
 import { saved, type Written } from "./outcome.js";
 
 /** `ready` waits while this many writes are open, or while they fill the window. */
@@ -36,6 +37,7 @@ export class Writer {
 
   /** Starts a write at once. There is no need to await it before the next. */
   write(data: string | Uint8Array, options: { id?: string } = {}): Promise<Written> {
+    only(options, "id");
     const pending = (this.last = this.send(data, options.id, this.invitation));
     const [call, bytes, calledAt] = [++this.calls, data.length + OVERHEAD_BYTES, performance.now()];
     this.open.add(pending);

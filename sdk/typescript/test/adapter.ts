@@ -56,7 +56,7 @@ const first = JSON.parse((await lines.next()).value as string) as {
   network: string;
   timeout_ms: number;
 };
-const client = await connect({ ...first, timeoutMs: first.timeout_ms });
+const client = await connect({ urls: first.urls, network: first.network, timeoutMs: first.timeout_ms });
 const watches = new Map<string, ReturnType<typeof client.closing>>();
 const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
 const pending: Promise<Written>[] = [];
@@ -68,15 +68,20 @@ const onError = ({ ns }: ReadError) => void failed.push(ns);
 
 const ops: Record<string, (call: Call) => unknown> = {
   url: () => ({ url: client.url ?? null }),
-  create: async ({ name, key, accept_era }: Call) => ({
-    ns: await client.create(name, { key, acceptEra: accept_era }),
-  }),
+  async create({ name, key, accept_era }: Call) {
+    try {
+      return { ns: await client.create(name, { key, acceptEra: accept_era }) };
+    } catch (error) {
+      if (error instanceof RangeError) return { error: "invalid" };
+      throw error;
+    }
+  },
   async resume({ ns, key, open }: Call) {
     const written = await client.resume(ns, { key, open });
     return written ? outcome(Promise.resolve(written)) : {};
   },
-  write: (call: Call) =>
-    outcome(client.write(call.ns, Buffer.from(call.data, "hex"), { ...call, expectSeq: call.expect_seq })),
+  write: ({ ns, data, key, id, expect_seq: expectSeq, era, invitation }: Call) =>
+    outcome(client.write(ns, Buffer.from(data, "hex"), { key, id, expectSeq, era, invitation })),
   grant: ({ ns, keys, key, id, roles }: Call) => outcome(client.grant(ns, keys, { key, id, role: roles })),
   set({ ns, settings, key, id }: Call) {
     const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
@@ -125,14 +130,16 @@ const ops: Record<string, (call: Call) => unknown> = {
     const all = await Promise.all(pending.splice(0));
     return { seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)) };
   },
-  policy: async (call: Call) => ({ kinds: (await client.policy(call.ns, call)).map(({ kind }) => kind) }),
+  policy: async ({ ns, key }: Call) => ({
+    kinds: (await client.policy(ns, { key })).map(({ kind }) => kind),
+  }),
   async watch({ ns, key }: Call) {
     if (!watches.has(ns)) watches.set(ns, client.closing(ns, { key }));
     return { closed: (await watches.get(ns)!.next()).value!.closed };
   },
-  async open(call: Call) {
-    const reader = await client.read(call.ns, { ...call, from: call.start });
-    readers.set(call.ns, { reader, entries: reader[Symbol.asyncIterator]() });
+  async open({ ns, key, token, start: from, to, follow, resume }: Call) {
+    const reader = await client.read(ns, { key, token, from, to, follow, resume });
+    readers.set(ns, { reader, entries: reader[Symbol.asyncIterator]() });
     return {};
   },
   async dated_write({ ns, data, key }: Call) {

@@ -132,7 +132,8 @@ impl Group {
         } else if self.name.parse::<NsId>().is_err() {
             // A lost group of this name only costs its places, and a later era's fences are all higher.
             let client = client.with_accept_era(keelway_format::limits::ERA);
-            client.create(&self.key, &self.full_name()).1.await.saved()?;
+            let first = FirstPolicy::plain(client.network(), self.key.public(), &self.full_name());
+            client.create_with(&self.key, first).1.await.saved()?;
         } else {
             // A mistaken ID must not put claims into a namespace that has another use.
             let policy = client.policy(self.id(client), Access::Key(self.key.clone())).await?;

@@ -9,13 +9,11 @@ use super::ns::{self, Settings};
 use super::{lines, proposal, repeats::Asked, revocable, steps, sweep, ticket};
 use crate::context::{Context, Signer};
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Escaped, print::Out, report::Report, signals, values};
+use crate::{print, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
 use keelway_client::{App, Client, Outcome, Written};
-use keelway_format::{
-    Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Role, Setting, Time, limits,
-};
+use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Role, Setting, Time};
 use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -48,16 +46,7 @@ pub struct Args {
 
 /// Refuses a name that could not be typed back.
 pub fn checked_name(name: &str) -> Result<&str> {
-    let fault = if name.is_empty() || name.len() > limits::NAME_BYTES {
-        format!("has {} bytes: use 1 to {}", name.len(), limits::NAME_BYTES)
-    } else if Escaped(name.as_bytes()).to_string() != name || name.trim() != name {
-        "has a control character, an invisible one, or a space at one end: remove it".into()
-    } else if name.parse::<NsId>().is_ok() {
-        "looks like an ID: pick another".into()
-    } else {
-        return Ok(name);
-    };
-    Err(Exit::Usage.because(format!("the name {name:.80?} {fault}")))
+    keelway_client::check_name(name).map_err(|error| Exit::Usage.because(error))
 }
 
 struct Creator<'a> {

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use keelway_format::{Era, NsId, Seq, limits::PAGE_BYTES};
-use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
+use keelway_protocol::{Cursor, Doubt, Point, Read, ReadError, Start};
 use serde::Deserialize;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -104,7 +104,16 @@ fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Prob
         let place = id.to_str().ok().and_then(EventId::parse).filter(|place| place.0 < Seq::MAX);
         return place.map(after).ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
-    match (first_entry(reading.from.as_deref())?, reading.era) {
+    let (from, era) = match reading.from.as_deref().map(str::parse) {
+        Some(Ok(Point::Number { seq, era: Some(era) })) if reading.era.is_none_or(|given| given == era) => {
+            (Start::At(seq), Some(era))
+        }
+        _ => (first_entry(reading.from.as_deref())?, reading.era),
+    };
+    match (from, era) {
+        (_, None) if reading.lineage.as_ref().is_some_and(|lineage| !lineage.is_empty()) => {
+            Err(Problem::bad_request("lineage goes with era"))
+        }
         (start, None) => Ok(start),
         (Start::At(first), Some(era)) => {
             let lineage = reading.lineage.as_deref().unwrap_or_default().parse();

@@ -56,7 +56,7 @@ export class GroupLog {
     const { client, key } = this;
     // A lost group of this name only costs its places, and a later era's fences are all higher.
     if (this.ns !== this.name.toLowerCase())
-      return void (await client.create(this.prefix + this.name, { key, acceptEra: Infinity }));
+      return void (await client.createAny(this.prefix + this.name, { key, acceptEra: Infinity }));
     // A mistaken ID must not put claims into a namespace that has another use.
     const { action } = (await client.policy(this.ns, { key }))[0]!.write;
     if (action.kind !== "create" || !action.policy.name.startsWith(this.prefix))

@@ -206,6 +206,21 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     }
 }
 
+/// Stands for the body of a call that takes none, so that options which are put there are not passed over.
+pub struct NoBody;
+
+impl<S: Send + Sync> FromRequest<S> for NoBody {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Answer<Self> {
+        let body = Bytes::from_request(request, state).await?;
+        if body.trim_ascii().is_empty() || serde_json::from_slice::<Option<Nothing>>(&body).is_ok() {
+            return Ok(Self);
+        }
+        Err(usage("this call takes no body: give its options in the query").into())
+    }
+}
+
 /// The namespace that a call's path names.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]

@@ -1,6 +1,6 @@
 //! Creating namespaces, and changing their settings.
 
-use super::call::{Answer, As, Body, Call, Failures, Ns, Number, Outcomes, usage};
+use super::call::{Answer, As, Body, Call, Failures, NoBody, Ns, Number, Outcomes, usage};
 use crate::commands::{change::spare_roster, create::checked_name, ns, repeats::Asked};
 use crate::report::Report;
 use axum::Json;
@@ -157,7 +157,7 @@ pub async fn set(Ns { ns }: Ns, call: Call<Changing>, Body(settings): Body<Setti
     params(Ns, As, Changing),
     responses(Outcomes)
 )]
-pub async fn close(Ns { ns }: Ns, call: Call<Changing>) -> Answer<Report> {
+pub async fn close(Ns { ns }: Ns, call: Call<Changing>, _: NoBody) -> Answer<Report> {
     call.change(ns, Changes::new(vec![Change::Close])).await
 }
 
@@ -169,7 +169,7 @@ pub async fn close(Ns { ns }: Ns, call: Call<Changing>) -> Answer<Report> {
     params(Ns, As, Changing),
     responses(Outcomes)
 )]
-pub async fn delete(Ns { ns }: Ns, call: Call<Changing>) -> Answer<Report> {
+pub async fn delete(Ns { ns }: Ns, call: Call<Changing>, _: NoBody) -> Answer<Report> {
     call.change(ns, Changes::new(vec![Change::Delete])).await
 }
 
