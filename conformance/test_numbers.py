@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from rig import ALICE, BINARY, Client, Connect, Network, fate
+from rig import ALICE, BINARY, OWNER, Client, Connect, Network, fate
 
 HELD = "not_yet: other_era"
 USES = "write", "revoke", "trim", "delete"
@@ -82,6 +82,7 @@ def test_a_seek_to_a_plain_number_passes_over_no_later_era(network: Network, con
         network.cli("ns", "resume", one)
     last = fate(client.write(ns, b"unread"))
     assert [seek(f"{last}"), seek(f"{kept}"), seek(f"{last}@1")] == ["refused", None, None]
+    assert seek(f"{last}@2") == "refused"
 
 
 def test_the_command_line_takes_back_the_numbers_that_it_prints(network: Network) -> None:
@@ -96,7 +97,9 @@ def test_the_command_line_takes_back_the_numbers_that_it_prints(network: Network
     network.recover(network.back_up(ns))
     assert run("ns", "resume", ns)[1].startswith("saved at 3@1\n")
     assert run("write", ns, "new", "--id", "new") == run("fate", ns, "--id", "new") == (0, "saved at 4@1\n")
-    assert "4@1" in run("ns", "show", ns)[1].split()
+    assert all("4@1" in run("ns", command, ns)[1].split() for command in ("show", "policy"))
+    assert run("may-write", ns, OWNER.public, "--at", "4@1")[0] == run("read", ns, "--to", "2@0")[0] == 0
+    assert run("read", ns, "--from", "4@2")[0] == 2
     assert [line.split()[0] for line in run("read", ns, "--from", "3@1", "--to", "4@1")[1].splitlines()] == [
         "3@1",
         "4@1",

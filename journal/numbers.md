@@ -35,6 +35,12 @@ In a recovered namespace, a program that passes plain numbers of the new era is 
 
 It removed the record of shown numbers in Rust and TypeScript, the memory of each call's era, and the home's folder `networks/ID.eras`, with its write for each page that was read. A new client no longer asks for an era or a head before its first number.
 
+## What a tester found in the first version
+
+- In Rust, `Draft::trim(.., 11)?.expect(&head)?` gave the plain 11 the head's era. It is now an error, as it was in the other clients.
+- A mistyped era, as in `--from 2@2`, waited out its time and left each node as one that a decree had replaced. That is right for a saved cursor. A typed number or a seek is now first held against the namespace's era (`mistyped-era-stalls-reads`).
+- `ns policy` printed plain numbers, and `may-write --at` and `app list --from` took no era.
+
 ## Scripts and tests that changed
 
 Each demanded that a plain number of era 1 be taken, which is the behaviour that was removed. Each now passes the era that it was given, and keeps its checks of losses and bans.

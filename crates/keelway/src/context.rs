@@ -11,7 +11,7 @@ use keelway_client::{
     Access, CertifiedPlaces, Client, Options, Point, Read, ReadError, Start, Trust, Tuning,
 };
 use keelway_format::{Decree, Directory, Era, FirstPolicy, NsId, Prefix, SecretKey, Seq};
-use keelway_log::PolicyTrail;
+use keelway_log::{Eras, PolicyTrail};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -135,12 +135,19 @@ impl Context {
         Ok(self.client()?.trust().era(ns))
     }
 
-    /// The number of a range's end. If it carries an era, that must be the present one.
-    pub async fn bound(&self, ns: NsId, point: Option<Point>) -> Result<Option<Seq>> {
-        match point {
-            None | Some(Point::Number { era: None, .. }) => Ok(point.map(Point::seq)),
-            Some(point) => values::number_in(point, ns, self.present_era(ns).await?).map(Some),
-        }
+    /// The number of an entry of the present log, as [`values::number_in`] gives it.
+    pub async fn number(&self, ns: NsId, point: Option<Point>) -> Result<Option<Seq>> {
+        let Some(point) = point.filter(|point| *point != point.seq().into()) else {
+            return Ok(point.map(Point::seq));
+        };
+        let era = self.present_era(ns).await?;
+        let eras = match point.era_in(ns) {
+            Ok(Some(given)) if given < era => {
+                Eras::of(&self.client()?.policy(ns, self.access()?).await?.entries)
+            }
+            _ => Eras::default(),
+        };
+        values::number_in(point, ns, era, eras.beginnings()).map(Some)
     }
 
     pub fn edit_profile(&self, edit: impl FnOnce(&mut Profile)) -> Result<()> {

@@ -109,12 +109,19 @@ pub fn era_of(
     Point::common_era(ns, points, default).map_err(|error| Exit::Usage.because(error))
 }
 
-/// The number of a point that bounds a range of a log of `era`.
-pub fn number_in(point: Point, ns: NsId, era: Era) -> Result<Seq> {
+/// The era that wrote entry `seq`, in a log whose later eras began at these numbers.
+pub fn written_in(beginnings: &[(Era, Seq)], seq: Seq) -> Era {
+    beginnings.iter().rfind(|(_, first)| *first <= seq).map_or(0, |(era, _)| *era)
+}
+
+/// The number of a point in a log of `era`. If it carries an era, that must be the log's, or the one that wrote it.
+pub fn number_in(point: Point, ns: NsId, era: Era, beginnings: &[(Era, Seq)]) -> Result<Seq> {
     match point.era_in(ns).map_err(|error| Exit::Usage.because(error))? {
-        Some(other) if other != era => bail!(Exit::Usage.because(format_args!(
-            "{point} is a number of era {other}, and the log is of era {era}: give one of that era"
-        ))),
+        Some(other) if other > era || ![era, written_in(beginnings, point.seq())].contains(&other) => {
+            bail!(Exit::Usage.because(format_args!(
+                "{point} is no entry of this log, which is that of era {era}: give a number as it is printed now"
+            )))
+        }
         _ => Ok(point.seq()),
     }
 }

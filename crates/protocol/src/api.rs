@@ -162,9 +162,12 @@ impl Draft {
         Self { expect_seq: Some(seq), ..self }
     }
 
-    /// The write takes the number that `point` expects, in that point's era, or none.
+    /// The write takes the number that `point` expects, in that point's era, or none. It fails if the change names a
+    /// number of another era. A plain number is one of era 0 here, so give its era afterwards.
     pub fn expect(self, point: impl Into<Point>) -> Result<Self, PointError> {
         let point = point.into();
+        let named = self.era.or(self.action.numbers(None).next().map(|_| 0));
+        Point::common_era(self.ns, named.map(Point::in_era).into_iter().chain([point]), None)?;
         self.expect_seq(point.expected()).in_era_of(point)
     }
 

@@ -117,6 +117,8 @@ impl Client {
             let (size, era) = (head.item.size, head.certificate.statement.era());
             if place.seq > size {
                 return Ok(Err(refusal(format!("its log ends at entry {size}"))));
+            } else if place.era > era {
+                return Ok(Err(refusal(format!("it is in era {era}, and has had no era {}", place.era))));
             }
             let place = if place.is_ahead() { Cursor::bare(ns, place.seq, place.era) } else { place };
             if size > 0 {

@@ -10,7 +10,7 @@ use crate::{print, print::Out, report::Report};
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Skip, Start, Swept, Written};
-use keelway_format::{Grants, NotYet, NsId, PublicKey, Seq};
+use keelway_format::{Grants, NotYet, NsId, PublicKey};
 use std::collections::HashSet;
 
 /// One policy may be tens of megabytes.
@@ -24,7 +24,7 @@ pub enum Command {
         app: String,
         /// Start at this entry of the catalog [default: the earliest that is kept]
         #[arg(long, value_name = "N")]
-        from: Option<Seq>,
+        from: Option<keelway_client::Point>,
         /// Wait for new ones
         #[arg(long, short)]
         follow: bool,
@@ -49,6 +49,7 @@ impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
             Self::List { app, from, follow } => {
+                let from = context.number(context.ns(&app)?, from).await?;
                 let from = from.map_or(Start::Earliest, |seq| Start::At(seq.max(1)));
                 let read = Read { from, follow, ..Read::new(context.ns(&app)?) };
                 let mut listings =

@@ -51,7 +51,7 @@ impl Args {
 
     /// Returns the numbers of the first entry and the last.
     async fn fetch(&self, context: &Context, ns: NsId, output: &mut Output) -> Result<(Seq, Seq)> {
-        let (from, to) = (context.bound(ns, self.from).await?, context.bound(ns, self.to).await?);
+        let (from, to) = (context.number(ns, self.from).await?, context.number(ns, self.to).await?);
         let mut export = context.client()?.export(ns, context.access()?, from, to).await?;
         let bar = print::progress(export.last + 1 - export.first, proof::BAR)?;
         while let Some(part) = export.next_part().await? {
@@ -80,10 +80,12 @@ pub fn read(
         );
     };
     let (ns, era) = (summary.head.ns, summary.era);
-    let to = to.map(|to| values::number_in(to, ns, era)).transpose()?;
+    let to = to.map(|to| values::number_in(to, ns, era, &summary.resumed)).transpose()?;
     let from = match from {
         First::Plain(start) => start,
-        First::InEra(seq, of) => Start::At(values::number_in(Point::Number { seq, era: Some(of) }, ns, era)?),
+        First::InEra(seq, of) => {
+            Start::At(values::number_in(Point::Number { seq, era: Some(of) }, ns, era, &summary.resumed)?)
+        }
     };
     let first = match from {
         Start::Earliest => summary.first,
@@ -101,8 +103,8 @@ pub fn read(
         ));
     }
     let with_era = |entry: Entry| {
-        let begun = summary.resumed.iter().rfind(|(_, first)| *first <= entry.seq);
-        (entry, begun.map_or(0, |(era, _)| *era))
+        let era = values::written_in(&summary.resumed, entry.seq);
+        (entry, era)
     };
     file.rewind()?;
     for page in audit::pages(network, file)? {

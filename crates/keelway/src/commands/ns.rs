@@ -242,11 +242,8 @@ impl Command {
                 return closing::show(context, out, context.ns(&ns)?, follow).await;
             }
             Self::Show { ns } => {
-                let mut fields = location(context, context.ns(&ns)?).await?;
-                if let (false, Some(era)) = (out.json, fields["era"].as_u64()) {
-                    fields["last_seq"] = format!("{}@{era}", fields["last_seq"]).into();
-                }
-                return out.fields(&fields).map(|()| Exit::Done);
+                let fields = location(context, context.ns(&ns)?).await?;
+                return print_numbered(out, fields).map(|()| Exit::Done);
             }
             Self::Policy { ns, keys } => return policy(context, out, context.ns(&ns)?, keys).await,
             Self::Set { ns, settings, delivery } => {
@@ -339,7 +336,7 @@ async fn policy(context: &Context, out: &mut Out, ns: NsId, list_keys: bool) -> 
     if !out.json {
         summary["owners"] = policy.owners().keys.iter().map(|key| key.printed().to_string()).collect();
     }
-    out.fields(&summary)?;
+    print_numbered(out, summary)?;
     Ok(Exit::Done)
 }
 
@@ -350,5 +347,20 @@ pub async fn summary(context: &Context, trail: &keelway_log::PolicyTrail) -> Res
     if policy.deleted_at().is_none() {
         summary["first_seq"] = (context.trimmed(head.ns).await? + 1).into();
     }
+    if let era @ 1.. = context.client()?.trust().era(head.ns) {
+        summary["era"] = era.into();
+    }
     Ok(summary)
+}
+
+/// As text, the numbers of a recovered namespace have its `era`, so that they can be passed on.
+fn print_numbered(out: &mut Out, mut fields: serde_json::Value) -> Result<()> {
+    if let (false, Some(era)) = (out.json, fields["era"].as_u64()) {
+        for seq in ["first_seq", "last_seq"] {
+            if let Some(number) = fields.get_mut(seq).filter(|number| number.is_u64()) {
+                *number = format!("{number}@{era}").into();
+            }
+        }
+    }
+    out.fields(&fields)
 }

@@ -155,7 +155,7 @@ pub struct MayWrite {
     pub key: String,
     /// An entry's number [default: the next]
     #[arg(long, value_name = "N")]
-    pub at: Option<Seq>,
+    pub at: Option<keelway_client::Point>,
 }
 
 impl MayWrite {
@@ -169,7 +169,7 @@ impl MayWrite {
         let key = context.home.public_key(&self.key)?;
         let trail = context.trail(context.ns(&self.ns)?).await?;
         let next = trail.head().ok_or(ReadError::NotFound)?.size + 1;
-        let at = self.at.unwrap_or(next);
+        let at = context.number(context.ns(&self.ns)?, self.at).await?.unwrap_or(next);
         let unruled = || {
             Exit::NotYet
                 .because(format!("the policy so far governs entries 2 to {next}: pick --at among them"))

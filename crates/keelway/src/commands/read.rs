@@ -76,13 +76,21 @@ impl std::str::FromStr for First {
 }
 
 impl First {
-    pub fn start(self, ns: NsId, is_app: bool) -> Result<Start> {
+    pub async fn start(self, context: &Context, ns: NsId, is_app: bool) -> Result<Start> {
         match self {
             Self::Plain(start) => Ok(start),
             Self::InEra(..) if is_app => {
                 Err(Exit::Usage.because("a number with an era is one namespace's: it cannot start an app"))
             }
-            Self::InEra(seq, era) => Ok(Start::After(Cursor::bare(ns, seq - 1, era))),
+            Self::InEra(seq, era) => {
+                // A read would wait for that era, and leave each node as one that has been replaced.
+                let present = context.present_era(ns).await?;
+                let why = format!(
+                    "the namespace is in era {present}, so it has no entry {seq}@{era}: check the number"
+                );
+                ensure!(era <= present, Exit::Usage.because(why));
+                Ok(Start::After(Cursor::bare(ns, seq - 1, era)))
+            }
         }
     }
 }
@@ -105,7 +113,7 @@ impl Source {
             None => context.access()?,
         };
         let ns = self.ns(context)?;
-        let from = self.from.start(ns, self.app.is_some())?;
+        let from = self.from.start(context, ns, self.app.is_some()).await?;
         let read = Read { access, from, to, follow: self.follow, ..Read::new(ns) };
         Feed::open(context.client()?, read, self.app.is_some(), self.cursor.clone()).await
     }
@@ -118,7 +126,7 @@ impl Args {
                 self.print(out, entries.iter().map(|(entry, era)| (entry, *era)))
             });
         }
-        let to = context.bound(self.source.ns(context)?, self.to).await?;
+        let to = context.number(self.source.ns(context)?, self.to).await?;
         let mut feed = self.source.open(context, to).await?;
         let has_cursor = self.source.cursor.is_some();
         let mut stop = CancellationToken::new();

@@ -460,6 +460,8 @@ fn a_cursor_a_receipt_and_a_head_carry_their_era() {
         assert!(drafts(new).into_iter().all(|one| draft(&mut world, one).saved().is_ok()));
         assert_eq!(Draft::trim(NsId([1; 32]), &owner, new).unwrap_err(), PointError::OtherNamespace(ns));
         assert_eq!(drafts(old)[0].clone().expect(new).unwrap_err(), PointError::TwoEras(0, 1));
+        let mixed = [Draft::trim(ns, &owner, 9).unwrap().expect(new), drafts(new)[0].clone().expect(9)];
+        assert_eq!(mixed.map(Result::unwrap_err), [PointError::TwoEras(0, 1); 2]);
     }
 }
 

@@ -97,6 +97,7 @@ export async function seek(
       const { head, era } = await looks.page(ns);
       known = era;
       if (place.seq > head.size) throw refusal(`its log ends at entry ${head.size}`);
+      if (place.era! > era) throw refusal(`it is in era ${era}, and has had no era ${place.era}`);
       if (place.isAhead) place = bare(place.seq, place.era);
       if (head.size > 0) await looks.check(ns, place);
       return [printPlace(ns, { ...place, era })];

@@ -63,5 +63,7 @@ pub struct Asking {
 pub async fn may_write(Ns { ns }: Ns, call: Call<Asking>) -> Answer<Json<Value>> {
     let context = call.proxy.context.signing_as(call.signer.name)?;
     let key = context.home.public_key(&call.query.writer).map_err(usage)?.to_string();
-    Ok(Json(proof::MayWrite { ns: ns.to_string(), key, at: call.query.at }.ask(&context).await?.1))
+    Ok(Json(
+        proof::MayWrite { ns: ns.to_string(), key, at: call.query.at.map(Into::into) }.ask(&context).await?.1,
+    ))
 }

@@ -39,9 +39,15 @@ pub struct Reading {
     follow: Option<bool>,
 }
 
-fn read_of(ns: NsId, call: &Call<Reading>, is_app: bool) -> Result<Read> {
+async fn read_of(ns: NsId, call: &Call<Reading>, is_app: bool) -> Result<Read> {
     let Reading { ref from, cursor, to, follow } = call.query;
-    let from = from.as_deref().unwrap_or("earliest").parse::<First>().map_err(usage)?.start(ns, is_app)?;
+    let from = from
+        .as_deref()
+        .unwrap_or("earliest")
+        .parse::<First>()
+        .map_err(usage)?
+        .start(&call.proxy.context, ns, is_app)
+        .await?;
     let (from, access) = (cursor.map_or(from, Start::After), Access::Key(call.signer.key.clone()));
     Ok(Read { access, from, to, follow: follow == Some(true), group: Some(Read::UNRELATED), ..Read::new(ns) })
 }
@@ -99,7 +105,7 @@ impl Proxy {
 #[utoipa::path(get, path = "/v1/ns/{ns}/page", tag = "entries", params(Ns, As, Reading),
     responses((status = 200, description = "The page.", body = Page), Failures))]
 pub async fn read(Ns { ns }: Ns, call: Call<Reading>) -> Answer<Response> {
-    let (proxy, read) = (&call.proxy, read_of(ns, &call, false)?);
+    let (proxy, read) = (&call.proxy, read_of(ns, &call, false).await?);
     let patience = if read.follow { proxy.context.global.timeout } else { Duration::MAX };
     let mut reader = call.client.read(read).await?;
     let page = async {
@@ -129,7 +135,7 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
     if let Some(refusal) = too_old(version) {
         return Ok(refusal);
     }
-    let mut read = read_of(ns, &call, false)?;
+    let mut read = read_of(ns, &call, false).await?;
     call.client.check_start(&read).await?;
     let mut reader = call.client.read(read.clone()).await?;
     if !read.follow {
@@ -182,7 +188,7 @@ pub async fn stream_app(Ns { ns }: Ns, version: Version, call: Call<Reading>) ->
         );
     }
     let place = call.proxy.budget.large_read()?;
-    let reading = (call.client.read_app(read_of(ns, &call, true)?, []).await?, call.proxy, place);
+    let reading = (call.client.read_app(read_of(ns, &call, true).await?, []).await?, call.proxy, place);
     let parts = stream::try_unfold(reading, async |(mut reader, proxy, place)| {
         let lines = async {
             Ok(reader.next().await.transpose()?.map(|turn| match turn {
