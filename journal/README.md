@@ -29,6 +29,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Telling overload from failure](failure-detection.md)
 - [Each leader repairs its own committee](self-repair.md)
 - [Approving moves](approving-moves.md)
+- [A namespace's sites are a rule, and no longer a preference](chosen-sites.md)
 - [Moving a busy committee's lead to the shortest path](leader-placement.md)
 - [Catch-up copies namespaces, and there is no undo](catch-up.md)
 - [Catch-up does not take one member's word](one-members-word.md)
@@ -55,6 +56,9 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Backups and plans](backups-and-plans.md)
 - [Decrees: the nodes' side](decrees.md)
 - [Eras in the formats and the clients](eras.md)
+- [A number's era is what the caller passes](numbers.md)
+- [Whether an earlier plan was applied](earlier-plans.md)
+- [What a resumption repeats](resumption.md)
 - [Where the scenarios of restores went](scenarios-of-restores.md)
 
 ### Rights, proofs and security
@@ -63,6 +67,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [The policy keeps the invitation, and not the bid that carried it](redemptions.md)
 - [One command is one entry](one-entry.md)
 - [Limits on writers, the soft close, and rights for an app](room-rules.md)
+- [The leader guards a first extension](first-extension.md)
 - [Tickets are checked by one node, and limits are for one node](tickets.md)
 - [One kind of proof](one-kind-of-proof.md)
 - [Checking an export](audit.md)
@@ -105,6 +110,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Staying level past the peak](staying-level.md)
 - [Urgency comes from rights, and only the leader knows them](urgency.md) (partly replaced since)
 - [Overload: keep the excess at the edge](overload.md) (partly replaced since)
+- [Writes that wait for a dead committee give way](spare-room.md)
 - [Leaving a member that says it serves](leaving-a-member.md)
 
 ### Readers
@@ -142,6 +148,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Scripts for members that face gateways](scripts-for-members.md)
 - [The model of cold starts and recovery](recovery-model.md)
 - [Random restores](random-restores.md)
+- [What the simulated stewards may know](simulated-stewards.md)
 - [One checker for the simulator and for 12 million real writes](checker.md)
 - [Making the benchmark's checks able to fail](checks-that-can-fail.md)
 - [Checking the promises from outside](outside-check.md)

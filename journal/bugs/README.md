@@ -7,53 +7,29 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
-| [A bad byte in a guest's first bid hides its inviter's ban from a recovery](bad-bid-hides-inviters-ban.md) | `bad-bid-hides-inviters-ban` |
 | [Several bad bytes in one block of the index can leave a node with no backup](bad-sector-in-index-bars-backup.md) |  |
-| [`app revoke` goes on exiting 5 once another home's listing has been trimmed](ban-fails-after-relisting.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
-| [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) |  |
-| [False vouches for old copies of moved folders revive a committee that has moved](false-vouches-revive-moved-committee.md) |  |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
 | [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
-| [A namespace that is recovered without its trim cannot be exported](lost-trim-bars-export.md) | `lost-trim-bars-export` |
-| [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
-| [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-client-cannot-read-overseen-lot`, `old-auditor-rejects-admins-trim` |
-| [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
-| [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
 | [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
-| [After a recovery, the example's page says that a lost bid has won](page-calls-lost-bid-the-winner.md) | `page-calls-lost-bid-the-winner` |
-| [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
-| [In two recorded runs with recoveries, a group missed entries](record-finds-group-without-entries.md) |  |
-| [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
-| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node` |
-| [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) | `resume-undoes-a-full-survivors-deletion` |
-| [An interrupted `ns resume` is a conflict when it is repeated under its ID](retried-resume-is-a-conflict.md) | `retried-resume-is-a-conflict` |
 | [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
 | [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
-| [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
-| [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
-| [Posts that wait for a dead committee shut out other namespaces' large posts and revocations](waiting-posts-shut-out-other-lots.md) | `waiting-posts-shut-out-other-lots` |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 
 ## Open after a failed attempt
 
 | Bug | Scripts |
 |---|---|
-| [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
 | [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
-| [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
-| [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
-| [A lost majority that returns can keep its era's roster](returning-majority-keeps-lost-roster.md) |  |
 | [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
-| [A number that was stored before a recovery trims the new era's writes](stored-number-trims-new-era.md) |  |
+| [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
 
 ## Fixed in part
 
@@ -61,6 +37,32 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
+
+## Limits that no design can remove
+
+[The guarantees](../../docs/guarantees.md#what-no-design-can-detect) state each of these.
+
+| Bug | Scripts |
+|---|---|
+| [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
+| [`app revoke` goes on exiting 5 once another home's listing has been trimmed](ban-fails-after-relisting.md) |  |
+| [False vouches for old copies of moved folders revive a committee that has moved](false-vouches-revive-moved-committee.md) |  |
+| [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
+| [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
+| [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
+| [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
+| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node` |
+
+## Only in clients of 0.5.0 or earlier
+
+The cure is to [upgrade the client](../../CHANGELOG.md).
+
+| Bug | Scripts |
+|---|---|
+| [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-client-cannot-read-overseen-lot`, `old-auditor-rejects-admins-trim` |
+| [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
+| [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
+| [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
 
 ## Fixed
 
@@ -101,6 +103,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A backup follows another user's link, and replaces the node's journal](backup-follows-another-users-link.md) | `backup-follows-another-users-link` |
 | [A backup opened a stopped folder as a node does](backup-migrates-old-folder.md) | `backup-migrates-old-folder`, `read-only-disk-gives-no-backup`, `backup-keeps-node-from-starting` |
 | [Commands took every path for a plain file](backup-replaces-its-link.md) | `backup-replaces-its-link`, `backup-to-pipe-hangs`, `piped-backup-is-called-unsound`, `stopped-backups-leave-hidden-copies` |
+| [A bad byte in a guest's first bid hides its inviter's ban from a recovery](bad-bid-hides-inviters-ban.md) | `bad-bid-hides-inviters-ban` |
 | [One bad byte in a killed survivor's last seconds costs other namespaces their later writes](bad-byte-ends-journal-tail.md) | `bad-byte-ends-journal-tail` |
 | [One bad byte in the index left a node with no backup](bad-byte-in-index-bars-backup.md) |  |
 | [A bad byte in the roster's tail brings a removed steward back](bad-tail-hides-change-of-stewards.md) | `bad-tail-hides-change-of-stewards` |
@@ -141,7 +144,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Closing a Python worker raised an error if it was loading its places](close-during-places-raises.md) |  |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
-| [On full links, a closing time seemed to cost a namespace its share](closing-time-on-full-links.md) |  |
 | [`app revoke` exited 0 though a trim hid lots from it](command-line-ban-misses-trimmed-listing.md) |  |
 | [Named writes with `expect_seq` hold up every caller of a proxy](conditional-writes-hold-up-proxy.md) | `conditional-writes-hold-up-proxy` |
 | [`pipe` never books a backlog in a slow table if it cannot have a second connection](connection-limit-stops-slow-table.md) | `connection-limit-stops-slow-table` |
@@ -177,6 +179,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One restart of PostgreSQL ends every following worker](database-restart-ends-all-workers.md) | `database-restart-ends-all-workers` |
 | [A database that is restored under a running `pipe` lacks entries for good](database-rollback-leaves-gap.md) | `database-rollback-leaves-gap` |
 | [A committee without a majority throttles the readers of others](dead-committee-throttles-readers.md) | `dead-committee-throttles-readers` |
+| [Writes to a dead committee used up a client that a sound lot shared](dead-lot-fills-shared-client.md) | `dead-lot-fills-shared-client`, `dead-lots-fill-every-client` |
 | [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |
@@ -194,6 +197,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A flood of long messages takes a node past its memory](dropped-clients-overdraw-budget.md) |  |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A plan that a later one had dropped could still begin its era](dropped-plan-begins-its-era.md) |  |
+| [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) | `dropped-plan-loses-saved-writes` |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
 | [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
@@ -202,6 +206,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [One member's backup revived a move that a restore had undone](empty-votes-revive-a-lost-move.md) |  |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [TypeScript stored a write that names a number only after its node had named the era](era-question-delays-outbox.md) | `era-question-delays-outbox` |
+| [The example placed a bid that it had said would lapse](example-places-lapsed-bid.md) |  |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
 | [`export` always failed on a busy namespace whose entries age out](export-never-catches-ageing-floor.md) | `export-never-catches-ageing-floor` |
@@ -235,6 +240,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
 | [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
+| [Payloads were stored at sites that the namespace had not named](first-write-leaves-chosen-sites.md) | `first-write-leaves-chosen-sites` |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
@@ -287,6 +293,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
 | [Trims that wait for a copy keep the cleaner spinning](held-trims-spin-the-cleaner.md) |  |
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
+| [A name of 64 hexadecimal digits wrote into another namespace](hex-name-writes-elsewhere.md) | `hex-name-writes-elsewhere` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
 | [An HTTP reader that waited for a later entry got `broken_promise` when it passed `era`](http-era-breaks-waiting.md) | `http-era-breaks-waiting` |
@@ -316,6 +323,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [After a kill, TypeScript's outbox let a later ordered write land without an earlier one](killed-outbox-breaks-order.md) | `killed-outbox-breaks-order` |
 | [A recovery dropped a killed survivor's last batches](killed-survivor-loses-last-batches.md) | `killed-survivor-loses-last-batches` |
 | [The lag is 0 for a group that a recovery has stopped](lag-hides-lost-place.md) | `lag-hides-lost-place` |
+| [A member that keeps catching up never gets the certified head of a quiet namespace](lagging-member-never-gets-head.md) |  |
 | [A lagging member shunned every leader of a log whose time had run ahead](lagging-member-shuns-fast-log.md) |  |
 | [One large grant made `--max-size` drop every bid](large-grant-drops-all-bids.md) | `large-grant-drops-all-bids` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
@@ -365,9 +373,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [`resume` drops a lost rotation back to an earlier owner, and the revocation behind it](lost-return-to-first-owner.md) | `lost-return-to-first-owner` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
+| [A client that knew a lost change of stewards never learned of the next one](lost-rotation-hides-later-stewards.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
+| [A namespace that is recovered without its trim cannot be exported](lost-trim-bars-export.md) | `lost-trim-bars-export` |
 | [A lot that is down when a job begins from `next` is later given whole](lot-down-at-next-replays-history.md) | `lot-down-at-next-replays-history` |
 | [A lot that is down when a group begins hides a later trim](lot-down-at-start-hides-later-trim.md) | `lot-down-at-start-hides-later-trim` |
 | [A group is not told of a lot that a recovery lost and the app made again](lot-made-again-rewinds-group.md) | `lot-made-again-rewinds-group` |
@@ -456,6 +466,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
 | [A client's own receipts let its trim of what it read drop a new era's writes](own-writes-renew-old-trim.md) | `own-writes-renew-old-trim` |
+| [After a recovery, the example's page says that a lost bid has won](page-calls-lost-bid-the-winner.md) | `page-calls-lost-bid-the-winner` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
 | [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation`, `passed-over-roster-loses-removal` |
@@ -486,6 +497,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
 | [One caller's write through a proxy lets another's deletion drop a new era's writes](proxy-deletes-new-era.md) | `proxy-deletes-new-era` |
 | [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
@@ -506,12 +518,14 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
 | [After a recovery, a member dropped entries under the lost era's floor](reader-gets-entry-that-a-member-dropped.md) |  |
+| [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
 | [A reader was told to undo entries that a later recovery had kept](reader-undoes-entries-that-came-back.md) |  |
 | [The outside check's own readers fell behind on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
 | [A distant leader keeps the lead for ten minutes](recalled-trip-keeps-distant-leader.md) |  |
+| [In two recorded runs with recoveries, a group missed entries](record-finds-group-without-entries.md) |  |
 | [After a recovery of a catalog, a trim of unread listings is not reported](recovered-catalog-hides-later-trim.md) | `recovered-catalog-hides-later-trim` |
 | [After a recovery, a crowding namespace waits 64 times `lasting` before it moves](recovered-crowder-waits-64-times.md) | `recovered-crowder-waits-64-times` |
 | [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
@@ -575,6 +589,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A resumption keeps an owner whom a left-out copy rotated out and revoked](resume-keeps-ousted-owner.md) | `resume-keeps-ousted-owner` |
 | [A namespace that is resumed before `apply` ends opens without its lost revocations](resume-outruns-lost-revocations.md) | `resume-outruns-lost-revocations` |
 | [`resume` cannot repeat a later era's lost `--grants after`, and leaves the namespace shut](resume-stops-at-lost-fall.md) | `resume-stops-at-lost-fall` |
+| [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) | `resume-undoes-a-full-survivors-deletion` |
 | [`ns resume --app` repeats a ban in the catalog, and opens a lot without it](resumed-app-opens-lot-without-ban.md) | `resumed-app-opens-lot-without-ban` |
 | [`ns resume --app` opened a lot that lacked the app's bans](resumed-lot-lacks-the-apps-ban.md) | `resumed-lot-lacks-the-apps-ban` |
 | [A resumed `read --cursor` joins its first entry to a torn line](resumed-read-joins-two-lines.md) | `resumed-read-joins-two-lines` |
@@ -585,11 +600,13 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Nobody calls a lost node once it is retired](retired-lost-nodes-are-never-called.md) | `retired-lost-nodes-are-never-called` |
 | [A retired node keeps forgetting that it is retired, and holds its clients](retired-node-forgets-it-is-retired.md) | `retired-node-forgets-it-is-retired`, `retired-node-leaves-stream-silent` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
+| [An interrupted `ns resume` is a conflict when it is repeated under its ID](retried-resume-is-a-conflict.md) | `retried-resume-is-a-conflict` |
 | [A retried rotation exits 0 and hands nothing on](retried-rotation-hands-nothing-on.md) | `retried-rotation-hands-nothing-on` |
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
 | [A retry of a trim that was told `other_era` dropped the new era's writes](retried-trim-drops-new-era.md) | `retried-trim-drops-new-era` |
 | [A write that is retried after a change of leader counts twice against its rate](retried-write-counts-twice.md) | `retried-write-counts-twice` |
 | [Each retry left a copy of a write in the TypeScript outbox](retried-write-stays-in-outbox.md) | `retried-write-stays-in-outbox` |
+| [A lost majority that returns can keep its era's roster](returning-majority-keeps-lost-roster.md) |  |
 | [An owner that gets its catalog back can never ban in sellers' lots](returning-owner-cannot-ban.md) | `returning-owner-cannot-ban` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A busy node cuts off a fast reader whose connection has carried a post or cookies](reused-connection-cuts-moving-reader.md) | `reused-connection-cuts-moving-reader` |
@@ -680,6 +697,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A leader that stops with writes in flight later gives a key another amount](stopped-leader-renews-rate.md) | `stopped-leader-renews-rate` |
 | [A stopped `pipe` leaves its command half a line](stopped-pipe-tears-a-line.md) | `stopped-pipe-tears-a-line` |
 | [A stopped proxy left a batch half saved, and reported none of it](stopped-proxy-abandons-batch.md) | `stopped-proxy-abandons-batch` |
+| [A number that was stored before a recovery trims the new era's writes](stored-number-trims-new-era.md) | `stored-number-trims-new-era` |
 | [A caller with no key could make `ok-to-stop` refuse](stranger-bars-ok-to-stop.md) | `stranger-bars-ok-to-stop` |
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
@@ -743,12 +761,21 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
+| [Posts that wait for a dead committee shut out other namespaces' large posts and revocations](waiting-posts-shut-out-other-lots.md) | `waiting-posts-shut-out-other-lots` |
 | [A watch went on from a bare number after a recovery, and called an open lot closed](watch-skips-new-era.md) | `watch-skips-new-era` |
 | [`pipe` gives up on a webhook when much of its `--timeout` is left](webhook-is-given-up-early.md) | `webhook-is-given-up-early` |
 | [A following worker keeps posting a batch that `--seek` has passed](webhook-worker-ignores-seek.md) | `webhook-worker-ignores-seek` |
 | [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
 | [A ban that widens an earlier fall spares the thief in later lots](wider-fall-spares-later-lots.md) | `wider-fall-spares-later-lots` |
+| [A recovered namespace's floor fell as it opened](withheld-floor-falls.md) |  |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
 | [A following worker exits if it starts while its group's committee is down](workers-quit-while-group-is-down.md) | `workers-quit-while-group-is-down` |
+| [JavaScript's ordered writer dropped `expectSeq`](writer-ignores-expected-number.md) | `writer-ignores-expected-number` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
+
+## Not a bug
+
+| Bug | Scripts |
+|---|---|
+| [On full links, a closing time seemed to cost a namespace its share](closing-time-on-full-links.md) |  |
