@@ -26,7 +26,7 @@ use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Changes whenever two builds could not understand each other's messages.
-pub const VERSION: u16 = 8;
+pub const VERSION: u16 = 9;
 /// Without a buffer, rustls reads 4 KiB a system call.
 const READ_BYTES: usize = 32 << 10;
 
