@@ -36,7 +36,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
 
 ## Limits that no design can remove
 
@@ -497,6 +496,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Private reads waited 10 minutes after slow clocks were put right](private-reads-wait-for-clocks.md) | `fast-clock-stops-private-reads`, `challenge-hides-last-entries` |
 | [A `problem` event erased the reader's place](problem-event-forgets-place.md) | `problem-event-forgets-place` |
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
+| [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
 | [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
 | [One caller's write through a proxy lets another's deletion drop a new era's writes](proxy-deletes-new-era.md) | `proxy-deletes-new-era` |
 | [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
