@@ -57,7 +57,13 @@ async function main(): Promise<void> {
   const history = new History(venue.bids, () => changed());
   // The bids are this browser's own record, so they are shown even if no node answers.
   changed();
-  const client = await connect({ ...venue, key, store: browserStore(), onStatus: showConnection });
+  const client = await connect({
+    urls: venue.urls,
+    network: venue.network,
+    key,
+    store: browserStore(),
+    onStatus: showConnection,
+  });
   const highest = () => history.bids.find(({ seq }) => seq)?.amount;
   const bidder = new Bidder("", venue, client, key.public, highest() !== undefined);
   let price: Price | undefined;

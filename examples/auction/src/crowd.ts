@@ -12,7 +12,7 @@ const CROWD_PAUSE_MS = 1500;
 /** Bids now and then, up to a budget, until the lot is closed. */
 async function simulate(site: string, name: string, pauseMs: number): Promise<void> {
   const [venue, key] = await Promise.all([fetchVenue(site), Key.generate()]);
-  const client = await connect({ ...venue, key });
+  const client = await connect({ urls: venue.urls, network: venue.network, key });
   const bidder = new Bidder(site, venue, client, key.public);
   const budgetSteps = randomInt(40, 200);
   let price: Price | undefined;

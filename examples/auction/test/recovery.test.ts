@@ -44,7 +44,7 @@ test("a bidder whose admission was lost signs up again", async (t) => {
   const house = await openHouse(options, 600, 0);
   t.after(house.close);
   const [venue, key] = [await fetchVenue(house.url), await Key.generate()];
-  const client = await connect({ ...venue, key });
+  const client = await connect({ urls: venue.urls, network: venue.network, key });
   t.after(() => client.close());
   const bidder = new Bidder(house.url, venue, client, key.public, true);
   const { outcome } = await bidder.bid({ name: "Cat", amount: 200 });
