@@ -24,6 +24,10 @@ Sites override an earlier `ns move`, and the committee then takes the size that 
 ## What it costs, and what is left
 
 A namespace whose sites are set later takes no data while it is copied. One whose stored placement cannot be met takes none until that is mended, and is told why.
-Gateways pass payloads on in memory wherever they are. A recovery seats its new committee, and loads its seed, without regard to sites. The namespace then takes no data until it is back in place.
+Gateways pass payloads on in memory wherever they are.
+
+A model that tried to break this found that a recovery still seated its committee anywhere, and loaded the seed there (`recovery-leaves-chosen-sites`). A plan now reads the sites from the backups first, and seats such a committee only there, apart from its parent.
+If no node there answers, the committee is left to a later plan, so that one namespace does not hold up the others. That reading costs a second pass over the backups, if any lost committee is a namespace's own.
+A namespace whose shared committee is lost before the carve-out is seeded with the rest of that committee. It holds no payload from after its setting.
 
 `crates/sim/tests/traps/sites.rs` searches every simulated disk for the payload, with each rule and without it.

@@ -1,6 +1,6 @@
 # Payloads were stored at sites that the namespace had not named
 
-Scripts: `first-write-leaves-chosen-sites`
+Scripts: `first-write-leaves-chosen-sites`, `recovery-leaves-chosen-sites`
 State: fixed
 
 A model that tested placement found it. A write that followed `ns create --sites` at once was ordered by the shared committee, wherever that sat. [The sites are now a rule](../chosen-sites.md).

@@ -102,6 +102,11 @@ pub enum Error {
     )]
     NoMembers,
     #[error(
+        "the namespace of committee {committee} may be stored only at {sites:?}, and no node there can take a seat: \
+         start one, or add one to the roster"
+    )]
+    NoNodeAtSites { committee: Prefix, sites: Vec<String> },
+    #[error(
         "the roster's committee does not answer: see `keelway status`, and repeat this once it does. If it stays \
          stalled, plan again with --give-up and its prefix"
     )]

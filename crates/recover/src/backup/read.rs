@@ -189,6 +189,16 @@ impl<R: Read + Seek> Reader<R> {
         Ok(None)
     }
 
+    /// The wanted copies among those that [`Reader::next_copy`] has yet to give, and still will.
+    pub fn peek(&mut self, is_wanted: impl Fn(&Copy) -> bool) -> Result<Vec<Copy>, FileError> {
+        let (ahead, mut wanted) = (self.ahead.clone(), Vec::new());
+        while let Some(copy) = self.next_copy()? {
+            wanted.extend(Some(copy).filter(&is_wanted));
+        }
+        self.ahead = ahead;
+        Ok(wanted)
+    }
+
     /// Shows `take` the data of a copy that this reader has passed, up to its first gap.
     pub fn read<E>(
         &mut self,

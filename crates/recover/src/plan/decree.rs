@@ -1,6 +1,7 @@
 //! Drafts the decree: its committees, their members, and the nodes that must store it.
 
 use super::inquest::Inquest;
+use super::merge::Sites;
 use crate::backup::Note;
 use crate::error::Error;
 use keelway_format::{
@@ -8,7 +9,7 @@ use keelway_format::{
 };
 use keelway_marks::rule;
 use keelway_roster::placement::{self, Seat, Wishes};
-use keelway_roster::{Roster, Standing};
+use keelway_roster::{Roster, Standing, is_within};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A spare takes a seat only if that spreads the members better.
@@ -60,15 +61,21 @@ pub(super) fn pins<'a>(
 
 /// A new committee for each harmed one, with no members yet. It keeps each child, whether that lives or is decreed
 /// beside it. A harmed child of one namespace joins its harmed parent instead, since there can be very many,
-/// unless it is pinned.
-pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>, pins: &Pins) -> Vec<Decreed> {
+/// unless it is pinned or names sites.
+pub(super) fn committees(
+    directory: &Directory,
+    harmed: &BTreeSet<Prefix>,
+    pins: &Pins,
+    sites: &Sites,
+) -> Vec<Decreed> {
+    let stays_apart = |committee| pins.contains_key(committee) || sites.contains_key(committee);
     let living = PrefixMap::from_iter(directory.charters().map(|charter| (charter.committee, ())));
     let mut keeps = BTreeMap::<Prefix, Vec<Prefix>>::new();
     for committee in living.keys() {
         let parent = living.covering(*committee.ids().start()).find(|(one, _)| one.is_above(committee));
         let is_harmed = harmed.contains(committee);
         if let Some(keeps) = parent.and_then(|(parent, _)| keeps.get_mut(parent)) {
-            if (is_harmed && committee.bit_len() == Prefix::WHOLE_ID_BITS && !pins.contains_key(committee))
+            if (is_harmed && committee.bit_len() == Prefix::WHOLE_ID_BITS && !stays_apart(committee))
                 || !rule("recover.living_children_are_kept")
             {
                 continue;
@@ -86,13 +93,15 @@ pub(super) fn committees(directory: &Directory, harmed: &BTreeSet<Prefix>, pins:
 /// dropped if there are too few, since the committee must then grow.
 ///
 /// Failing those, drained nodes sit, and then `heir`. That sits alone, since nodes that the roster lacks are no peers.
+///
+/// A committee sits only at its namespace's sites. If no node there can, it is left to a later plan, and returned.
 pub(super) fn seat(
     decree: &mut Decree,
     inquest: &Inquest,
     (roster, heir): (&Roster, Option<PublicKey>),
     usual_size: usize,
-    pins: &mut Pins,
-) -> Result<(), Error> {
+    (pins, sites): (&mut Pins, &Sites),
+) -> Result<Sites, Error> {
     let (mut candidates, mut drained, mut unlisted) = (Vec::new(), Vec::new(), Vec::new());
     for (node, survey) in inquest.answering() {
         let listing = roster.nodes.get(&node.key);
@@ -112,20 +121,28 @@ pub(super) fn seat(
             candidates = reserve;
         }
     }
+    let mut unseated = sites.clone();
+    unseated.retain(|_, sites| !candidates.iter().any(|one| is_within(sites, one.node)));
+    decree.committees.retain(|new| !unseated.contains_key(&new.committee));
+    if let Some((committee, sites)) = unseated.first_key_value().filter(|_| decree.committees.is_empty()) {
+        return Err(Error::NoNodeAtSites { committee: *committee, sites: sites.clone() });
+    }
     for (salt, new) in (0..).zip(&mut decree.committees) {
+        let sites = sites.get(&new.committee).map_or(&[][..], Vec::as_slice);
+        let allowed = Vec::from_iter(candidates.iter().filter(|one| is_within(sites, one.node)).copied());
         let pinned = pins.get(&new.committee);
         let candidate =
-            |node: &PublicKey| candidates.iter().find(|one| one.node.key == *node && !one.is_outgrown);
+            |node: &PublicKey| allowed.iter().find(|one| one.node.key == *node && !one.is_outgrown);
         let kept = Vec::from_iter(pinned.into_iter().flatten().filter_map(candidate).copied());
         let size = pinned.map_or(usual_size, Vec::len);
         let wishes = Wishes { size, spread: kept.is_empty(), salt, ..Wishes::default() };
-        let mut chosen = match placement::plan(&kept, &candidates, wishes) {
+        let mut chosen = match placement::plan(&kept, &allowed, wishes) {
             Some(plan) => plan.members,
             None if kept.is_empty() => return Err(Error::NoMembers),
             None => kept.iter().map(|one| one.node.key).collect(),
         };
         // Those rules give no even committee, but a second member is a second copy of the data.
-        let left_out = candidates.iter().find(|one| !one.is_outgrown && !chosen.contains(&one.node.key));
+        let left_out = allowed.iter().find(|one| !one.is_outgrown && !chosen.contains(&one.node.key));
         chosen.extend(left_out.filter(|_| chosen.len() < size).map(|one| one.node.key));
         if chosen.len() < size {
             pins.remove(&new.committee);
@@ -144,7 +161,7 @@ pub(super) fn seat(
     let Some(by) =
         members.into_iter().find_map(witness).filter(|_| rule("recover.lost_retirements_are_heeded"))
     else {
-        return Ok(());
+        return Ok(unseated);
     };
     let retired = inquest
         .surveys

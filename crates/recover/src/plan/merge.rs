@@ -3,7 +3,10 @@
 //! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
 //! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
 
+mod sites;
 mod splice;
+
+pub(super) use sites::Sites;
 
 use super::revocations::{Lost, Revocations, trim_for};
 use super::succession::Account;

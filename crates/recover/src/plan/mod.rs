@@ -74,6 +74,8 @@ pub struct Findings {
     pub unsettled: Vec<Unsettled>,
     /// How many lost committees the decree has no room for. The next plan takes them.
     pub postponed: usize,
+    /// The lost committees that it leaves out because no node at their namespaces' sites can take a seat, with those sites.
+    pub unseated: std::collections::BTreeMap<Prefix, Vec<String>>,
     /// The silent URLs that the lost roster's backups do not list, and that nobody has named lost.
     pub strangers: BTreeSet<String>,
     /// Every node that the plan knows of, if its roster may lack some. Only the operators can tell of any other, which
@@ -142,7 +144,8 @@ pub fn plan(
         return Err(Error::NothingLost);
     }
     let mut pins = decree::pins(&inquest, backups.notes(), &directory, &harmed);
-    let committees = decree::committees(&directory, &harmed, &pins);
+    let sites = backups.sites(&harmed)?;
+    let committees = decree::committees(&directory, &harmed, &pins, &sites);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
     let (roster, rotations) = if is_roster_lost {
@@ -183,12 +186,12 @@ pub fn plan(
     }
     lost.extend(silent);
     decree.lost.extend(&lost);
-    decree::seat(
+    let unseated = decree::seat(
         &mut decree,
         &inquest,
         (&roster.fold, options.heir),
         directory.genesis().settings.members.into(),
-        &mut pins,
+        (&mut pins, &sites),
     )?;
     let postponed = decree::shorten(&mut decree, directory.network());
     concerned.extend(decree.committees.iter().flat_map(|new| &new.members).map(|(member, _)| member.node));
@@ -235,6 +238,7 @@ pub fn plan(
             answering_lost: inquest.name(answering_lost),
             unsettled,
             postponed,
+            unseated,
             strangers,
             known: may_lack_nodes.then(|| inquest.name(known)),
         },

@@ -173,6 +173,10 @@ impl PlanArgs {
                  plan again with --at KEY=URL. If it cannot be reached, switch it off and add --lost KEY."
             ));
         }
+        for (committee, sites) in findings.unseated.clone() {
+            let why = keelway_recover::Error::NoNodeAtSites { committee, sites };
+            print::note(format_args!("One committee is left to a later plan, since {why}."));
+        }
         if findings.postponed > 0 {
             let count = findings.postponed;
             print::note(format_args!(
@@ -189,7 +193,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost, unsettled, postponed, strangers, known }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled, postponed, unseated, strangers, known }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -211,6 +215,7 @@ fn describe(
     });
     json["silent_urls"] = json!(strangers);
     json["postponed"] = json!(postponed);
+    json["unseated"] = json!(Vec::from_iter(unseated.keys()));
     json["unsettled"] = unsettled.collect();
     let nodes =
         |all: &Named| Vec::from_iter(all.0.iter().map(|(key, name)| json!({"key": key, "name": name})));
@@ -332,6 +337,7 @@ fn explain(error: Error) -> anyhow::Error {
         Error::NeedsBackups(_)
         | Error::SaidRetired { .. }
         | Error::NoMembers
+        | Error::NoNodeAtSites { .. }
         | Error::InDoubt(_)
         | Error::FormerStewards(_)
         | Error::Unsigned { .. } => Exit::NotYet,
