@@ -21,7 +21,7 @@ In the rest, the simulated operators did not follow the manual, or the judge's b
 
 | Mistake | Now | Seeds |
 |---|---|---|
-| A node that joined late ran on out of reach. No source knew of it, and the stewards did not name it, so its committee went on saving | They name such a node, which makes this the fourth limit. No plan can, since its sources hold the same bytes as if that node had never joined | 41448 |
+| A node that joined late ran on out of reach. No source knew of it, and the stewards did not name it, so its committee went on saving | No plan can name it, since its sources hold the same bytes as if that node had never joined. So [a plan lists the nodes that it knows](../simulated-stewards.md), and operators switch off any other | 41448 |
 | A node on a new disk counted as a survivor once it was a learner | It counts once no charter names its old disk | 5026, 8035, 73666 |
 | `status` asked for a vouch, since the recovered roster listed disks of an earlier round, and nobody gave one | They vouch if every node that it names has had another disk, and also for a node that was put back before all its eras began | 5466, 13839, 32728, 34813 |
 | An interrupted `apply` was not repeated, so the roster stayed frozen | They repeat each one that began an era | 38464, 39773, 75306 |

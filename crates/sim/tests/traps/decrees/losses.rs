@@ -293,27 +293,51 @@ fn a_node_that_only_others_list_is_heard() {
     });
 }
 
-/// The auction moves to A and two nodes that join after the roster's backup. Only those three and the roster hear of it.
+/// The auction moves to A and two nodes that join after the roster's backup, and all others who knew of that lose their
+/// disks. Returns those whom a first plan has the operators look for.
+fn with_unknown_members() -> Result<(Stage, PlanInputs, Vec<usize>), Failure> {
+    let mut stage = staged(Plan { latecomers: vec![H, I], ..two_committees(9) }, right())?;
+    let backups = stage.backups(&[A, D])?;
+    stage.kill(G);
+    [H, I].into_iter().try_for_each(|node| stage.join(node, D))?;
+    stage.move_to(left(), &[A, H, I])?;
+    stage.bid(H, "second")?;
+    stage.isolate(&[H, I]);
+    stage.renew(&[A, B, C, D, E, F])?;
+    let inputs = PlanInputs { backups, ..Default::default() };
+    let known = stage.world.draft_recovery(inputs.clone())?.map_err(tool_failed)?.findings.known;
+    let is_unknown = |node: &usize| {
+        known.as_ref().is_some_and(|all| all.0.iter().all(|(key, _)| *key != stage.key_of(*node)))
+    };
+    let unknown = stage.nodes().filter(is_unknown).collect();
+    Ok((stage, inputs, unknown))
+}
+
 #[test]
 fn a_plan_that_may_lack_nodes_says_whom_it_knows_so_that_operators_find_the_rest() {
-    needs("recover.plans_say_whom_they_know", "H and I are not among them", || {
-        let mut stage = staged(Plan { latecomers: vec![H, I], ..two_committees(9) }, right())?;
-        let backups = stage.backups(&[A, D])?;
-        stage.kill(G);
-        [H, I].into_iter().try_for_each(|node| stage.join(node, D))?;
-        stage.move_to(left(), &[A, H, I])?;
-        stage.bid(H, "second")?;
-        stage.cut(&[H, I], &[A, B, C, D, E, F, G]);
-        stage.renew(&[A, B, C, D, E, F])?;
-        let inputs = PlanInputs { backups, ..Default::default() };
-        let known = stage.world.draft_recovery(inputs.clone())?.map_err(tool_failed)?.findings.known;
-        let is_known =
-            |node: &usize| known.iter().flat_map(|all| &all.0).any(|(key, _)| *key == stage.key_of(*node));
-        expect(stage.nodes().filter(is_known).eq(A..=G), "it lists nodes, and H and I are not among them")?;
-        let told = PlanInputs { at: vec![H, I], backups: stage.backups(&[H, I])?, ..Default::default() };
-        let plan =
-            stage.recover_with(PlanInputs { backups: [inputs.backups, told.backups].concat(), ..told })?;
+    needs("recover.plans_say_whom_they_know", "is found, and kept", || {
+        let (mut stage, inputs, at) = with_unknown_members()?;
+        expect(at.iter().all(|node| [H, I].contains(node)), "it knows the founders")?;
+        let plan = stage.recover_with(PlanInputs { at, ..inputs })?;
         expect(!plan.plan.decree().replaces(&left()), "the auction's committee is found, and kept")
+    });
+}
+
+#[test]
+fn unknown_members_that_their_operators_switch_off_save_nothing_more_in_the_old_era() {
+    needs("recover.plans_say_whom_they_know", OLD_ERA_SAVES, || {
+        let (mut stage, inputs, lost) = with_unknown_members()?;
+        lost.iter().for_each(|node| stage.cut_power(*node));
+        stage
+            .world
+            .plan_recovery(PlanInputs { lost, ..inputs })?
+            .map_err(tool_failed)
+            .and_then(|plan| stage.apply(&plan))?;
+        stage.tell("they are switched on again, and still reach only each other");
+        [H, I].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(10_000))?;
+        let bid = stage.signed_bid("too late", 30_000);
+        expect(!matches!(stage.offer(H, &bid)?, keelway_protocol::Outcome::Saved(_)), OLD_ERA_SAVES)
     });
 }
 
