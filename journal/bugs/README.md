@@ -239,7 +239,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
 | [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
-| [Payloads were stored at sites that the namespace had not named](first-write-leaves-chosen-sites.md) | `first-write-leaves-chosen-sites` |
+| [Payloads were stored at sites that the namespace had not named](first-write-leaves-chosen-sites.md) | `first-write-leaves-chosen-sites`, `recovery-leaves-chosen-sites` |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
 | [After an upgrade from 0.2.0 the floor went backward](floors-fall-after-upgrade.md) |  |
