@@ -23,7 +23,7 @@ with Network(3, THREE, STILL) as net:
     has_left = lambda: all(seat["generation"] >> 32 for seat in away.status()["replicas"])
     wait(has_left, 60) or setup_failed("the lost node keeps its old seat")
     CONTROL and save(net, MARK, 1)
-    net.ok("ns", "delete", "orders", "--timeout", "30s")
+    net.ok("ns", "delete", "orders", "--era", 1, "--timeout", "30s")
     left = lambda: {node.name: files for node in net.nodes if (files := holds(node, MARK))}
     wait(lambda: time.sleep(1) or not left(), 100)
     found = left()

@@ -46,6 +46,7 @@ pub fn backup(bytes: &[u8]) {
     if backup::is_backup(&file) {
         let _ = backup::verify(network, Cursor::new(&file), &in_turn).map_err(|error| error.to_string());
         let _ = backup::export(network, Cursor::new(&file), LOT.ns(), sink());
+        let _ = backup::copy_only(&file[..], |ns| ns != LOT.ns(), sink());
         for (old, new) in [(&file, &*HONEST), (&*HONEST, &file)] {
             let _ = backup::outlasts(network, Cursor::new(old), Cursor::new(new));
         }

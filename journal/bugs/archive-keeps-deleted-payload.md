@@ -1,10 +1,18 @@
 # A node's archive keeps the payloads of a deleted namespace
 
 Scripts: `archive-keeps-deleted-payload`
-State: open
+State: fixed
 
 A model that listed the known faults found it. A recovery omitted a write, which a lost node archived when it returned. The owner deleted the namespace, and 100 s later the payload was still in that node's `archive/`. So it was in a run whose backups were made after the write.
 
 [Erasure](../erasure.md) does not reach archives. By the documents it misses backups and `set-aside` folders too, which the script does not show.
 
-No fix has been built. An archive is one file for a whole committee, so erasing means rewriting what may be the only copy of other namespaces' writes. The node that holds it often has no seat in the new era, and so never hears of the deletion. A trim in the new era covers none of the omitted writes, since their numbers were given again. Operators must delete an archive once no owner needs it.
+## Fix
+
+A node now looks up each namespace of its archives in its own index, every 10 s (`node/src/archives.rs`). If some are deleted, it copies the archive without them, and replaces it once the copy is durable. An archive is one file for a whole committee, and may be the only copy of other namespaces' writes, so it is never changed in place. That covers the backups and the files of unsettled entries.
+
+It asks the index, and does not wait for an event. So it needs no state, and also finds a deletion that came by catch-up or just before a restart. It rests for ten times as long as a round took, so large archives are erased later and cost little. The copy needs as much free space as the archive takes, above the reserve. Without that the node logs a warning and tries again.
+
+A node with no seat for the namespace never learns of the deletion, and keeps its archive. A trim in the new era covers none of the omitted writes, since their numbers were given again. Backups and `set-aside` folders are the operators' own.
+
+The script's deletion now names its era, as every deletion in a recovered namespace must. The other test is `a_deletion_leaves_the_nodes_archives_and_spares_their_other_namespaces`.

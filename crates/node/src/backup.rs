@@ -84,7 +84,7 @@ pub struct Saved {
     pub was_running: bool,
     /// The entries in the node's journal that it does not know to be committed, but for those that a leader is settling.
     pub left_out: u64,
-    /// Why a stopped node's journal could not be read to its end.
+    /// Why a stopped node's index or journal could not be read whole.
     pub damage: Option<String>,
     /// Whether its index has a bad byte that its checksum gave away.
     pub is_mended: bool,
@@ -119,7 +119,10 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
         }
         disk => disk.with_context(|| data.to_string())?,
     };
-    let tail = keelway_store::disk_id(&disk).and_then(|_| JournalTail::read(&disk, founding.clone(), prefix));
+    let tail = match index.check().and_then(|()| keelway_store::disk_id(&disk)) {
+        Err(StoreError::Damaged(why)) => JournalTail::read_without_index(&disk, prefix, why),
+        id => id.and_then(|_| JournalTail::read(&disk, founding.clone(), prefix)),
+    };
     let JournalTail { unapplied, unsettled: left_out, damage } = tail.with_context(|| data.to_string())?;
     let mut backup = begin_backup((&disk, unapplied), founding, node, (Host::default().wall)(), prefix)?;
     if let Some(ending) = Ending::of(&*disk.files) {

@@ -7,7 +7,8 @@ use crate::holdings::Local;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Certified, Frontier, Head, NsId, Run, Seq};
 use keelway_store::Disk;
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{RangeBounds, RangeInclusive};
 
 /// Consecutive entries of one namespace, from one batch.
@@ -26,6 +27,8 @@ pub struct Unapplied {
     pub heads: UnfiledHeads,
     /// Whether the journal is damaged, so that batches may be missing between these.
     pub has_gaps: bool,
+    /// The namespaces that the index has lost, so that these are all their entries.
+    pub unindexed: BTreeSet<NsId>,
     /// The floors that the log has agreed for retentions.
     pub(crate) floors: BTreeMap<NsId, Seq>,
     pub tickets: Vec<keelway_format::Ticket>,
@@ -52,7 +55,8 @@ impl Unapplied {
             let sure = self.entries.remove(&ns).unwrap_or_default();
             let legible = doubted.clone().into_iter().filter(|(_, one)| one.run.decode().is_ok());
             self.entries.insert(ns, legible.chain(sure.clone()).collect());
-            let head = Local::read((disk, self), ns).ok().and_then(|local| local.unfiled_head);
+            let local = Local::read((&self.disk_for(ns, disk), self), ns);
+            let head = local.ok().and_then(|local| local.unfiled_head);
             let proved = head.map_or(0, |head| head.item.size);
             let unproved =
                 doubted.extract_if(.., |first, one| first.saturating_add(one.run.count.into()) > proved + 1);
@@ -60,6 +64,11 @@ impl Unapplied {
             self.entries.insert(ns, doubted.into_iter().chain(sure).collect());
         }
         left_out
+    }
+
+    /// The disk from which to read the entries of `ns` that come before these.
+    pub(crate) fn disk_for<'a>(&self, ns: NsId, disk: &'a Disk) -> Cow<'a, Disk> {
+        if self.unindexed.contains(&ns) { Cow::Owned(disk.without_index()) } else { Cow::Borrowed(disk) }
     }
 
     pub fn raise_floor(&mut self, ns: NsId, floor: Seq) {

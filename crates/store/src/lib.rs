@@ -64,7 +64,7 @@ pub use recovery::{Ending, Opened, disk_id, init, is_cut_short, journal_tail, op
 pub use refunds::{ID_BYTES, Refund, refunds};
 pub use remains::{FirstParts, Remains, RemainsCursor, read_remains};
 pub use removal::{Expiry, Removal, forget_some, held_bytes, highest_floor, retention_floor, trim_floor};
-pub use salvage::{Salvaged, salvage_record, salvage_tail};
+pub use salvage::{Salvaged, salvage_journal, salvage_record, salvage_tail, size_if_whole};
 pub use scrubber::Scrubber;
 pub use segment::{Pos, SEGMENT_BYTES, Segment};
 pub use tree::Tree;

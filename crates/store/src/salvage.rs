@@ -1,9 +1,13 @@
-//! Finds what is left of a damaged journal's tail. A start needs all of it, but a backup can use any part.
+//! Finds what is left of a damaged journal, or of one whose index is damaged. A start needs all of it, but a backup can use any part.
 
 use crate::rows::State;
 use crate::segment::{Frame, Header};
-use crate::{Disk, Pos, Result, Segment, StoreError};
+use crate::summary::Summary;
+use crate::{Disk, Pos, Result, Segment, StoreError, Tree, extent};
 use bytes::Bytes;
+use keelway_format::{DiskId, NsId, Seq};
+use std::ops::ControlFlow::Continue;
+use std::sync::Arc;
 
 /// How much one bad sector makes unreadable.
 const PAGE_BYTES: u32 = 4096;
@@ -20,7 +24,38 @@ pub enum Salvaged {
 /// The records that [`crate::open`] would return, as far as they can be found. It changes nothing.
 pub fn salvage_tail(disk: &Disk) -> Result<Vec<Salvaged>> {
     let state = State::find(&*disk.index.view()?)?.ok_or(StoreError::Empty)?;
-    let (from, mut found) = (state.replay_from, Vec::<(Pos, Salvaged)>::new());
+    let mut all = Vec::new();
+    salvage_from(disk, state.replay_from, Some(state.disk), |record| all.push(record)).map(|()| all)
+}
+
+/// Shows `take` every record that is left in the journal, in order. It needs no index.
+pub fn salvage_journal(disk: &Disk, take: impl FnMut(Salvaged)) -> Result<()> {
+    salvage_from(disk, Pos(0), None, take)
+}
+
+/// A namespace's size, unless the index has lost one of the rows that say what its entries are and where.
+pub fn size_if_whole(disk: &Disk, ns: NsId) -> Result<Seq> {
+    let view = disk.index.view()?;
+    extent::visit_from(&*view, &Summary::read(&*view, ns)?, 1, |_| Ok(Continue(())))?;
+    Ok(crate::load(disk, ns, Default::default())?.tree.size())
+}
+
+impl Disk {
+    /// The same journal, with an index that has no row.
+    pub fn without_index(&self) -> Self {
+        let lost = StoreError::Damaged("the index is left out".into());
+        Self { files: self.files.clone(), index: Arc::new(Tree::lost(self.files.clone(), lost)) }
+    }
+}
+
+/// Passes over the segments of any disk but `own`, which is that of the first one unless it is given.
+fn salvage_from(
+    disk: &Disk,
+    from: Pos,
+    mut own: Option<DiskId>,
+    mut take: impl FnMut(Salvaged),
+) -> Result<()> {
+    let mut found = Vec::<(Pos, Salvaged)>::new();
     let (mut end, mut opening) = (from, [0; 16]);
     let wanted = from.segment()..Segment::FIRST_ANNEX;
     for (segment, len) in disk.files.list()?.into_iter().filter(|(segment, _)| wanted.contains(segment)) {
@@ -28,9 +63,9 @@ pub fn salvage_tail(disk: &Disk) -> Result<Vec<Salvaged>> {
         let frame =
             |opening, offset: u32| Frame::decode(bytes.get(offset as usize..)?, &opening, segment.at(offset));
         match Header::mend(&bytes, segment) {
-            Some(header) if header.disk != state.disk => continue,
+            Some(header) if header.disk != *own.get_or_insert(header.disk) => continue,
             Some(header) => {
-                found.retain(|(at, _)| *at < header.previous_end);
+                found.drain(..).filter(|(at, _)| *at < header.previous_end).for_each(|(_, one)| take(one));
                 end = if end >= header.previous_end { header.end() } else { end };
                 opening = header.opening;
             }
@@ -50,7 +85,8 @@ pub fn salvage_tail(disk: &Disk) -> Result<Vec<Salvaged>> {
             }
         }
     }
-    Ok(found.into_iter().map(|(_, record)| record).collect())
+    found.into_iter().for_each(|(_, record)| take(record));
+    Ok(())
 }
 
 /// As [`crate::read_record`], for one that may be damaged.

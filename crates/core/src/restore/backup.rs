@@ -34,7 +34,7 @@ pub fn begin_backup(
     let mut directory = Directory::new(founding).map_err(damaged)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
     let mut notes = Vec::new();
-    keelway_store::scan_meta(disk, |key, value| {
+    let scanned = keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
             Row::Handover(..) => handovers.push(decode(value)?),
             Row::Decree(_) => decrees.push(decode(value)?),
@@ -54,7 +54,12 @@ pub fn begin_backup(
             _ => {}
         }
         Ok(())
-    })?;
+    });
+    match scanned {
+        // Some of these rows prove others, so it is all or none. A plan finds the decrees and handovers elsewhere.
+        Err(StoreError::Damaged(_)) if unapplied.has_gaps => (decrees, handovers, notes) = Default::default(),
+        scanned => scanned?,
+    }
     // Behind a gap in the journal, a change of stewards is in neither the index nor the roster's copy.
     let noted =
         notes.iter().filter_map(|note| if let Note::Stewards(one) = note { Some(one.seq) } else { None });

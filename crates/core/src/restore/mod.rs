@@ -9,6 +9,7 @@ pub(crate) mod leaving;
 pub(crate) mod roll_call;
 mod salvage;
 pub(crate) mod successors;
+mod unindexed;
 mod waits;
 
 use crate::Awaited;

@@ -98,8 +98,14 @@ impl Salvage {
         }
     }
 
+    /// Takes out the committee's batches up to `index`.
+    pub fn settle_through(&mut self, committee: Prefix, index: Index) -> Batches {
+        self.logs.entry(committee).or_default().settle_through(index)
+    }
+
     pub fn finish(self) -> (BTreeMap<Prefix, Batches>, UnfiledHeads) {
-        (self.logs.into_iter().map(|(committee, log)| (committee, log.settle())).collect(), self.heads)
+        let settle = |(committee, mut log): (Prefix, Log)| (committee, log.settle_through(Index::MAX));
+        (self.logs.into_iter().map(settle).collect(), self.heads)
     }
 }
 
@@ -109,9 +115,10 @@ impl Log {
         *last = index.max(*last);
     }
 
-    fn settle(mut self) -> Batches {
+    fn settle_through(&mut self, last: Index) -> Batches {
         let mut successor = None;
-        while let Some((index, Found { term, batch, losses_before })) = self.entries.pop_last() {
+        let settled = Vec::from_iter(self.entries.extract_if(..=last, |_, _| true));
+        for (index, Found { term, batch, losses_before }) in settled.into_iter().rev() {
             if self.commits.get(&term) >= Some(&index) || successor == Some((index + 1, losses_before)) {
                 self.commit(index, term);
                 self.batches.committed.push(batch);
@@ -121,7 +128,8 @@ impl Log {
             }
         }
         self.batches.committed.reverse();
-        self.batches
+        let next = Batches { era: self.batches.era, ..Batches::default() };
+        std::mem::replace(&mut self.batches, next)
     }
 }
 

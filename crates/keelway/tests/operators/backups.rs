@@ -83,9 +83,58 @@ fn a_bad_byte_in_the_index_is_reported_and_costs_a_stopped_node_no_entry() {
 }
 
 #[test]
-#[ignore = "open: bad-sector-in-index-bars-backup"]
 fn wider_damage_to_the_index_leaves_a_backup() {
-    with_each_damage_to_the_index(8, |shell| drop(shell.ok("keelway verify n.kwb")));
+    with_each_damage_to_the_index(8, |shell| {
+        assert_eq!(shell.json(0, "keelway verify n.kwb")["entries"], 22)
+    });
+}
+
+const SPOIL_INDEX: &str = "for file in home/dev/node1/data/tables/*.segment; do
+    dd if=/dev/zero of=$file bs=16 count=1 conv=notrunc; done";
+
+/// Replaces the one node's disk, and recovers the network from these backups.
+fn recover(shell: &Shell, backups: &str) {
+    shell.ok("keelway dev stop; keelway dev start node1 --new-disk; cp home/dev/keys/steward.key home/keys");
+    shell.ok(&format!("keelway recover plan {backups} --out plan --timeout 20s"));
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan; keelway ns resume auction");
+}
+
+fn payloads(shell: &Shell, flags: &str) -> String {
+    shell.ok(&format!("keelway read auction --json {flags} | grep -o '<[a-z]*>' | tr -d '\n'"))
+}
+
+#[test]
+fn a_journal_without_its_index_fills_in_what_an_earlier_backup_lacks() {
+    let shell = killed_after(&format!(
+        "keelway write auction '<dropped>'; keelway write auction '<old>'; {BACKUP}; mv n.kwb nightly.kwb
+         keelway ns trim auction --below 3; keelway write auction '<new>'"
+    ));
+    shell
+        .ok(&format!("sed -i 's/<dropped>/<erased >/' home/dev/node1/data/journal/*.segment; {SPOIL_INDEX}"));
+    shell.fails(1, &format!("{BACKUP} >said"), "The data folder is damaged");
+    recover(&shell, "n.kwb nightly.kwb");
+    assert_eq!(payloads(&shell, "--from 3"), "<old><new>");
+}
+
+#[test]
+fn a_deletion_leaves_the_nodes_archives_and_spares_their_other_namespaces() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1; keelway ns create auction; keelway ns create ledger");
+    shell.ok(&format!("keelway write auction '<secret>'; keelway write ledger '<kept>'; {BACKUP}"));
+    let archive = "home/dev/node1/data/archive";
+    shell.ok(&format!("mkdir {archive}; cp n.kwb {archive}/before-era-1-0-0.kwb"));
+    for name in ["auction", "ledger"] {
+        let mut line = shell.json(0, &format!("keelway read {name} --from 2"));
+        line["ns"] = shell.json(0, &format!("keelway ns show {name}"))["ns"].take();
+        shell.ok(&format!("echo '{line}' >>{archive}/unsettled-in-era-0-0-0.jsonl"));
+    }
+    let holders = |payload| shell.ok(&format!("grep -rlaF '{payload}' {archive} | wc -l"));
+    assert_eq!(holders("<secret>"), "2");
+
+    shell.ok("keelway ns delete auction");
+    eventually(&shell, &format!("! grep -rqaF '<secret>' {archive}"));
+    assert_eq!(holders("<kept>"), "2");
+    assert_eq!(shell.json(0, &format!("keelway verify {archive}/*.kwb"))["namespaces"], 2);
 }
 
 #[test]

@@ -7,6 +7,7 @@
 //! A trim can overtake a backup that runs online. The namespace is then claimed again, and its last claim counts.
 
 pub(crate) mod check;
+mod erase;
 pub(crate) mod expiry;
 mod export;
 pub(crate) mod gaps;
@@ -16,6 +17,7 @@ mod supersede;
 mod write;
 
 pub use check::{Spread, Task, in_turn};
+pub use erase::copy_only;
 pub use export::{ExportError, Exported, export};
 pub use read::{BackupError, Contents, founding_of, is_backup, skim, verify};
 pub use supersede::outlasts;

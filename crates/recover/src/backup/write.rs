@@ -10,7 +10,7 @@ use crate::unapplied::Unapplied;
 use keelway_format::{Directory, Entry, NsId, Prefix, PublicKey, Seq, Ticket, Time, limits};
 use keelway_marks::mark;
 use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 /// How often one namespace may start again. Each try is lost only to a trim that passes the entry being read.
 const TRIES: u32 = 64;
@@ -106,7 +106,7 @@ impl Backup {
             if let Some(record) = self.preface.pop_front() {
                 self.file.put(&record);
             } else if let Some(&ns) = self.listed.front() {
-                self.go_on(disk, ns)?;
+                self.go_on(&self.unapplied.disk_for(ns, disk), ns)?;
             } else if let Some(from) = self.list_from {
                 self.list(disk, from)?;
             } else {
@@ -130,9 +130,14 @@ impl Backup {
                 } else {
                     Some(from)
                 };
-                if let Some(ns) = ns {
+                let is_skipped = |ns: &NsId| self.list_from.is_none_or(|next| *ns < next);
+                let in_journal =
+                    self.unapplied.within(from..).map(|entries| entries.ns).take_while(is_skipped);
+                let in_journal = BTreeSet::from_iter(in_journal.filter(|ns| self.range.holds(*ns)));
+                if let Some(ns) = ns.filter(|ns| !in_journal.contains(ns)) {
                     self.put_unreadable(ns);
                 }
+                self.listed = in_journal.into_iter().filter(|ns| *ns != self.network).collect();
             }
             listed => {
                 let (listed, next) = listed?;

@@ -169,17 +169,21 @@ fn a_member_stores_no_head_under_signatures_that_its_leader_has_made_up() {
 }
 
 pub fn stopped_backup(world: &World, node: usize) -> Vec<u8> {
-    let (disk, founding) = (world.hosts[node].memory.disk(), world.founding.clone());
-    let tail = keelway_core::JournalTail::read(&disk, founding.clone(), root()).expect("the disk works");
-    let begun = keelway_core::begin_backup(
-        (&disk, tail.unapplied),
-        founding,
-        world.key_of(node),
-        world.time(),
-        root(),
-    );
+    let disk = world.hosts[node].memory.disk();
+    let tail = keelway_core::JournalTail::read(&disk, world.founding.clone(), root());
+    backup_of(world, node, (&disk, tail.expect("the disk works").unapplied))
+}
+
+pub fn backup_of(
+    world: &World,
+    node: usize,
+    held: (&keelway_store::Disk, keelway_recover::Unapplied),
+) -> Vec<u8> {
+    let disk = held.0;
+    let begun =
+        keelway_core::begin_backup(held, world.founding.clone(), world.key_of(node), world.time(), root());
     let mut backup = begun.expect("the disk works");
-    std::iter::from_fn(|| backup.next(&disk).expect("the disk works")).flatten().collect()
+    std::iter::from_fn(|| backup.next(disk).expect("the disk works")).flatten().collect()
 }
 
 /// The longest wait puts a checkpoint close to the last bid.

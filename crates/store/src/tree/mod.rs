@@ -22,10 +22,10 @@ mod table;
 mod tiers;
 mod writer;
 
-use crate::{Changes, Files, Index, Result, View, Visit};
+use crate::{Changes, Files, Index, Result, StoreError, View, Visit};
 use cursor::Cursor;
 use keeper::Keeper;
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow::Continue, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use table::{Folder, Search, Table};
@@ -50,9 +50,25 @@ impl Tree {
         Self::of(Arc::new(Folder::new(files)))
     }
 
-    /// The same for a backup, which reads past one bad byte in each block.
+    /// The same for a backup, which reads past one bad byte in each block. If the list of tables or a root is beyond
+    /// that, it has no row: older tables alone could mix with a later history.
     pub fn salvage(files: Arc<dyn Files>) -> Result<Self> {
-        Self::of(Arc::new(Folder { has_mended: Some(false.into()), ..Folder::new(files) }))
+        match Self::of(Arc::new(Folder { has_mended: Some(false.into()), ..Folder::new(files.clone()) })) {
+            Err(damage @ StoreError::Damaged(_)) => Ok(Self::lost(files, damage)),
+            opened => opened,
+        }
+    }
+
+    /// A tree with no row, which takes no change.
+    pub(crate) fn lost(files: Arc<dyn Files>, why: StoreError) -> Self {
+        let latest = Mutex::new(Arc::new(Tables(Vec::new())));
+        Self { folder: Arc::new(Folder::new(files)), latest, keeper: Mutex::new(Err(why)) }
+    }
+
+    /// Reads every row.
+    pub fn check(&self) -> Result<()> {
+        locked(&self.keeper).as_ref().map_err(StoreError::clone)?;
+        self.latest().scan(&[][..]..=&[u8::MAX][..], &mut |_, _| Ok(Continue(())))
     }
 
     /// Whether a read has met such a byte.

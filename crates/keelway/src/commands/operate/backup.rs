@@ -68,10 +68,8 @@ impl Args {
         let unread =
             (contents.damaged > 0).then(|| format!("{} namespaces cannot be read whole", contents.damaged));
         let mended = is_mended.then(|| "the index has a bad byte, which cost no entry".into());
-        let Some(damage) = damage
-            .map(|why| format!("{why}, so the last seconds' writes may be missing"))
-            .or(unread)
-            .or(mended)
+        let Some(damage) =
+            damage.map(|why| format!("{why}, so some writes may be missing")).or(unread).or(mended)
         else {
             return Ok(Exit::Done);
         };

@@ -3,6 +3,7 @@
 use super::*;
 use keelway_core::Command as Order;
 use keelway_format::{Action, Change, Retention};
+use keelway_recover::backup::{in_turn, verify};
 use std::collections::BTreeSet;
 
 /// A and B save bids that C never hears of. They are named lost, and the auction is recovered from C.
@@ -157,5 +158,34 @@ fn a_parent_that_lags_adds_no_entry_to_a_recovered_child() {
         stage.save(user, neighbour.ns, &neighbour.owner, Action::data("the parent is not frozen"))?;
 
         stage.end_in(1, C, &["first"])
+    });
+}
+
+/// What the node's journal alone gives. It must verify.
+fn backup_without_index(stage: &Stage, node: usize) -> Result<Vec<u8>, Failure> {
+    let failed = |why: &dyn std::fmt::Display| Failure::Tool(why.to_string());
+    let disk = stage.hosts[node].memory.disk().without_index();
+    let tail = keelway_core::JournalTail::read_without_index(&disk, root(), String::new());
+    let unapplied = tail.map_err(|why| failed(&why))?.unapplied;
+    let file = crate::stored_heads::backup_of(stage, node, (&disk, unapplied));
+    verify(stage.network(), std::io::Cursor::new(&file), &in_turn).map_err(|why| failed(&why))?;
+    Ok(file)
+}
+
+#[test]
+fn its_journal_gives_a_backup_of_the_latest_history_without_the_index() {
+    holds(|| {
+        let mut stage = with_lost_bids(two_committees(7), |_| Ok(()))?;
+        let holds = |file: &[u8], text: &str| file.windows(text.len()).any(|bytes| bytes == text.as_bytes());
+        expect(holds(&backup_without_index(&stage, A)?, "and a third"), "it has the lost bids")?;
+        stage.start(A);
+        stage.move_to(left(), &[A, C, G])?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        stage.bid(G, "in the new era")?;
+        stage.run_for(ms(2_000))?;
+        let file = backup_without_index(&stage, A)?;
+        expect(holds(&file, "first") && holds(&file, "in the new era"), "it has the new era's log")?;
+        expect(!holds(&file, "and a third"), TWO_HISTORIES)
     });
 }
