@@ -114,7 +114,7 @@ impl<'a> LogCheck<'a> {
         if stranger && check_writes([&entry.write].into_iter())[0].is_err() {
             flag(Breach::Forged { seq });
         }
-        match self.policy.allows(seq, time, &entry.write).and(self.policy.admits(time, &entry.write)) {
+        match self.policy.allows(seq, time, &entry.write).and(self.policy.admits(&entry.write)) {
             Ok(()) => self.policy.apply(seq, time, &entry.write),
             Err(why) => flag(Breach::Unauthorized { seq, why }),
         }

@@ -161,16 +161,16 @@ impl Policy {
     }
 
     /// Whether a leader may admit a write that the policy allows.
-    pub fn admits(&self, time: Time, write: &Write) -> Result<(), Forbidden> {
+    pub fn admits(&self, write: &Write) -> Result<(), Forbidden> {
         let fits = write
             .payload()
             .zip(self.max_payload)
             .is_none_or(|(payload, most)| payload.len() <= most as usize);
         require(fits, Forbidden::OverSize)?;
-        require(!self.cuts_extension_short(time, write), Forbidden::ClosesEarly)
+        require(!self.cuts_extension_short(write), Forbidden::ClosesEarly)
     }
 
-    fn cuts_extension_short(&self, time: Time, write: &Write) -> bool {
+    fn cuts_extension_short(&self, write: &Write) -> bool {
         let (Some(last), None, Action::Change(change)) = (self.last_data, self.data_time, &write.body.action)
         else {
             return false;
@@ -184,7 +184,7 @@ impl Policy {
                 _ => {}
             }
         }
-        let closes = at.map(|at| at.max(time)).filter(|closes| by.is_none_or(|by| *closes < by));
+        let closes = at.filter(|closes| by.is_none_or(|by| *closes < by));
         change.sets_closing() && closes.zip(extend_ms).is_some_and(|(closes, ms)| closes < last.plus_ms(ms))
     }
 

@@ -308,6 +308,9 @@ impl Client {
     }
 
     /// Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is.
+    ///
+    /// The entry also sets a later `close_at` if a first extension needs that to cover the last data. That time stays
+    /// if the extension is shortened, until it is set again.
     pub fn set(&self, ns: NsId, key: &SecretKey, settings: impl IntoIterator<Item = Setting>) -> Pending {
         self.change(ns, key, Change::set(settings))
     }

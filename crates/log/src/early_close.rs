@@ -14,24 +14,24 @@ pub const CLOSE_SLACK_MS: u64 = 10_000;
 const LATEST: Time = Time((1 << 53) - 1);
 
 impl Log {
-    /// Why a leader holds back a write that the accept function takes at `time`, if it does.
-    pub fn closes_early(&self, write: &Write, time: Time) -> Option<NotYet> {
+    /// Why a leader holds back a write that the accept function takes, if it does.
+    pub fn closes_early(&self, write: &Write) -> Option<NotYet> {
         let Action::Change(change) = &write.body.action else { return None };
-        let close_at = self.policy()?.close_due(change, (self.size(), self.data_time), time)?;
+        let close_at = self.policy()?.close_due(change, (self.size(), self.data_time))?;
         rule("extensions-cover-earlier-data").then_some(NotYet::ClosesEarly { close_at })
     }
 }
 
 impl Policy {
-    /// The `close_at` that `change` lacks at `now`, in a log of `size` entries whose last data is stamped `data_time`.
-    fn close_due(&self, change: &Change, (size, data_time): (Seq, Time), now: Time) -> Option<Time> {
+    /// The `close_at` that `change` lacks, in a log of `size` entries whose last data is stamped `data_time`.
+    fn close_due(&self, change: &Change, (size, data_time): (Seq, Time)) -> Option<Time> {
         if !(change.sets_closing() && self.has_uncounted_data(size)) {
             return None;
         }
         let mut closing = self.closing;
         closing.see_change(change);
         let due = data_time.plus_ms(closing.extend_ms?).min(LATEST);
-        (closing.close_at?.max(now) < due.min(closing.close_by.unwrap_or(due))).then_some(due)
+        (closing.close_at? < due.min(closing.close_by.unwrap_or(due))).then_some(due)
     }
 }
 
@@ -52,7 +52,7 @@ pub fn may_move_close(entries: &[Entry], (size, time): (Seq, Time), asked: &Chan
     policy.is_some_and(|policy| {
         let mut closing = policy.closing;
         closing.see_change(asked);
-        let latest = policy.close_due(asked, (size, time.plus_ms(CLOSE_SLACK_MS)), Time(0));
+        let latest = policy.close_due(asked, (size, time.plus_ms(CLOSE_SLACK_MS)));
         closing.close_at < Some(to) && Some(to) <= latest
     })
 }

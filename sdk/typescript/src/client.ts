@@ -314,7 +314,11 @@ export class Client {
     );
   }
 
-  /** Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is. */
+  /**
+   * Sets these fields of the policy in one entry, and leaves the others. Either all are set or none is.
+   * The entry also sets a later `closeAt` if a first extension needs that to cover the last data. That time stays if
+   * the extension is shortened, until it is set again.
+   */
   set(ns: string, settings: Settings, options: WriteOptions = {}): Promise<Written> {
     return this.change(ns, changeFor(settings), options);
   }

@@ -292,7 +292,7 @@ impl Lead {
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
-                Decision::Accept if let Some(why) = growing.tip.log.closes_early(write, time) => {
+                Decision::Accept if let Some(why) = growing.tip.log.closes_early(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
                 Decision::Accept

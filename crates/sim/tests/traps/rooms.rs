@@ -111,6 +111,24 @@ fn a_bid_that_races_a_first_extension_is_covered_by_it() {
 }
 
 #[test]
+fn a_setting_that_comes_after_its_extension_has_run_out_dates_the_close_by_the_last_bid() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let before = stage.time();
+        stage.run_for(ms(1_000))?;
+        stage.bid(A, "the last")?;
+        stage.run_for(ms(5_000))?;
+        let late = Change::set([Setting::CloseAt(Some(before)), Setting::Extend(Some(2_000))]);
+        expect(
+            set_closing(&mut stage, B, &late)? > Some(before.plus_ms(2_000)),
+            "it closes after its last bid",
+        )?;
+        expect(stage.try_bid(C, "too late")? == CLOSED, "it closes at once")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_leader_takes_a_close_that_no_later_time_would_put_off() {
     holds(|| {
         let mut stage = Stage::new()?;

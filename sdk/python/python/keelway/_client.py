@@ -194,7 +194,10 @@ class _Operations:
         id: str | None = None,
     ) -> Task[Saved]:
         """Sets the given fields of the policy in one entry, and leaves the others. Either all are set or
-        none is. None clears a field. `max_age` and `extend` are seconds, and a rate is (amount, seconds)."""
+        none is. None clears a field. `max_age` and `extend` are seconds, and a rate is (amount, seconds).
+
+        The entry also sets a later `close_at` if a first extension needs that to cover the last data. That
+        time stays if the extension is shortened, until it is set again."""
         fields = {
             "public": public,
             "open": open,

@@ -142,6 +142,9 @@ impl Call<Changing> {
 }
 
 /// Sets the given fields in one entry, and leaves the others.
+///
+/// The entry also sets a later `close_at` if a first extension needs that to cover the last data. That time stays if
+/// the extension is shortened, until it is set again.
 #[utoipa::path(patch, path = "/v1/ns/{ns}", tag = "namespaces", params(Ns, As, Changing), request_body = Settings, responses(Outcomes))]
 pub async fn set(Ns { ns }: Ns, call: Call<Changing>, Body(settings): Body<Settings>) -> Answer<Report> {
     let settings =
