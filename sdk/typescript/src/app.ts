@@ -18,6 +18,7 @@ import { inOrder } from "./format/settings.js";
 import type { Change, Role } from "./format/types.js";
 import { parseId, printId, type Signer } from "./format/write.js";
 import { checkPublic, invite, type Terms } from "./key.js";
+import { only } from "./options.js";
 import { ReadError, saved, type Written } from "./outcome.js";
 import type { Reader } from "./reader.js";
 
@@ -40,9 +41,10 @@ export class App {
   ) {}
 
   /** Creates a namespace, lists it, and gives it the app's bans and roles. Returns its ID. */
-  async create(name: string, { acceptEra }: { acceptEra?: number } = {}): Promise<string> {
+  async create(name: string, options: { acceptEra?: number } = {}): Promise<string> {
+    only(options, "acceptEra");
     const { client, catalog, as } = this;
-    const ns = await client.create(name, { ...as, acceptEra });
+    const ns = await client.create(name, { ...as, ...options });
     const [before, trimmed] = await Promise.all([this.history(catalog), this.trimmed()]);
     if (!new Rights(before).oversees(as.key.public)) saved({ outcome: "not_yet", reason: "not_entitled" });
     // Another app lists this catalog, and its guests must not list namespaces here.
@@ -65,7 +67,9 @@ export class App {
   }
 
   /** Gives keys one role or several in all the app's namespaces, later ones too. It takes an owner of the catalog. */
-  async grant(keys: string | string[], { role = "writer" }: { role?: Role | Role[] } = {}): Promise<void> {
+  async grant(keys: string | string[], options: { role?: Role | Role[] } = {}): Promise<void> {
+    only(options, "role");
+    const { role = "writer" } = options;
     const asked = { keys: keysOf(keys), roles: inOrder([role].flat()) };
     const recorded = await this.record(asked);
     if (recorded) saved(recorded);
@@ -76,10 +80,9 @@ export class App {
    * Bars keys from the catalog and all the app's namespaces, later ones too.
    * If listings may have been trimmed, it reaches the rest and then throws `trimmed`.
    */
-  async revoke(
-    keys: string | string[],
-    { grants = "stand" }: { grants?: "stand" | "fall" } = {},
-  ): Promise<void> {
+  async revoke(keys: string | string[], options: { grants?: "stand" | "fall" } = {}): Promise<void> {
+    only(options, "grants");
+    const { grants = "stand" } = options;
     if (!["stand", "fall"].includes(grants)) throw new TypeError('`grants` is "stand" or "fall"');
     const asked = { keys: keysOf(keys), grantsFall: grants === "fall" };
     const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
@@ -91,7 +94,9 @@ export class App {
    * Hands the catalog to other owners, and with it the oversight of other keys' namespaces. If a former owner may
    * still oversee one, it does the rest and then throws. It can be repeated while the key may read the catalog.
    */
-  async rotate(keys: string | string[], { threshold = 1 }: { threshold?: number } = {}): Promise<void> {
+  async rotate(keys: string | string[], options: { threshold?: number } = {}): Promise<void> {
+    only(options, "threshold");
+    const { threshold = 1 } = options;
     await new Succession(this.client, this.catalog, this.as, {
       threshold,
       keys: [...keysOf(keys)].sort(),
@@ -100,6 +105,7 @@ export class App {
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
   invite(guest: string, terms: Omit<Terms, "app">): Promise<string> {
+    only(terms, "expires", "mayRead");
     return invite(this.as.key, this.catalog, guest, { ...terms, app: true });
   }
 

@@ -35,6 +35,11 @@ test("no call ignores an option that it does not know, and none writes", async (
     policy: () => bus.policy(ns, wrong()),
     closing: () => bus.closing(ns, wrong()),
     app: () => bus.app(ns, wrong()),
+    "an app's create": () => bus.app(ns).create("lot", wrong()),
+    "an app's grant": () => bus.app(ns).grant(key.public, wrong()),
+    "an app's revoke": () => bus.app(ns).revoke(key.public, wrong()),
+    "an app's rotate": () => bus.app(ns).rotate(key.public, wrong()),
+    "an app's invite": () => bus.app(ns).invite(key.public, wrong({ expires: 0 })),
     locate: () => bus.locate(ns, wrong()),
     invite: () => invite(key, ns, key.public, wrong({ expires: 0 })),
   };
