@@ -35,8 +35,9 @@ def bid(client: Client, lot: str) -> str:
 
 def trim(network: Network, ns: str) -> int:
     """Keeps only the trim's own entry, and returns its number."""
-    below = network.cli("write", ns, "dropped")[0]["seq"] + 1
-    network.cli("ns", "trim", ns, "--below", str(below))
+    [written] = network.cli("write", ns, "dropped")
+    below = written["seq"] + 1
+    network.cli("ns", "trim", ns, "--below", f"{below}@{written.get('era', 0)}")
     return int(below)
 
 
@@ -186,9 +187,10 @@ def test_a_group_that_is_recovered_with_its_lot_waits_for_a_seek(network: Networ
     assert client.call("lag", house, group="g") == {"lag": 1, "failed": [lot]}
     assert create_lots(network, "again") == [again]
     assert run() == ([], sorted([lot, again]))
-    # A bare number is one of the present era.
+    # A plain number is one of era 0, whose entry 2 was lost.
     owed = bid(client, lot)
-    assert client.call("seek", house, group="g", places=[f"{lot}:2"]) == {}
+    assert client.call("seek", house, group="g", places=[f"{lot}:2"]) == {"error": "refused"}
+    assert client.call("seek", house, group="g", places=[f"{lot}:2@1"]) == {}
     [new] = create_lots(network, "new")
     assert run() == (sorted([owed, f"{new}:1", f"{new}:2"]), [again])
     assert client.call("seek", house, group="g", places=[f"{again}:0"]) == {}

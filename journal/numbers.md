@@ -52,4 +52,5 @@ Each demanded that a plain number of era 1 be taken, which is the behaviour that
 | `given-number-is-other-era` | It passes the printed era, or the reader's cursor |
 | Five tests of what a client had seen, in `crates/protocol/tests/client/eras.rs` | `nothing_that_a_client_has_seen_gives_a_number_its_era` takes their place. It holds back all four kinds of write after eight kinds of sight, the read from the floor among them |
 | `conformance/test_eras.py`, `test_proxy.py` | Three plain numbers that were taken are now held back, and are taken with their era. Two steps of a set-up pass theirs |
+| `conformance/test_starts.py` | Its trims pass their era. A seek to a plain number that the recovery lost is now refused, and is taken with its era |
 | The simulator's owners, and two traps in `freezing.rs` | They pass the era of the log that they took their number from |
