@@ -76,3 +76,20 @@ def test_a_trim_and_a_ban_behind_a_bad_byte_are_repeated(network: Network, conne
     # Only its creation is left, so creating it again resumes it.
     assert client.send(op="create", seed=OWNER.seed, name="new", accept_era=1)["ns"] == new
     assert [fate(client.write(new, b"bid", key)) for key in (ALICE, OWNER)] == ["refused: revoked", 5]
+
+
+def test_a_namespace_that_was_closed_to_strangers_stays_so(network: Network, connect: Connect) -> None:
+    client = connect()
+    spaces = barred, chosen = [client.create(name) for name in ("barred", "chosen")]
+    for ns in spaces:
+        client.call("set", ns, settings={"public": True, "open": True})
+        client.write(ns, b"<rotten>")
+        assert fate(client.call("set", ns, settings={"public": False, "open": False})) == 4
+    network.back_up(*spaces)
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    assert resume(client, chosen, open=False) == 3
+    assert fate(client.call("set", chosen, settings={"open": True})) == 4
+
+    assert [resume(client, ns) for ns in spaces] == [6, 6]
+    assert [client.read(ns, ALICE) for ns in spaces] == ["not_reader"] * 2
+    assert [fate(client.write(ns, b"bid", ALICE)) for ns in (barred, chosen)] == ["not_yet: not_writer", 7]

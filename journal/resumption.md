@@ -14,7 +14,7 @@ A recovery keeps one copy of each namespace. The plan put the revocations and ch
 
 Both new kinds travel as the revocations do, as sealed writes in the roster. There is no new record, plans keep their format, and earlier clients pass over what they do not know. `Resumption` in `crates/log` turns them into steps for the Rust and Python clients, the command line, the proxy and the simulator's owners. `resumption.ts` is its twin.
 
-The steps are a shut `Resume`, the trim, a change of owners, the revocations, the deletion, and the open `Resume`. After a deletion that last step is refused as `deleted`. So the answer is the same on the first try, on a repeat, and where the recovery kept the deletion, and no caller hears `saved` of a namespace that is gone.
+The steps are a shut `Resume`, the trim, the settings that keep strangers out, a change of owners, the revocations, the deletion, and the open `Resume`. After a deletion that last step is refused as `deleted`. So the answer is the same on the first try, on a repeat, and where the recovery kept the deletion, and no caller hears `saved` of a namespace that is gone.
 
 Creating a namespace again under `accept_era` takes the same steps. It used to send a bare open `Resume`, which passed over the bans of a namespace whose seed had only its creation.
 
@@ -29,4 +29,4 @@ Creating a namespace again under `accept_era` takes the same steps. It used to s
 | Is a deletion repeated that is not known to be committed? | No, the plan prints it | A deposed leader's log can hold a deletion that was later refused. A needless revocation costs one key, and a needless deletion costs the namespace |
 | Does a deletion in a leave count? | Only if the node has dropped every entry, and no copy of that era has another entry under its number | A leave can end in the leader's uncommitted entries |
 
-A lost `Close` or setting is not repeated. It dropped nothing, and a close that followed lost bids would name the wrong winner. A deletion that 0.5.0 or earlier signed after a recovery names era 0, so it lapses at that earlier recovery's opening. That errs toward keeping data.
+The first version repeated no setting, and [a private namespace came back public](bugs/resume-makes-private-lot-public.md). A lost `Close` is only printed, since a close that followed lost bids would name the wrong winner. So are a lost recovery commitment and a lost leaving of an app. A deletion that 0.5.0 or earlier signed after a recovery names era 0, so it lapses at that earlier recovery's opening. That errs toward keeping data.

@@ -16,7 +16,7 @@ impl Client {
 
     /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
     /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
-    /// Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, a change of
+    /// Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, its privacy, a change of
     /// owners, revocations and a deletion. It ends as `frozen` if this key is no owner after that change, and as
     /// `deleted` after a deletion.
     ///

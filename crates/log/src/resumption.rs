@@ -46,6 +46,11 @@ impl<'a> Resumption<'a> {
         let mut steps = Vec::new();
         if open && !self.has(|_, change| *change == Change::Delete) {
             steps.extend(self.trim(lost));
+            steps.extend(
+                [Change::SetPublic(false), Change::SetOpen(false)]
+                    .into_iter()
+                    .filter(|one| self.owes_bar(one, lost)),
+            );
             steps.extend(repeats(lost, entries));
             steps.extend(lost.iter().any(|write| self.owes_deletion(write)).then_some(Change::Delete));
         }
@@ -72,6 +77,17 @@ impl<'a> Resumption<'a> {
         let covers =
             |seq: Seq, change: &Change| matches!(*change, Change::Trim { floor: to } if seq.min(to) >= floor);
         (!self.has(covers)).then_some(Change::Trim { floor })
+    }
+
+    /// A lost setting that keeps strangers out lapses once its field is set in the era that lost it, or in a later one.
+    fn owes_bar(&self, bar: &Change, lost: &[Write]) -> bool {
+        let losses = lost.iter().filter(|write| write.body.action.changes() == std::slice::from_ref(bar));
+        let Some(lost_in) = losses.map(|write| write.body.order.era()).max() else { return false };
+        let eras = Eras::of(self.entries);
+        let first =
+            eras.beginnings().iter().find(|(era, _)| *era >= lost_in).map_or(Seq::MAX, |(_, first)| *first);
+        let field = &bar.settings()[0];
+        !self.has(|seq, change| seq >= first && change.settings().iter().any(|one| one.is_like(field)))
     }
 
     /// A lost deletion lapses once a later era has opened the namespace or taken data, which it never covered.

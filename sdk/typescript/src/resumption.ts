@@ -5,7 +5,9 @@
  * log as it is, so it is safe to start again.
  */
 
+import { same } from "./format/decree.js";
 import type { Entry } from "./format/page.js";
+import { changeFor } from "./format/settings.js";
 import type { Change, Write } from "./format/types.js";
 import { namedEra } from "./format/write.js";
 import { changeOf, repeats } from "./lost.js";
@@ -25,7 +27,7 @@ export async function resumption(
   const steps: Change[] = [];
   if (open && !entries.some(({ kind }) => kind === "delete")) {
     const lost = await readLost();
-    steps.push(...trim(lost, policy), ...repeats(lost, entries));
+    steps.push(...trim(lost, policy), ...bars(lost, policy), ...repeats(lost, entries));
     if (lost.some((write) => owesDeletion(write, policy))) steps.push({ kind: "delete" });
   }
   if (steps.length > 0 && last?.era !== era) steps.unshift({ kind: "resume", era, open: false });
@@ -41,6 +43,17 @@ function trim(lost: Write[], policy: Policy): Change[] {
     return saved?.kind === "trim" && Math.min(seq, saved.floor) >= change!.floor;
   };
   return change && !policy.entries.some(covers) ? [change] : [];
+}
+
+/** A lost setting that keeps strangers out lapses once its field is set in the era that lost it, or in a later one. */
+function bars(lost: Write[], policy: Policy): Change[] {
+  return (["public", "open"] as const).flatMap((field) => {
+    const bar = changeFor({ [field]: false });
+    const eras = lost.filter((write) => same(changeOf(write), bar)).map(({ order }) => namedEra(order));
+    const first = lineageOf(policy).find(({ era }) => era >= Math.max(...eras))?.first ?? Infinity;
+    const isSet = policy.entries.some(({ seq, settings }) => seq >= first && settings[field] !== undefined);
+    return eras.length > 0 && !isSet ? [bar] : [];
+  });
 }
 
 /** A lost deletion lapses once a later era has opened the namespace or taken data, which it never covered. */

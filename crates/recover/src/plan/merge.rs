@@ -8,7 +8,7 @@ mod splice;
 
 pub(super) use sites::Sites;
 
-use super::revocations::{Lost, Revocations, trim_for};
+use super::revocations::{Lost, Revocations, vouched_for};
 use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
@@ -63,7 +63,7 @@ pub struct Taken {
     pub passed_over: Vec<PassedOver>,
     /// What the copies have taken away and the seeds do not say. Owners repeat it before their namespaces open.
     pub revocations: Vec<LostRevocation>,
-    /// More such changes, whose signatures hold. No copy shows that they counted, so nobody repeats them unasked.
+    /// More such changes, whose signatures hold. No copy shows that they counted, or they are not safe to repeat unasked.
     pub unjudged: Vec<Write>,
 }
 
@@ -161,7 +161,7 @@ impl<R: Read + Seek> Backups<R> {
                 others.doubt(write);
             }
         }
-        let Lost { proved: mut lost, unjudged } = others.lost(&best);
+        let Lost { proved: mut lost, unjudged, .. } = others.lost(&best);
         self.unjudged = unjudged;
         // A lost change of stewards goes into the seed.
         lost.retain(|write| matches!(write.body.action.changes(), [Change::Revoke { .. }]));
@@ -291,8 +291,10 @@ impl<R: Read + Seek> Backups<R> {
                 if let Some((_, best)) = best {
                     copies.iter().for_each(|(_, copy)| left_out.take_leave(&copy.claim, best));
                 }
-                let Lost { mut proved, unjudged } = left_out.lost(&seeded);
-                proved.extend(best.and_then(|(_, best)| trim_for(best, decree.era)));
+                let Lost { mut proved, unjudged, barring } = left_out.lost(&seeded);
+                proved.extend(
+                    best.map(|(_, best)| vouched_for(best, barring, decree.era)).into_iter().flatten(),
+                );
                 taken.revocations.extend(proved.iter().filter_map(|write| seeded.seal(write)));
                 taken.unjudged.extend(unjudged);
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {

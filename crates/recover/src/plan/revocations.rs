@@ -1,21 +1,45 @@
 //! Finds what the copies of a namespace have taken away, and its seed does not say: revocations, changes of owners and
-//! overseers, a deletion, and the entries below a floor. Its owners repeat those before it opens.
+//! overseers, a deletion, strangers' access, and the entries below a floor. Its owners repeat those before it opens.
 
 use crate::backup::Claim;
 use crate::backup::read::Data;
 use keelway_format::{
-    Action, Body, Change, Entry, Era, Hash, Hashed, LostRevocation, Order, Time, Write, WriteId, check_writes,
+    Action, Body, Change, Entry, Era, Hash, Hashed, LostRevocation, Order, Setting, Time, Write, WriteId,
+    check_writes,
 };
 use keelway_log::Policy;
 use keelway_marks::rule;
 use std::collections::BTreeSet;
 
-/// Whether the owners repeat this write if a recovery loses it.
+/// Whether a plan looks for this write among what its seed lacks.
 pub(crate) fn is_repeated(write: &Write) -> bool {
+    let is_change = matches!(write.body.action, Action::Change(_));
+    is_change
+        && (is_repeated_whole(write)
+            || is_only_printed(write)
+            || ACCESS.iter().any(|one| word_on(one, write).is_some()))
+}
+
+fn is_repeated_whole(write: &Write) -> bool {
     matches!(
         write.body.action.changes(),
         [Change::Revoke { .. } | Change::SetOwners(_) | Change::SetOverseers { .. } | Change::Delete]
     )
+}
+
+/// Whether it takes something away that only the owners can weigh, since the entries before it may be lost too.
+fn is_only_printed(write: &Write) -> bool {
+    let is_it = |setting: &Setting| matches!(setting, Setting::Recovery(_) | Setting::App(None));
+    matches!(write.body.action.changes(), [change] if *change == Change::Close || change.settings().iter().any(is_it))
+}
+
+/// The settings that keep strangers out.
+const ACCESS: [Setting; 2] = [Setting::Public(false), Setting::Open(false)];
+
+/// Whether a write keeps strangers out by this field, if it sets the field.
+fn word_on(barring: &Setting, write: &Write) -> Option<bool> {
+    let mut settings = write.body.action.changes().iter().flat_map(|change| change.settings().into_owned());
+    settings.rfind(|setting| setting.is_like(barring)).map(|setting| setting == *barring)
 }
 
 fn is_deletion(write: &Write) -> bool {
@@ -37,8 +61,10 @@ pub(super) struct Revocations {
 pub(super) struct Lost {
     /// In order. Each write's signers had the right where it stood.
     pub proved: Vec<Write>,
-    /// Their signatures hold, but no copy shows that they counted.
+    /// Their signatures hold, but no copy shows that they counted, or they are not safe to repeat unasked.
     pub unjudged: Vec<Write>,
+    /// Those of [`ACCESS`] that are the last word on their fields.
+    pub barring: Vec<Setting>,
 }
 
 impl Revocations {
@@ -116,15 +142,37 @@ impl Revocations {
         }
         let rest = committed().chain(&self.doubted).filter(|write| is_repeated(write));
         lost.unjudged.extend(rest.filter(|write| known.insert(write.hash()) && is_signed(write)).cloned());
+        lost.barring = ACCESS.into_iter().filter(|barring| self.bars(barring, &lost.proved, seed)).collect();
+        let bars = |write: &Write| ACCESS.iter().any(|barring| word_on(barring, write) == Some(true));
+        lost.unjudged.retain(|write| is_repeated_whole(write) || is_only_printed(write) || bars(write));
+        lost.unjudged.extend(lost.proved.iter().filter(|write| is_only_printed(write)).cloned());
+        lost.proved.retain(is_repeated_whole);
         lost
+    }
+
+    /// Whether a lost write that keeps strangers out is later than any other that sets its field. One whose stamp is
+    /// not known may be the latest, and counts only if it keeps them out.
+    fn bars(&self, barring: &Setting, lost: &[Write], seed: &[Entry]) -> bool {
+        let kept = seed.iter().filter(|entry| word_on(barring, &entry.write).is_some());
+        let words = lost.iter().filter_map(|write| {
+            let bars = word_on(barring, write)?;
+            let time =
+                self.histories.iter().flatten().find(|entry| entry.write == *write).map(|one| one.time);
+            Some((time.or(bars.then_some(Time(u64::MAX)))?, bars))
+        });
+        let last = kept.map(|entry| (entry.time, false)).chain(words).max_by_key(|(time, _)| *time);
+        last.is_some_and(|(_, bars)| bars)
     }
 }
 
-/// The trim that a seed of `era` needs, if its own entries may not explain its floor. The stewards vouch for it.
-pub(super) fn trim_for(seed: &Claim, era: Era) -> Option<Write> {
-    (!seed.drops.leave.is_empty() && rule("recover.floors_are_repeated")).then(|| {
-        let (id, trim) = (WriteId::Auto { deadline: Time(0), nonce: 0 }, Change::Trim { floor: seed.floor });
-        Body { order: Order::in_era(era, None), ..Body::new(seed.ns, id, Action::change(trim)) }
+/// What the stewards vouch that a seed of `era` needs beside the lost writes: the trim for a floor that its own entries
+/// may not explain, and the settings that kept strangers out. Nobody has signed these writes.
+pub(super) fn vouched_for(seed: &Claim, barring: Vec<Setting>, era: Era) -> impl Iterator<Item = Write> {
+    let needs_trim = !seed.drops.leave.is_empty() && rule("recover.floors_are_repeated");
+    let (ns, id) = (seed.ns, WriteId::Auto { deadline: Time(0), nonce: 0 });
+    let changes = needs_trim.then_some(Change::Trim { floor: seed.floor }).into_iter();
+    changes.chain(barring.into_iter().map(|setting| Change::set([setting]))).map(move |change| {
+        Body { order: Order::in_era(era, None), ..Body::new(ns, id, Action::change(change)) }
             .with_shares(Vec::new())
     })
 }
@@ -177,7 +225,7 @@ mod tests {
             let (mut seed, mut other) = (Revocations::default(), Revocations::default());
             seed.extend(std::slice::from_ref(&created));
             other.extend(&[created.clone(), grant, ban.clone()]);
-            let Lost { proved, unjudged } = other.lost(&seed);
+            let Lost { proved, unjudged, .. } = other.lost(&seed);
             assert_eq!((proved.len(), unjudged.len()), (count, 1 - count));
         }
     }

@@ -2,7 +2,9 @@
 
 use crate::paper::{History, Holder, Nodes, OWNER, options};
 use crate::support::key;
-use keelway_format::{Action, Change, Era, Grants, Invitation, Payload, Role, Run, Time, Write, encode};
+use keelway_format::{
+    Action, Change, Era, Grants, Invitation, Payload, Role, Run, Setting, Time, Write, encode,
+};
 use keelway_log::Resumption;
 use keelway_recover::Committed;
 
@@ -107,4 +109,30 @@ fn a_log_is_trimmed_to_the_floor_that_its_seed_starts_from_and_no_further() {
     assert_eq!(steps(&shut, 1, &lost), [trim.clone(), resume(1, true)]);
     assert_eq!(steps(&shut.changed(trim), 1, &lost), [resume(1, true)]);
     assert_eq!(steps(&lot, 2, &lost), [resume(2, true)], "a later seed may have those entries");
+}
+
+#[test]
+fn strangers_stay_out_if_that_was_the_last_word_and_a_lost_close_is_printed() {
+    let both = |value| Change::set([Setting::Public(value), Setting::Open(value)]);
+    let lot = History::created("lot").changed(both(true));
+    let barred = lot.clone().written(1, b"<rotten>").changed(both(false));
+    let whole = barred.changed(Change::SetOpen(true)).changed(Change::Close);
+    let survivor = Holder::of(&[&whole]);
+    survivor.rot(b"<rotten>");
+    let ((lost, printed), private) = (plan(&lot, &[survivor]), Change::SetPublic(false));
+    assert_eq!(printed, [last(&whole)]);
+    assert_eq!(steps(&lot, 1, &lost), [resume(1, false), private.clone(), resume(1, true)]);
+    assert_eq!(steps(&lot, 2, &lost), [resume(2, false), private.clone(), resume(2, true)]);
+    for since in [private, Change::SetPublic(true)] {
+        assert_eq!(steps(&lot.clone().changed(resume(1, false)).changed(since), 1, &lost), [resume(1, true)]);
+    }
+}
+
+#[test]
+fn a_later_eras_word_on_strangers_stands() {
+    let lot = History::created("lot").changed(Change::SetPublic(true));
+    let earlier = lot.clone().changed(Change::SetPublic(false));
+    let later = lot.clone().changed(resume(1, true));
+    let count = |later: &History| plan(&lot, &[Holder::of(&[&earlier]), Holder::of(&[later])]).0.len();
+    assert_eq!((count(&later), count(&later.changed(Change::SetPublic(true)))), (1, 0));
 }

@@ -1,4 +1,4 @@
-//! What a plan says of the revocations and deletions that are well signed, and that no backup shows to have counted.
+//! What a plan says of the lost changes that are well signed, and that no resumption repeats unasked.
 
 use crate::print::Out;
 use anyhow::Result;
@@ -26,8 +26,8 @@ pub fn show(writes: &[Write], out: &mut Out) -> Result<()> {
     }
     if !writes.is_empty() {
         out.text(format_args!(
-            "No backup shows that those changes counted. Tell the owners, who can run `keelway ns resume --shut`, \
-             repeat them and then resume"
+            "No backup shows that those changes counted, or they need the owners' judgement. Tell the owners, who can \
+             run `keelway ns resume --shut`, repeat them and then resume"
         ))?;
     }
     Ok(())
