@@ -13,7 +13,7 @@ Only the command line checked a placement, and only that each site had one node.
 | Who holds a payload back? | The accept function, or the leader alone | The leader. The accept function knows no committee, and a stricter one would reject old logs |
 | When does a placement hold? | When the voters are at the sites, or all who get batches | All: voters, outgoing members and learners, in the latest and in the committed configuration, and any aim that is applied or on its way. The committee must also be the namespace's own, since a shared one may move anywhere |
 | Do `--members` and `--own-committee` hold data too? | Yes, or no | No. They give nothing away, and a busy lot that asks for five members would stop for the whole copy. A size that the roster cannot give is still not taken |
-| What is a held write told? | A new reason, or `busy` | `busy`, so every client retries by itself. The script's whole run, with the move, takes 2 to 3 s |
+| What is a held write told? | A new reason, or `busy` | `busy`, so every client retries by itself. The script's whole run, with the move, took 2 to 3 s in five runs, and 16 s in one on an overloaded machine |
 | What is a placement told that cannot be met? | `refused`, or `not_yet` | `not_yet`, as `unplaceable`. Nodes can be added, so it is not for ever, and no follower could check it |
 | How does that travel? | A `busy` with a wait of its own, an old reason with an impossible value, or a new tag | A new tag, for clients that [announce that they know it](first-extension.md). Others are told `not_entitled`. They would retry a `busy` until their time-outs |
 | The sites' nodes belong to one operator | Let the sites narrow the operators' shares, or turn it away | Turn it away. An admin may set sites, and could otherwise hand the committee to one operator without the owners. They can move it there first |

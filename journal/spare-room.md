@@ -35,3 +35,8 @@ One connection's 32 MiB at its gateway could be filled in the same way. Data for
 
 The script loses 0 of 700 writes. `dead-lots-fill-every-client` floods up to 2,000 dead namespaces through Python, TypeScript and the proxy, and every write and revocation to the sound lot is saved.
 A sound write can still be displaced, if the whole spare room turns over within its round trip.
+
+## A test of the brakes that went by the clock
+
+TypeScript's test of a backlog for a full node failed once on an overloaded machine. Its stand-in lets 20 writes through at a time, so its 1,000 need 50 round trips, and they had 30 s. It also never freed the place of a write that the real node declined.
+The brakes were not the cause: with each answer held for 200 ms they drain in 11.5 s, where 10 s is the least possible. The test now frees those places, waits, and counts requests apart from the probes that time allows.

@@ -228,9 +228,13 @@ test("a backlog for a full node waits in the client", async (t) => {
     },
     reply(reply) {
       if (reply.kind === "verdicts") open -= reply.verdicts.length;
+      if (reply.kind === "declined") open--;
       return [reply];
     },
   });
-  (await Promise.all(Array.from({ length: 1000 }, () => bus.write(ns, "bid")))).forEach(saved);
-  assert(requests < 3000, `${requests} requests`);
+  // It takes 50 round trips, however long the real node needs for each. Meanwhile the client may probe 40 times a second.
+  const [patient, began] = [{ timeoutMs: 280_000, lifetimeMs: 280_000 }, performance.now()];
+  (await Promise.all(Array.from({ length: 1000 }, () => bus.write(ns, "bid", patient)))).forEach(saved);
+  const probes = (40 * (performance.now() - began)) / 1000;
+  assert(requests - probes < 2900, `${requests} requests`);
 });
