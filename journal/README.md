@@ -156,6 +156,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Power loss and partitions on separate machines](separate-machines.md) (partly replaced since)
 - [A long run, start-up against size, and upgrading under load](long-run.md)
 - [One suite for three clients](conformance.md)
+- [Running CI's checks side by side](ci.md)
 - [Fuzzing](fuzzing.md)
 - [Reading the code against its promises](reading-the-code.md)
 - [Networks on one host](networks-on-one-host.md)

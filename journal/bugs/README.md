@@ -6,8 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
-| [Several bad bytes in one block of the index can leave a node with no backup](bad-sector-in-index-bars-backup.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
@@ -90,6 +88,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
 | [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
+| [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
 | [A namespace that was recovered from an archive had no limit](archive-lacks-tickets.md) | `archive-lacks-tickets` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
@@ -105,6 +104,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A bad byte in a guest's first bid hides its inviter's ban from a recovery](bad-bid-hides-inviters-ban.md) | `bad-bid-hides-inviters-ban` |
 | [One bad byte in a killed survivor's last seconds costs other namespaces their later writes](bad-byte-ends-journal-tail.md) | `bad-byte-ends-journal-tail` |
 | [One bad byte in the index left a node with no backup](bad-byte-in-index-bars-backup.md) |  |
+| [Several bad bytes in one block of the index can leave a node with no backup](bad-sector-in-index-bars-backup.md) |  |
 | [A bad byte in the roster's tail brings a removed steward back](bad-tail-hides-change-of-stewards.md) | `bad-tail-hides-change-of-stewards` |
 | [A bad byte in a journal's tail hides a later revocation, and how much is lost](bad-tail-hides-revocation.md) | `bad-tail-hides-revocation` |
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
@@ -334,6 +334,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
 | [A late retry of a rotation hands a seller's lot to a key that has been replaced](late-retry-hands-lot-to-former-owner.md) | `late-retry-hands-lot-to-former-owner` |
 | [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
+| [A first extension that came late dated the close before the last bid](late-setting-dates-close-before-last-bid.md) | `late-setting-dates-close-before-last-bid` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A worker without `--follow` ends though lots from before its start are unread](late-worker-misses-new-lots.md) | `late-worker-misses-new-lots` |
 | [A later voter's signature made an honest certificate false](later-voter-spoils-certificate.md) |  |
@@ -587,6 +588,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
 | [A resumption keeps an owner whom a left-out copy rotated out and revoked](resume-keeps-ousted-owner.md) | `resume-keeps-ousted-owner` |
+| [A resumption made a private namespace public again](resume-makes-private-lot-public.md) | `resume-makes-private-lot-public` |
 | [A namespace that is resumed before `apply` ends opens without its lost revocations](resume-outruns-lost-revocations.md) | `resume-outruns-lost-revocations` |
 | [`resume` cannot repeat a later era's lost `--grants after`, and leaves the namespace shut](resume-stops-at-lost-fall.md) | `resume-stops-at-lost-fall` |
 | [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) | `resume-undoes-a-full-survivors-deletion` |
@@ -770,7 +772,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A recovered namespace's floor fell as it opened](withheld-floor-falls.md) |  |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
 | [A following worker exits if it starts while its group's committee is down](workers-quit-while-group-is-down.md) | `workers-quit-while-group-is-down` |
-| [JavaScript's ordered writer dropped `expectSeq`](writer-ignores-expected-number.md) | `writer-ignores-expected-number` |
+| [JavaScript's ordered writer dropped `expectSeq`](writer-ignores-expected-number.md) | `writer-ignores-expected-number`, `app-call-ignores-option` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 

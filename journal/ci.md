@@ -1,0 +1,15 @@
+# Running CI's checks side by side
+
+`.ci/run` took about 23 minutes on 32 cores. Four checks built the TypeScript package or the Python wheel in the same folders, so they and the checks that call apt had to take turns. Cargo also runs its test programs one after another.
+
+| Option | Verdict |
+|---|---|
+| `cargo nextest` | It gives each test a process. The floods and the workloads limit themselves with locks inside one process, which would then hold nothing back. It is also not the README's command |
+| A lock around each build | A second `npm ci` would still delete the packages under a running test |
+| **Build everything shared first, and then run steps that only read it** | Chosen |
+
+Each `cargo test --workspace --test NAME` has the whole workspace's features. So it compiles nothing, and does not replace the binary under the other steps, which was checked by its inode. Clippy has a folder of its own, since a build locks its folder.
+The programs that start many nodes share two steps, and the simulator and the model run under `nice`. A machine of under 16 cores runs the plain `cargo test --workspace`, and then each check in turn.
+
+The first run shared its host with other builds, at a load of 90 to 170, and took 22 minutes. So it shows no gain, and says little of a quiet host. The build took 6 minutes. The longest steps were the conformance suite (938 s), the seeds (921 s) and the new search of cold starts (787 s).
+The suite mostly waits, and has since gone from four processes to eight. The search now starts in the first wave.
