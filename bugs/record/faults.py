@@ -347,6 +347,8 @@ class Nemesis:
         began = monotonic()
         sleep(5)
         outage = Outage(began, monotonic(), [self.nodes.index(node) for node in nodes], {})
+        if not all(node.is_frozen() for node in nodes):
+            raise RuntimeError("something else has woken a frozen node, as the end of the shell that started this does")
         for node in nodes:
             node.send(signal.SIGCONT)
         self.cluster.wait_until_whole(PROGRESS_S)

@@ -339,6 +339,9 @@ class Judge:
         if wrong := {name: (said[name], value) for name, value in truth.items() if said[name] != value}:
             self.fail("settings", f"{read} and the rules differ: {wrong}")
         least, most, last = policy.closes_at(k, False), policy.closes_at(k, True), policy.last_data(k)
+        for seq, _ in policy.settings["close"] + policy.settings["delete"]:
+            if seq <= k:
+                least, most = min(least, policy.stamp(seq)[0]), min(most, policy.stamp(seq)[1])
         may_doubt = (
             bool(policy.get("extend_ms", k) and policy.get("close_at", k)) and 0 < last < self.history.export.first
         )
