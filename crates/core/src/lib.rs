@@ -13,7 +13,7 @@
 //! 5. each member's `frontend` sends its own gateways their receipts and their pages.
 //!
 //! From `frontend` on, those are parts of [`keelway_member`]. Its `admission` decides what the gateway and the leader
-//! take on, and `docs/limits.md` lists its limits.
+//! take on, and `crates/core/README.md` lists its limits.
 //!
 //! Beside that path, `control` keeps the address book, and mends and balances committees. `restore` guards cold starts
 //! and carries out recoveries.

@@ -1,4 +1,4 @@
-"""The rules of docs/rights.md, apart from open namespaces and recovery, which the load does not use."""
+"""The rules of crates/log/README.md, apart from open namespaces and recovery, which the load does not use."""
 
 from collections import defaultdict
 from math import inf

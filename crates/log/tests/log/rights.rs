@@ -1,4 +1,4 @@
-//! `docs/rights.md`, one story at a time.
+//! `crates/log/README.md`, one story at a time.
 
 use crate::room::*;
 use keelway_format::Role::{Admin, Inviter, Reader, Writer};

@@ -1,5 +1,5 @@
 //! Decides what a node takes on. None of it bears on what a namespace accepts: followers never repeat
-//! it, and its answers are "busy" or "not yet", never a refusal. `docs/limits.md` lists the limits.
+//! it, and its answers are "busy" or "not yet", never a refusal. `crates/core/README.md` lists the limits.
 
 mod allowances;
 mod apps;
