@@ -126,7 +126,7 @@ impl Client {
             ..AppReader::new(self, read, catalog)
         };
         reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
-        reader.open_unlisted(|ns| members.contains(&ns) || !listers.of(ns).is_empty());
+        reader.open_unlisted(|ns| members.contains(&ns) || listers.counts(ns).is_some());
         Ok(reader)
     }
 }

@@ -53,7 +53,7 @@ mod upgrade;
 mod window;
 mod writer;
 
-pub use app::{App, AppChange, AppError, Listed, Listing, Skip, Succession, Sweep, Swept};
+pub use app::{App, AppChange, AppError, Handover, Listed, Listing, Skip, Sweep, Swept};
 pub use app_reader::{AppBatch, AppReader, Turn};
 pub use bulk::bulk_order;
 pub use changes::Changes;

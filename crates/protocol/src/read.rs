@@ -155,8 +155,8 @@ pub enum ReadError {
     NotReader,
     /// Only a reader of an app gets this.
     #[error(
-        "the namespace is private, and the key that listed it may not read it: if it is the app's, repeat its \
-         `ns create --app` as its owner. If not, trim its listing and seek to its end"
+        "no owner of the catalog listed the namespace: if it is the app's, rotate it to the catalog's owner, who then \
+         runs its `ns create --app`. If not, trim its listing and seek to its end"
     )]
     Foreign,
     #[error("the token has expired or lasts over an hour: get a new one")]

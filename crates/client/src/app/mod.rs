@@ -1,26 +1,27 @@
 //! An app: a catalog, and the namespaces that it lists.
 //!
-//! The catalog is an ordinary namespace. Its data entries list the others, and its policy holds the app's roles and
+//! The catalog is an ordinary namespace. Its owners create the others and list them in its data entries, and its policy holds the app's roles and
 //! bans. No node reads it, so clients copy those into each namespace as ordinary entries.
 //!
 //! A creation lists its namespace and then reads the rights. A change of rights goes into the catalog and then reads
 //! the list. The catalog orders the two, so whichever comes second sees the other, and no namespace is missed.
 
+mod handover;
 mod history;
 mod listing;
 mod rights;
-mod succession;
 mod sweep;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use history::{History, Rank};
+pub use handover::Handover;
+pub(crate) use listing::CatalogOwners;
 pub use listing::{Listed, Listing};
 pub use rights::AppChange;
-pub use succession::Succession;
 pub use sweep::{Skip, Sweep, Swept};
 
 use crate::Client;
+pub(crate) use history::{History, Rank};
 use keelway_format::{
     Action, Body, Certified, Change, Entry, FirstPolicy, Hash, Head, Invitation, NotYet, NsId, PublicKey,
     Refusal, SecretKey, Seq, Setting, Signature, Signers, Time, Write, WriteId,
@@ -65,6 +66,10 @@ impl AppError {
 
 fn saved(ns: NsId, written: Written) -> Result<Seq, AppError> {
     written.saved().map_err(|_| AppError::Write(ns, written.into()))
+}
+
+fn not_entitled(ns: NsId) -> AppError {
+    AppError::Write(ns, Written::bare(Outcome::NotYet(NotYet::NotEntitled)).into())
 }
 
 /// A read that calls which run together share. Each gets the answer of one that began after it asked.
@@ -123,8 +128,9 @@ impl App {
     }
 
     /// Creates a namespace, lists it, and gives it the app's bans and roles. It is safe to repeat.
-    /// The key must be able to write and read the catalog.
+    /// It takes an owner of the catalog.
     pub async fn create(&self, name: &str) -> Result<NsId, AppError> {
+        self.rights_as_owner().await?;
         let (ns, created) = self.client.create(&self.key, name);
         saved(ns, created.await)?;
         self.list(ns, name).await?;
@@ -137,15 +143,12 @@ impl App {
     }
 
     /// Lists a namespace once, however often this is called, and again if that listing has been trimmed.
-    /// A key lists nothing if it may not read the app's bans, or if nobody could bring it later ones.
+    /// It takes an owner of the catalog.
     pub async fn list(&self, ns: NsId, name: &str) -> Result<Listed, AppError> {
         let ((rights, trimmed), signer) =
-            (futures::try_join!(self.rights(), self.trimmed())?, self.key.public());
-        if !rights.oversees(&signer) {
-            saved(self.catalog, Written::bare(Outcome::NotYet(NotYet::NotEntitled)))?;
-        }
-        // Another app lists this catalog, and its guests must not list namespaces here.
-        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&signer) >= Rank::Admin {
+            (futures::try_join!(self.rights_as_owner(), self.trimmed())?, self.key.public());
+        // Another app lists this catalog, and its guests must not read or write here.
+        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&signer) == Rank::Owner {
             let no_guests = self.draft(self.catalog, Change::set([Setting::App(None)]));
             saved(self.catalog, self.client.send(no_guests).await)?;
         }
@@ -156,6 +159,8 @@ impl App {
             match written.outcome {
                 Outcome::Refused(Refusal::Conflict { at }) => last = Some(at),
                 Outcome::Saved(at) if at <= trimmed => last = Some(at),
+                // The key listed it before it owned the catalog.
+                Outcome::Saved(at) if !rights.catalog.owned_at(&signer, at) => last = Some(at),
                 _ => {
                     let (seq, era) = (saved(self.catalog, written)?, rights.catalog.policy.era());
                     return Ok(Listed { ns, name: name.into(), seq, era, signer });
@@ -178,48 +183,49 @@ impl App {
         self.trimmed.get(read).await
     }
 
-    /// Gives the app's bans and roles to a namespace that this key has listed, and makes those who govern the
-    /// catalog its overseers. If it is new, `next` is its next number, and the one after these entries is returned.
+    /// Gives the app's rights to a namespace that this key has listed. If it is new, `next` is its next number, and the
+    /// one after these entries is returned.
     pub async fn copy_rights(&self, ns: NsId, mut next: Seq) -> Result<Seq, AppError> {
-        let (mut rights, me) = (self.rights().await?, self.key.public());
-        let changes = rights.missing_to_join(&self.new_history(), &me);
-        if changes.is_empty() || ns == self.catalog {
+        let (rights, asked) = (self.rights().await?, AppChange::default());
+        if ns == self.catalog {
             return Ok(next);
         }
-        let mut is_whole = true;
-        for change in changes {
+        for change in rights.missing(&self.new_history(), &self.key.public(), &asked) {
             let draft = self.draft(ns, change).expect_seq(next).in_era(self.client.trust().era(ns));
             let written = self.client.send(draft).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
                 written.outcome
             {
-                is_whole = false;
-                break;
+                return Sweep { app: self, asked: &asked, rights }
+                    .complete(ns, None)
+                    .await?
+                    .saved(ns)
+                    .map(|()| next);
             }
             next = saved(ns, written)? + 1;
         }
-        let asked = AppChange::default();
-        // A rotation, or a ban that makes a role fall, may have looked at the namespace before its copy landed.
-        loop {
-            if !is_whole {
-                let sweep = Sweep { app: self, asked: &asked, rights: rights.clone() };
-                if let Swept::Written(written) = sweep.complete(ns, None).await? {
-                    saved(ns, *written)?;
-                }
-            }
-            let now = self.rights().await?;
-            let has_fallen = now.catalog.last_fall != rights.catalog.last_fall;
-            if !has_fallen && now.overseers() == rights.overseers() {
-                return Ok(next);
-            }
-            (rights, is_whole) = (now, false);
-        }
+        Ok(next)
     }
 
     /// Whether [`App::copy_rights`] has nothing left to do.
     pub async fn has_rights(&self, ns: NsId) -> Result<bool, AppError> {
         let (rights, (lot, _), me) = (self.rights().await?, self.history(ns).await?, self.key.public());
-        Ok(ns == self.catalog || rights.missing_to_join(&lot, &me).is_empty())
+        Ok(ns == self.catalog || rights.missing(&lot, &me, &AppChange::default()).is_empty())
+    }
+
+    /// Whether the key is one of the catalog's owners.
+    pub async fn is_owner(&self) -> Result<bool, AppError> {
+        Ok(self.rights().await?.catalog.policy.is_owner(&self.key.public()))
+    }
+
+    async fn rights_as_owner(&self) -> Result<Arc<Rights>, AppError> {
+        let rights = self.rights().await?;
+        rights
+            .catalog
+            .policy
+            .is_owner(&self.key.public())
+            .then_some(rights)
+            .ok_or_else(|| not_entitled(self.catalog))
     }
 
     /// As of now, or later.

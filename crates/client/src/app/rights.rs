@@ -2,23 +2,19 @@
 //! `vectors/apps.json` holds the TypeScript client to the same answers.
 
 use super::history::{Given, History, Rank, Revoked};
-use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, WriteId, limits};
+use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, limits};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The grants of a key that is trusted until this time all stand.
 const FOR_EVER: Time = Time(u64::MAX);
-/// How long a copy can be on its way, with the difference of two committees' clocks.
-const SLACK_MS: u64 = 600_000;
 
-/// One grant or ban, as a caller asks for it.
+/// One grant or ban, as a caller asks for it. The default asks for nothing new.
 #[derive(Clone, Debug, Default)]
 pub struct AppChange {
     pub(super) keys: BTreeSet<PublicKey>,
     /// None for a ban.
     pub(super) roles: Option<BTreeSet<Role>>,
     pub(super) grants_fall: bool,
-    /// Whether the caller puts the namespace into the app.
-    pub(super) joins: bool,
 }
 
 impl AppChange {
@@ -27,8 +23,9 @@ impl AppChange {
     }
 
     /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
+    /// A key whose role in the app falls with them is banned too, unless another owner has given it that role.
     pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        Self { keys: keys.iter().copied().collect(), grants_fall, ..Self::default() }
+        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall }
     }
 
     pub fn is_revocation(&self) -> bool {
@@ -43,16 +40,10 @@ impl AppChange {
         self.keys.iter().flat_map(|key| self.roles.iter().flatten().map(move |role| (key, *role)))
     }
 
-    /// Whether a listing that speaks with this rank lets it in.
-    pub(super) fn is_within(&self, voucher: Rank) -> bool {
-        self.is_revocation()
-            || (voucher > Rank::None && self.roles.iter().flatten().all(|role| voucher > Rank::from(*role)))
-    }
-
     /// Whether this is a ban that a namespace has.
     pub(super) fn holds_in(&self, lot: &History) -> bool {
         let holds = |key| lot.revocations(key).any(|one| !self.grants_fall || one.trusted == 0);
-        self.is_revocation() && self.keys.iter().all(holds)
+        self.is_revocation() && !self.keys.is_empty() && self.keys.iter().all(holds)
     }
 
     /// The last entry that made this change in a namespace. A grant has none if all its keys are revoked there.
@@ -107,11 +98,32 @@ impl Rights {
         ban.rank > Rank::None && self.unbanned(ban.rank, asked).any(|(key, _)| !self.counts(&key, &ban))
     }
 
+    /// The keys that `asked` bans, each with whether its grants fall. A namespace's copy of a role has its copier as
+    /// issuer, and so does not fall with the original. So the holders of fallen roles are banned by name.
+    fn banned(&self, asked: &AppChange) -> BTreeMap<PublicKey, bool> {
+        let mut banned = BTreeMap::from_iter(asked.banned().map(|key| (*key, asked.grants_fall)));
+        let is_asked = |given: &Given| given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer));
+        let falls = |given: &Given| is_asked(given) && (asked.grants_fall || self.has_fallen(given));
+        for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()) {
+            let is_covered = |role| {
+                self.standing(key)
+                    .any(|one| !falls(one) && (one.role == role || one.role >= Role::Inviter.max(role)))
+            };
+            let lost = self.all_given(key).filter(|given| falls(given) && !is_covered(given.role));
+            if let Some(role) = lost.map(|given| given.role).max()
+                && !self.catalog.policy.is_owner(key)
+                && !asked.keys.contains(key)
+            {
+                banned.insert(*key, role >= Role::Inviter);
+            }
+        }
+        banned
+    }
+
     /// The bans that are asked for, and that no signer of this rank or more has put in the catalog.
     fn unbanned(&self, rank: Rank, asked: &AppChange) -> impl Iterator<Item = (PublicKey, Seq)> {
-        let trusted = if asked.grants_fall { 0 } else { Seq::MAX };
-        let lacks = move |key: &&PublicKey| self.trusted(key, rank).is_none_or(|so_far| trusted < so_far);
-        asked.banned().filter(lacks).map(move |key| (*key, trusted))
+        let all = self.banned(asked).into_iter().map(|(key, falls)| (key, if falls { 0 } else { Seq::MAX }));
+        all.filter(move |(key, trusted)| self.trusted(key, rank).is_none_or(|so_far| *trusted < so_far))
     }
 
     /// If a key is banned, the catalog's last entry whose grants by that key stand.
@@ -161,72 +173,18 @@ impl Rights {
         given.map(|given| given.seq).max()
     }
 
-    pub fn overseers(&self) -> BTreeSet<PublicKey> {
-        self.catalog.overseers_under(self.catalog.policy.owners())
-    }
-
-    /// Whether later bans could reach a namespace that `me` lists.
-    pub fn oversees(&self, me: &PublicKey) -> bool {
-        self.catalog.policy.is_owner(me)
-            || !self.overseers().is_empty()
-            || self.catalog.app_given.keys().any(|key| self.is_admin(key))
-    }
-
-    fn is_admin(&self, key: &PublicKey) -> bool {
-        self.standing(key).any(|given| given.role == Role::Admin) && self.trusted(key, Rank::None).is_none()
-    }
-
-    /// Whether a namespace has itself given this key a seller's roles. What the app lets it do, it may do in every lot.
-    pub fn is_seller(&self, lot: &History, key: &PublicKey) -> bool {
-        let time = |log: &History, given: &Given| log.entry(given.seq).map(|entry| entry.time);
-        let first = |role| lot.given(key, role).next();
-        let is_own = |role| {
-            let mut originals = self.all_given(key).filter(|given| given.role == role);
-            first(role).is_some_and(|own| originals.all(|given| time(lot, own) < time(&self.catalog, given)))
-        };
-        let both = [Role::Writer, Role::Reader];
-        is_own(Role::Inviter)
-            || (both.iter().all(|role| first(*role).is_some()) && both.into_iter().any(is_own))
-    }
-
-    /// What a namespace needs so that later bans reach it, if `me` can give that.
-    fn oversight(&self, lot: &History, me: &PublicKey, asked: &AppChange, rank: Rank) -> Option<Change> {
-        let app = self.catalog.ns();
-        let may = match rank {
-            Rank::Owner => asked.joins || lot.overseen_by.contains(&app),
-            _ => rank == Rank::Overseer && lot.policy.overseers(app).any(|key| key == me),
-        };
-        may.then(|| lot.lacks_overseers(app, &self.overseers()))?
-    }
-
-    /// What a namespace lacks that `me` has just listed.
-    pub fn missing_to_join(&self, lot: &History, me: &PublicKey) -> Vec<Change> {
-        self.missing(lot, me, &AppChange { joins: true, ..AppChange::default() }, Rank::Owner)
-    }
-
-    /// The changes that a namespace lacks, in the order in which they must land: the bans, the overseers, the roles,
-    /// and the setting that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
-    ///
-    /// `me` acts with no higher rank than the listing's `voucher`. After a change that [`shifts_ranks`], other things
-    /// may be missing.
-    pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange, voucher: Rank) -> Vec<Change> {
-        let rank = lot.rank(me).min(voucher);
+    /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, the setting that
+    /// lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
+    /// and gives that last. After a change that [`makes_grants_fall`], other things may be missing.
+    pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
+        let rank = lot.rank(me);
         let may_ban = |key: &PublicKey| match rank {
             Rank::Owner => !lot.policy.is_owner(key),
-            Rank::Overseer => !lot.ever_owners.contains(key) && !lot.policy.is_overseer(key),
             _ => rank == Rank::Admin && !lot.governors.contains(key),
         };
-        let is_asked = |key: &PublicKey| asked.is_revocation() && asked.keys.contains(key);
-        let mut bans = self.missing_bans(lot, asked);
-        bans.retain(|key, _| may_ban(key) || is_asked(key));
-        // The copies that those keys made will fall with them.
-        let falling = BTreeMap::from_iter(bans.clone().into_iter().filter(|(key, _)| may_ban(key)));
-        for (key, trusted) in self
-            .fallen_copies(lot, &falling)
-            .filter(|(key, _)| may_ban(key) || (asked.grants_fall && voucher == Rank::Owner))
-        {
-            bans.entry(key).and_modify(|so_far| *so_far = trusted.min(*so_far)).or_insert(trusted);
-        }
+        let banned = self.banned(asked);
+        let mut bans = self.missing_bans(lot, &banned);
+        bans.retain(|key, _| may_ban(key) || banned.contains_key(key));
         let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));
 
@@ -257,15 +215,34 @@ impl Rights {
         let invites = || self.catalog.app_given.values().flatten().any(|given| given.role >= Role::Inviter);
         let takes_guests = copies && !lot.names_app && lot.app_given.is_empty() && invites();
         let mut changes = revocations(lot, allowed.into_iter());
-        changes.extend(self.oversight(lot, me, asked, rank));
         changes.extend(in_lists(roles.into_iter()).map(|(roles, keys)| Change::grant(roles, keys)));
         changes.extend(takes_guests.then(|| Change::set([Setting::App(Some(self.catalog.ns()))])));
+        changes.extend(self.missing_ownership(lot, me).filter(|_| rank == Rank::Owner));
         changes.extend(revocations(lot, beyond.into_iter()));
         changes
     }
 
+    /// The end of an oversight, the catalog's recovery commitment, and its other owners if each of them signs alone.
+    /// A namespace keeps the owners that it was given by hand, and a commitment of its own while the catalog has none.
+    fn missing_ownership(&self, lot: &History, me: &PublicKey) -> impl Iterator<Item = Change> {
+        let (catalog, held) = (&self.catalog.policy, lot.policy.recovery());
+        let due = catalog.recovery().or(held.filter(|held| !self.catalog.commitments.contains(held)));
+        let owners = catalog.owners();
+        let lacks_owners = owners.threshold == 1
+            && catalog.is_owner(me)
+            && lot.ever_owners.len() == 1
+            && lot.policy.owners() != owners
+            && owners.keys.iter().all(|key| !lot.revoked.contains_key(key));
+        let changes = [
+            lot.policy.end_of_oversight(self.catalog.ns()),
+            (due != held).then(|| Change::SetRecovery(due)),
+            lacks_owners.then(|| Change::SetOwners(owners.clone())),
+        ];
+        changes.into_iter().flatten()
+    }
+
     /// Each key with the namespace's last entry whose grants by it may stand. Time stamps join the two logs' numbers.
-    fn missing_bans(&self, lot: &History, asked: &AppChange) -> BTreeMap<PublicKey, Seq> {
+    fn missing_bans(&self, lot: &History, asked: &BTreeMap<PublicKey, bool>) -> BTreeMap<PublicKey, Seq> {
         let of_app = self.catalog.revoked.keys().filter_map(|key| {
             let has_banned = |issuer| self.bans(key, Rank::None).any(|ban| ban.issuer == issuer);
             let least = match lot.governors.contains(key) {
@@ -278,7 +255,7 @@ impl Rights {
                 seq => (key, self.catalog.entry(seq).map_or(Time(0), |entry| entry.time)),
             })
         });
-        let asked = asked.banned().map(|key| (key, if asked.grants_fall { Time(0) } else { FOR_EVER }));
+        let asked = asked.iter().map(|(key, falls)| (key, if *falls { Time(0) } else { FOR_EVER }));
         let mut bans = BTreeMap::<_, Seq>::new();
         for (key, time) in of_app.chain(asked) {
             let trusted =
@@ -288,61 +265,6 @@ impl Rights {
             }
         }
         bans
-    }
-
-    /// The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
-    /// the original. Only a revocation of its holder ends it.
-    fn fallen_copies(
-        &self,
-        lot: &History,
-        falling: &BTreeMap<PublicKey, Seq>,
-    ) -> impl Iterator<Item = (PublicKey, Seq)> {
-        let keys = self.catalog.app_given.keys();
-        keys.filter(|key| !lot.policy.is_owner(key) && !self.catalog.policy.is_owner(key)).filter_map(
-            move |key| {
-                let is_covered = |role| {
-                    self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role))
-                };
-                let is_lasting_copy = |given: &Given| {
-                    let will_fall = |issuer| falling.get(&issuer).is_some_and(|trusted| *trusted < given.seq);
-                    let may_have_copied =
-                        |issuer| given.rank == Rank::Owner || self.catalog.governors.contains(&issuer);
-                    given.issuer.is_some_and(|issuer| may_have_copied(issuer) && !will_fall(issuer))
-                        && (lot.stands(key, given) || lot.outlasts_holder(key, given))
-                };
-                let has_copy = |original: &&Given| {
-                    let mut grants = lot.given(key, original.role);
-                    grants.any(|given| is_lasting_copy(given) && self.is_in_time(lot, original, given))
-                };
-                let fallen =
-                    self.all_given(key).filter(|given| self.has_fallen(given) && !is_covered(given.role));
-                let held = fallen.filter(has_copy).map(|given| given.role).max()?;
-                let trusted = if held >= Role::Inviter { 0 } else { Seq::MAX };
-                lot.revocations(key).all(|so_far| trusted < so_far.trusted).then_some((*key, trusted))
-            },
-        )
-    }
-
-    /// Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-    /// namespace's own ban of the issuer is a new grant, unless it has a [`copy_id`].
-    /// But the copy of an earlier fall, which spared `original`,
-    /// shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
-    fn is_in_time(&self, lot: &History, original: &Given, given: &Given) -> bool {
-        let is_in_time = || {
-            let issuer = original.issuer?;
-            let fell_at = self.bans(&issuer, Rank::None).find(|ban| ban.trusted < original.seq)?.seq;
-            let (from, to) = (self.catalog.entry(original.seq)?.time, self.catalog.entry(fell_at)?.time);
-            let time = lot.entry(given.seq)?.time;
-            let is_first = self.catalog.felled_at(&issuer) == Some(fell_at);
-            let follows = |ban: &Revoked| is_first || lot.entry(ban.seq).is_some_and(|entry| to < entry.time);
-            let mut falls =
-                lot.revocations(&issuer).filter(|ban| ban.trusted < Seq::MAX && ban.seq < given.seq);
-            let id = lot.entry(given.seq)?.write.body.id;
-            let is_copy = matches!(id, WriteId::Named { name, .. } if name.starts_with(&COPY));
-            let is_new = !is_copy && falls.any(follows);
-            Some(!is_new && from <= time.plus_ms(SLACK_MS) && time <= to.plus_ms(SLACK_MS))
-        };
-        is_in_time() == Some(true)
     }
 
     /// A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
@@ -355,19 +277,8 @@ impl Rights {
     }
 }
 
-const COPY: [u8; 4] = *b"copy";
-
-/// A fresh ID that marks a creation's change as a copy, since it may land after a ban that makes its original fall.
-pub(super) fn copy_id(random: u128) -> String {
-    format!("named-{:08x}{:024x}", u32::from_be_bytes(COPY), random >> 32)
-}
-
-/// Whether a change makes grants fall, or replaces overseers.
-pub(super) fn shifts_ranks(change: &Change) -> bool {
-    match change {
-        Change::Revoke { grants, .. } => *grants != Grants::Stand,
-        other => matches!(other, Change::SetOverseers { .. }),
-    }
+pub(super) fn makes_grants_fall(change: &Change) -> bool {
+    matches!(change, Change::Revoke { grants, .. } if *grants != Grants::Stand)
 }
 
 /// The keys that lose something go first and apart, since no quota or block stops such a list.

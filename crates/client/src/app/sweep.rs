@@ -1,13 +1,13 @@
 //! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
-use super::history::{History, Rank};
-use super::rights::{AppChange, Rights, copy_id, shifts_ranks};
-use super::{App, AppError, Listed, Listing, saved};
-use futures::{StreamExt, TryStreamExt, future};
-use keelway_format::{Action, Change, Entry, NotYet, NsId, PublicKey, Refusal, Role, Seq, Setting, WriteId};
+use super::history::History;
+use super::rights::{AppChange, Rights, makes_grants_fall};
+use super::{App, AppError, Listed, Listing, not_entitled, saved};
+use futures::{StreamExt, TryStreamExt};
+use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Refusal, Role, Seq, Time};
 use keelway_log::Eras;
 use keelway_protocol::{Draft, Outcome, ReadError, Written};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 const IN_FLIGHT: usize = 8192;
@@ -23,7 +23,7 @@ pub struct Sweep<'a> {
 }
 
 /// What became of one listed namespace.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Swept {
     /// The first write that is not saved, or else the entry that made the change.
     Written(Box<Written>),
@@ -38,11 +38,20 @@ pub enum Skip {
     Deleted,
     #[error("it does not exist, or a recovery lost it whole: `keelway ns create` makes it anew")]
     Absent,
-    /// Readers of the app still read it, so a ban that it lacks has failed.
-    #[error("none of its owners or admins listed it")]
+    /// A ban that it lacks has failed, and so has a change of owners.
+    #[error("it is foreign: the catalog's owner must own it, and list it with `keelway ns create --app`")]
     Foreign,
     #[error("it has revoked the keys")]
     Revoked,
+}
+
+impl Swept {
+    pub(super) fn saved(self, ns: NsId) -> Result<(), AppError> {
+        match self {
+            Self::Written(written) => saved(ns, *written).map(drop),
+            Self::Settled | Self::Skipped(_) => Ok(()),
+        }
+    }
 }
 
 impl From<Written> for Swept {
@@ -66,7 +75,12 @@ impl App {
     pub async fn grant(&self, keys: &[PublicKey], roles: &[Role]) -> Result<(), AppError> {
         let change = AppChange::grant(keys, roles);
         saved(self.catalog, self.record(&change).await?)?;
-        self.in_each(&change).await.map(drop)
+        self.in_each(&change).await
+    }
+
+    /// Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks.
+    pub async fn sync(&self) -> Result<(), AppError> {
+        self.in_each(&AppChange::default()).await
     }
 
     /// Bars keys from the catalog and all the app's namespaces, later ones too. If listings may have been trimmed, it
@@ -74,10 +88,7 @@ impl App {
     pub async fn revoke(&self, keys: &[PublicKey], grants_fall: bool) -> Result<(), AppError> {
         let change = AppChange::revoke(keys, grants_fall);
         let (recorded, swept) = (self.record(&change).await?, self.in_each(&change).await);
-        match saved(self.catalog, recorded).and(swept)? {
-            0 => Ok(()),
-            trimmed => Err(AppError::Read(self.catalog, ReadError::Trimmed { floor: trimmed + 1 })),
-        }
+        saved(self.catalog, recorded).and(swept)
     }
 
     /// As an owner, makes this key an inviter of the app, so that all its namespaces take the app's invitations.
@@ -94,43 +105,22 @@ impl App {
         Ok(())
     }
 
-    /// A namespace that fails holds up no other. Returns the catalog's last entry that has been trimmed, or 0.
-    async fn in_each(&self, change: &AppChange) -> Result<Seq, AppError> {
-        let (sweep, unread) = (&self.sweep(change).await?, |error| AppError::Read(self.catalog, error));
-        let mut entries = self.client.read(self.kept(self.catalog)).await.map_err(unread)?;
-        let trimmed = entries.cursor().seq;
-        let listings: Vec<Listing> = entries
-            .try_filter_map(|entry| future::ok(Listing::of(&entry)))
-            .try_collect()
-            .await
-            .map_err(unread)?;
-        let apply = |listing: Listing| async move { (sweep.apply(&listing).await, listing) };
+    /// A namespace that fails holds up no other.
+    async fn in_each(&self, change: &AppChange) -> Result<(), AppError> {
+        let (sweep, is_ban) = (&self.sweep(change).await?, change.is_revocation() && !change.keys.is_empty());
+        let (listings, trimmed) = sweep.listings(Vec::new()).await?;
+        let apply = |listing: Listing| async move { (sweep.apply(&listing).await, listing.ns) };
         let mut results = futures::stream::iter(listings).map(apply).buffer_unordered(IN_FLIGHT);
-        let check = |swept: Result<Swept, AppError>, listing: &Listing| match swept? {
-            Swept::Written(written) => saved(listing.ns, *written).map(drop),
-            Swept::Skipped(Skip::Foreign) if change.is_revocation() => {
-                Err(AppError::Write(listing.ns, Written::bare(Outcome::NotYet(NotYet::NotEntitled)).into()))
-            }
-            Swept::Skipped(_) | Swept::Settled => Ok(()),
-        };
-        let (mut first, mut foreign) = (Ok(()), Vec::new());
-        while let Some((swept, listing)) = results.next().await {
-            match swept {
-                Ok(Swept::Skipped(Skip::Foreign)) if change.is_revocation() => foreign.push(listing),
-                Ok(Swept::Skipped(why @ Skip::Foreign)) => tracing::warn!("skipped {}, as {why}", listing.ns),
-                swept => first = first.and(check(swept, &listing)),
-            }
+        let mut failure = None;
+        while let Some((swept, ns)) = results.next().await {
+            let result = swept.and_then(|swept| match swept {
+                Swept::Skipped(Skip::Foreign) if is_ban => Err(not_entitled(ns)),
+                Swept::Skipped(why @ Skip::Foreign) => Ok(tracing::warn!("skipped {ns}, as {why}")),
+                swept => swept.saved(ns),
+            });
+            failure = failure.or(result.err());
         }
-        // Another listing of the same namespace may have brought it the ban since.
-        for listing in foreign {
-            first = first.and(check(sweep.apply(&listing).await, &listing));
-        }
-        first.map(|()| trimmed)
-    }
-
-    /// Whether the key is one of the catalog's owners.
-    pub async fn is_owner(&self) -> Result<bool, AppError> {
-        Ok(self.rights().await?.catalog.policy.is_owner(&self.key.public()))
+        failure.or(trimmed.filter(|_| is_ban)).map_or(Ok(()), Err)
     }
 
     /// The first step of a change: puts it in the catalog, from which later namespaces copy it.
@@ -143,7 +133,7 @@ impl App {
         if !changes.is_empty() && rights.is_beyond(&me, change) {
             return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
         }
-        let written = self.send_all(self.catalog, changes, false).await;
+        let written = self.send_all(self.catalog, changes).await;
         let written = written.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
         Ok(written.unwrap_or_else(|| Written::bare(Outcome::Refused(Refusal::Malformed))))
     }
@@ -154,45 +144,21 @@ impl App {
     }
 
     /// The first that is not saved, or else the last.
-    async fn send_all(&self, ns: NsId, changes: Vec<Change>, are_copies: bool) -> Option<Written> {
+    async fn send_all(&self, ns: NsId, changes: Vec<Change>) -> Option<Written> {
         // Their numbers come from the policy that was just read.
         let (mut last, era) = (None, Some(self.client.trust().era(ns)));
         for change in changes {
-            let id = (are_copies && !change.roles().is_empty()).then(|| copy_id(rand::random()));
-            if last
-                .insert(self.client.send(Draft { id, era, ..self.draft(ns, change) }).await)
-                .saved()
-                .is_err()
-            {
+            if last.insert(self.client.send(Draft { era, ..self.draft(ns, change) }).await).saved().is_err() {
                 break;
             }
         }
         last
-    }
-
-    /// Whether an owner or admin has listed a namespace in it, or a seller its own. Nothing in a policy need show that.
-    async fn is_catalog(&self, rights: &Rights, lot: &History) -> Result<bool, ReadError> {
-        let mut entries = self.client.read(self.kept(lot.ns())).await?;
-        let is_trimmed = entries.cursor().seq > 0;
-        let lists = |entry: Entry| {
-            let id = entry.write.body.id;
-            future::ready(Listing::of(&entry).is_some_and(|Listing { ns, name, signer, .. }| {
-                let is_own = ns == self.client.namespace(signer, &name);
-                // The ID of a listing that is made again depends on an entry that is gone.
-                let is_again = is_trimmed && is_own && !matches!(id, WriteId::Auto { .. });
-                (is_again || id == WriteId::from_text(&Self::listing_id(ns, None), id.deadline()))
-                    && (lot.governors.contains(&signer) || (is_own && rights.is_seller(lot, &signer)))
-            }))
-        };
-        entries.try_any(lists).await
     }
 }
 
 /// What one namespace lacks.
 struct Plan<'a> {
     changes: Vec<Change>,
-    /// Whether more is missing after those.
-    is_part: bool,
     /// The result if that is nothing.
     otherwise: Swept,
     is_frozen: bool,
@@ -205,12 +171,30 @@ impl Sweep<'_> {
         self.complete(listing.ns, Some(listing)).await
     }
 
+    /// All the listings, with those of the `known` ones that have been trimmed, and an error if there may be others.
+    pub(super) async fn listings(
+        &self,
+        known: Vec<Listed>,
+    ) -> Result<(Vec<Listing>, Option<AppError>), AppError> {
+        let (app, unread) = (self.app, |error| AppError::Read(self.app.catalog, error));
+        let (trimmed, kept) = app.client.listings(app.kept(app.catalog), drop).await.map_err(unread)?;
+        let mut listings: Vec<Listing> = kept.try_collect().await.map_err(unread)?;
+        let (recalled, is_whole) = self.recall(trimmed, known);
+        let mut seen = HashSet::<NsId>::from_iter(listings.iter().map(|listing| listing.ns));
+        listings.extend(recalled.into_iter().filter(|listing| seen.insert(listing.ns)));
+        Ok((listings, (!is_whole).then(|| unread(ReadError::Trimmed { floor: trimmed + 1 }))))
+    }
+
     /// Those of the `known` listings that the catalog had up to entry `trimmed`, and whether it can have had no other.
     pub fn recall(&self, trimmed: Seq, known: impl IntoIterator<Item = Listed>) -> (Vec<Listing>, bool) {
         let policy = self.rights.catalog.up_to(trimmed);
         let eras = Eras::of(policy);
         let known = known.into_iter().filter(|one| one.seq <= trimmed.min(eras.shared_with(one.era)));
-        let mut all = BTreeMap::from_iter(known.map(|one| (one.seq, Some(one.into()))));
+        let listing = |Listed { ns, name, seq, signer, .. }| {
+            let is_foreign = !self.rights.catalog.owned_at(&signer, seq);
+            Listing { ns, name, seq, is_foreign, signer, time: Time(0), is_trimmed: true }
+        };
+        let mut all = BTreeMap::from_iter(known.map(|one| (one.seq, Some(listing(one)))));
         let changes = policy.iter().filter(|one| !matches!(one.write.body.action, Action::Data { .. }));
         all.extend(changes.map(|one| (one.seq, None)));
         let is_whole = all.len() as Seq == trimmed;
@@ -251,12 +235,12 @@ impl Sweep<'_> {
                 }
                 (plan, _) => plan?,
             };
-            let (mut changes, mut looks_again) = (plan.changes, plan.is_part);
-            if let Some(at) = changes.iter().position(shifts_ranks) {
+            let (mut changes, mut looks_again) = (plan.changes, false);
+            if let Some(at) = changes.iter().position(makes_grants_fall) {
                 changes.truncate(at + 1);
                 looks_again = true;
             }
-            let Some(written) = self.app.send_all(ns, changes, self.asked.keys.is_empty()).await else {
+            let Some(written) = self.app.send_all(ns, changes).await else {
                 return Ok(match plan.otherwise {
                     Swept::Settled => last.map_or(Swept::Settled, Swept::from),
                     other => other,
@@ -272,61 +256,46 @@ impl Sweep<'_> {
         }
     }
 
+    /// Whether no owner of the catalog has listed a namespace, or none has owned it. If its policy cannot be read, an
+    /// owner takes it for the app's only if its lister created it.
+    pub(super) fn is_foreign(&self, listing: &Listing, lot: Option<&History>) -> bool {
+        let (catalog, App { client, key, .. }) = (&self.rights.catalog, self.app);
+        let is_created = || client.namespace(listing.signer, &listing.name) == listing.ns;
+        listing.is_foreign
+            || lot.map_or_else(
+                || catalog.policy.is_owner(&key.public()) && !is_created(),
+                |lot| lot.ever_owners.is_disjoint(&catalog.ever_owners),
+            )
+    }
+
     async fn plan(&self, ns: NsId, listing: Option<&Listing>) -> Result<Plan<'_>, AppError> {
         let (Self { app, rights, asked }, me) = (self, self.app.key.public());
-        let nothing = |otherwise| {
-            Ok(Plan { changes: Vec::new(), is_part: false, otherwise, is_frozen: false, _turn: None })
-        };
+        let nothing = |otherwise| Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, _turn: None });
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
         let turn = app.policies.acquire().await.ok();
         let (lot, head) = match app.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
-            // A lot that its own creator has listed is the app's, so it counts as a failure.
             Err(AppError::Read(_, ReadError::NotReader))
-                if rights.catalog.policy.is_owner(&me)
-                    && listing.is_some_and(|one| app.client.namespace(one.signer, &one.name) != ns) =>
+                if listing.is_some_and(|one| self.is_foreign(one, None)) =>
             {
                 return nothing(Swept::Skipped(Skip::Foreign));
             }
             read => read?,
         };
-        let has_say = lot.governors.contains(&me) || lot.rank(&me) > Rank::None;
-        let anothers = listing.filter(|listing| listing.signer != me || !has_say);
-        let voucher = anothers
-            .map_or(Some(Rank::Owner), |listing| lot.voucher(app.catalog, &listing.signer, listing.time));
         if lot.policy.deleted_at().is_some() {
             return nothing(Swept::Skipped(Skip::Deleted));
-        }
-        let Some(voucher) = voucher.filter(|voucher| asked.is_within(*voucher)) else {
+        } else if listing.is_some_and(|listing| self.is_foreign(listing, Some(&lot))) {
             return nothing(if asked.holds_in(&lot) {
                 Swept::Settled
             } else {
                 Swept::Skipped(Skip::Foreign)
             });
-        };
-        let mut changes = if asked.keys.is_empty() && voucher == Rank::Owner {
-            rights.missing_to_join(&lot, &me)
-        } else {
-            rights.missing(&lot, &me, asked, voucher)
-        };
+        }
+        let mut changes = rights.missing(&lot, &me, asked);
         if listing.is_some_and(|listing| listing.is_trimmed) {
             changes.retain(|change| matches!(change, Change::Revoke { .. }));
-        }
-        let takes_guests = Change::set([Setting::App(Some(app.catalog))]);
-        // That setting takes a read of the whole namespace, for which no ban waits.
-        let bans = changes.iter().take_while(|change| matches!(change, Change::Revoke { .. })).count();
-        let is_part = bans > 0 && changes.contains(&takes_guests);
-        if is_part {
-            changes.truncate(bans);
-        } else if changes.contains(&takes_guests)
-            && app.is_catalog(rights, &lot).await.map_err(|error| AppError::Read(ns, error))?
-        {
-            changes
-                .iter_mut()
-                .filter(|one| **one == takes_guests)
-                .for_each(|one| *one = Change::set([Setting::App(None)]));
         }
         let is_in_vain = !asked.is_revocation() && asked.keys.iter().all(|key| lot.revoked.contains_key(key));
         let otherwise = match asked.made_at(&lot).filter(|_| changes.is_empty()) {
@@ -336,12 +305,6 @@ impl Sweep<'_> {
         };
         let keys: usize = changes.iter().map(|change| change.listed_keys().len()).sum();
         let is_frozen = lot.policy.is_frozen(head.certificate.statement.era());
-        Ok(Plan {
-            changes,
-            is_part,
-            otherwise,
-            is_frozen,
-            _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN),
-        })
+        Ok(Plan { changes, otherwise, is_frozen, _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN) })
     }
 }

@@ -5,7 +5,7 @@
 //! [note](super::notes). It ends in `:listed`, so a catalog which comes to list itself is still read whole.
 
 use super::listers::Listers;
-use crate::{Listing, client::Client, reader::Reader};
+use crate::{app::CatalogOwners, client::Client, reader::Reader};
 use keelway_format::{Action, Entry, Era, NsId, Seq, Time};
 use keelway_log::Eras;
 use keelway_protocol::{Cursor, Read, ReadError, Start};
@@ -62,7 +62,7 @@ impl Catalog {
             reader: None,
             is_listed: listed.iter().copied().collect(),
             listed,
-            listers: Listers::new(ns).into(),
+            listers: Listers::new(ns, CatalogOwners::at(seq, &policy)).into(),
             notes: Vec::new(),
             seq,
             trimmed: seq,
@@ -104,8 +104,8 @@ impl Catalog {
     }
 
     fn take(&mut self, entries: &[Entry]) {
-        for listing in entries.iter().filter_map(Listing::of) {
-            self.notes.extend(self.listers.add(&listing));
+        for (listing, note) in entries.iter().filter_map(|entry| self.listers.take(entry)) {
+            self.notes.extend(note);
             self.listed.extend(self.is_listed.insert(listing.ns).then_some(listing.ns));
         }
         self.seq = entries.last().map_or(self.seq, |entry| entry.seq);

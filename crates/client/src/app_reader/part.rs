@@ -1,6 +1,6 @@
 //! One namespace's read within an app's.
 
-use super::listers::{Admitted, Listers};
+use super::listers::Listers;
 use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Entry, NsId};
@@ -55,7 +55,6 @@ pub(super) struct Part {
     /// Its start is the consumer's, and not this namespace's.
     read: Read,
     listers: Arc<Listers>,
-    admitted: Admitted,
     place: Cursor,
     leeway: Leeway,
     resumed: Resumed,
@@ -84,7 +83,6 @@ impl Part {
             client,
             read,
             listers,
-            admitted: Admitted::default(),
             place,
             leeway,
             resumed,
@@ -138,7 +136,8 @@ impl Part {
         let reader = match self.reader {
             Some(ref mut reader) => reader,
             None => {
-                Box::pin(self.admit()).await?;
+                Box::pin(self.listers.admit(&self.client, self.place, self.is_listed, &self.read.access))
+                    .await?;
                 let reader = self.reader.insert(Box::pin(self.open()).await?);
                 (self.failures, self.has_left) = (0, false);
                 let cursor = reader.cursor();
@@ -151,20 +150,7 @@ impl Part {
             }
         };
         let Some(batch) = reader.next_batch().await.transpose()? else { return Ok(None) };
-        let piece = Piece { weight: batch.weight(), entries: batch.entries, cursor: reader.cursor() };
-        if !self.admitted.covers(&piece.entries) {
-            Box::pin(self.admit()).await?;
-        }
-        // A recovery may have lost the namespace since.
-        self.admitted.covers(&piece.entries).then_some(Some(piece)).ok_or(ReadError::NotFound)
-    }
-
-    async fn admit(&mut self) -> Result<(), ReadError> {
-        if self.admitted != Admitted::FOR_GOOD {
-            self.admitted =
-                self.listers.admit(&self.client, self.place, self.is_listed, &self.read.access).await?;
-        }
-        Ok(())
+        Ok(Some(Piece { weight: batch.weight(), entries: batch.entries, cursor: reader.cursor() }))
     }
 
     async fn open(&self) -> Result<Reader, ReadError> {

@@ -6,10 +6,10 @@ use super::rights::{Granting, Revoking};
 use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
-use crate::{print, print::Out, report::Report};
+use crate::{print, print::Out};
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{AppChange, AppError, Listing, Outcome, Read, Skip, Start, Swept, Written};
+use keelway_client::{App, AppChange, AppError, Listing, Outcome, Read, Start, Swept};
 use keelway_format::{Grants, NotYet, NsId, PublicKey};
 use std::collections::HashSet;
 
@@ -36,6 +36,11 @@ pub enum Command {
         #[command(flatten)]
         what: Granting,
     },
+    /// Give each of an app's namespaces the bans, roles and recovery commitment that it lacks
+    Sync {
+        /// The catalog's name or ID
+        app: String,
+    },
     /// Bar keys from the catalog and all of the app's namespaces, later ones too. Repeat it to resume
     Revoke {
         /// The catalog's name or ID
@@ -57,10 +62,9 @@ impl Command {
                 while let Some(ready) = print::unless_closed(listings.next()).await? {
                     for listing in ready {
                         let listing = listing?;
-                        out.result(
-                            &listing,
-                            format_args!("{}  {}", listing.ns, print::Escaped(listing.name.as_bytes())),
-                        )?;
+                        let name = print::Escaped(listing.name.as_bytes());
+                        let mark = if listing.is_foreign { "  (foreign)" } else { "" };
+                        out.result(&listing, format_args!("{}  {name}{mark}", listing.ns))?;
                     }
                     out.flush()?;
                 }
@@ -72,6 +76,7 @@ impl Command {
                     change_all(context, out, app, &AppChange::grant(&keys, &what.roles())).await,
                 )
             }
+            Self::Sync { app } => unknown_if_unheard(sync(context, out, &app).await),
             Self::Revoke { app, what } => {
                 if matches!(what.grants()?, Grants::FallAfter(_)) {
                     bail!(
@@ -138,50 +143,7 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     }
     let mut is_whole = true;
     if change.is_revocation() || !is_refused {
-        let swept = &app.sweep(change).await.map_err(unread)?;
-        let apply = |listing: Listing| async move {
-            (Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name), listing)
-        };
-        let results = sweep::in_order(
-            listings(context, kept(catalog)).await?,
-            sweep::IN_FLIGHT,
-            |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
-            |listing| async move { anyhow::Ok(apply(listing?).await) },
-        );
-        let (mut results, mut foreign, mut seen) = (std::pin::pin!(results), Vec::new(), HashSet::new());
-        let mut say = |said, listing| {
-            match said {
-                Said::Skipped(_, Skip::Foreign) if change.is_revocation() => foreign.push(listing),
-                said => tally.say(out, said)?,
-            }
-            anyhow::Ok(())
-        };
-        while let Some((said, listing)) = results.try_next().await? {
-            seen.insert(listing.ns);
-            say(said, listing)?;
-        }
-        if change.is_revocation() {
-            let dropped;
-            (dropped, is_whole) = recall(context, catalog, swept, app.trimmed().await.map_err(unread)?);
-            let dropped = stream::iter(dropped.into_iter().filter(|listing| seen.insert(listing.ns)));
-            let mut results = dropped.map(apply).buffered(sweep::IN_FLIGHT);
-            while let Some((said, listing)) = results.next().await {
-                say(said, listing)?;
-            }
-        }
-        // Another listing of the same namespace may have brought it the ban since.
-        for listing in foreign {
-            let (mut said, listing) = apply(listing).await;
-            if let Said::Skipped(name, why @ Skip::Foreign) = &said {
-                let unsent = Written::bare(Outcome::NotYet(NotYet::NotEntitled));
-                let mut report = Report::new(&unsent, None, None).about(listing.ns, name);
-                report.message =
-                    Some(format!("{why}: if {} is the app's, repeat its `ns create --app`", listing.ns));
-                said = Said::Result(report.into());
-            }
-            tally.say(out, said)?;
-        }
-        out.flush()?;
+        is_whole = in_each(context, out, &mut tally, app, Some(change)).await?;
     }
     let exit = tally.end(match (is_refused, is_silently_saved) {
         (true, _) => "changed",
@@ -196,4 +158,50 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         This command cannot tell when that is done";
     ensure!(is_whole, Exit::NotYet.because(missed));
     Ok(exit)
+}
+
+async fn sync(context: &Context, out: &mut Out, name: &str) -> Result<Exit> {
+    let (app, mut tally) =
+        (context.client()?.app(context.ns(name)?, &context.signer()?.key), Tally::default());
+    in_each(context, out, &mut tally, &app, None).await?;
+    tally.end("changed. Repeat the command to resume")
+}
+
+/// Returns false if a ban may have missed namespaces that only trimmed entries listed.
+async fn in_each(
+    context: &Context,
+    out: &mut Out,
+    tally: &mut Tally,
+    app: &App,
+    change: Option<&AppChange>,
+) -> Result<bool> {
+    let (signer, catalog, nothing_new) = (&context.signer()?, app.catalog(), AppChange::default());
+    let is_ban = change.is_some_and(AppChange::is_revocation);
+    let swept = &app.sweep(change.unwrap_or(&nothing_new)).await.map_err(unread)?;
+    let apply = |listing: Listing| async move {
+        let said = Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name);
+        (if is_ban { said.failing_if_foreign(listing.ns) } else { said }, listing.ns)
+    };
+    let results = sweep::in_order(
+        listings(context, kept(catalog)).await?,
+        sweep::IN_FLIGHT,
+        |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
+        |listing| async move { anyhow::Ok(apply(listing?).await) },
+    );
+    let (mut results, mut seen, mut is_whole) = (std::pin::pin!(results), HashSet::new(), true);
+    while let Some((said, ns)) = results.try_next().await? {
+        seen.insert(ns);
+        tally.say(out, said)?;
+    }
+    if is_ban {
+        let dropped;
+        (dropped, is_whole) = recall(context, catalog, swept, app.trimmed().await.map_err(unread)?);
+        let dropped = stream::iter(dropped.into_iter().filter(|listing| seen.insert(listing.ns)));
+        let mut results = dropped.map(apply).buffered(sweep::IN_FLIGHT);
+        while let Some((said, _)) = results.next().await {
+            tally.say(out, said)?;
+        }
+    }
+    out.flush()?;
+    Ok(is_whole)
 }

@@ -2,9 +2,11 @@
 
 use crate::{context::Context, exit::Exit, files, home::Label, print, print::Out, report::Report};
 use anyhow::{Result, ensure};
-use futures::{Stream, TryStreamExt, future};
-use keelway_client::{AppError, Listed, Listing, Read, ReadError, Skip, Start, Sweep, Swept};
-use keelway_format::{Entry, NsId, Seq};
+use futures::Stream;
+use keelway_client::{
+    AppError, Listed, Listing, Outcome, Read, ReadError, Skip, Start, Sweep, Swept, Written,
+};
+use keelway_format::{NotYet, NsId, Seq};
 use std::io::{BufRead, Write};
 use std::{fs::File, path::PathBuf};
 
@@ -12,21 +14,16 @@ pub async fn listings(
     context: &Context,
     read: Read,
 ) -> Result<impl Stream<Item = Result<Listing, ReadError>>> {
-    let parse = |entry: Entry| {
-        let listing = Listing::of(&entry);
-        if listing.is_none() && entry.write.payload().is_some() {
-            print::note(format_args!("skipped entry {}, which lists no namespace", entry.seq));
-        }
-        listing
-    };
+    let on_other = |seq| print::note(format_args!("skipped entry {seq}, which lists no namespace"));
     let from_earliest = read.from == Start::Earliest;
-    let mut reader = context.client()?.read(Read { access: context.access()?, ..read }).await?;
-    if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
+    let (trimmed, listings) =
+        context.client()?.listings(Read { access: context.access()?, ..read }, on_other).await?;
+    if from_earliest && trimmed > 0 {
         print::note(format_args!(
             "The catalog's entries 1 to {trimmed} have been trimmed, so the namespaces that only they listed have left the app."
         ));
     }
-    Ok(reader.try_filter_map(move |entry| future::ok(parse(entry))))
+    Ok(listings)
 }
 
 fn made_here(context: &Context, catalog: NsId) -> Result<PathBuf> {
@@ -74,6 +71,30 @@ impl Said {
             Err(error) => Self::Unread(name.into(), error),
         }
     }
+
+    /// For a command that must reach every listed namespace.
+    pub fn failing_if_foreign(self, ns: NsId) -> Self {
+        let Self::Skipped(name, why @ Skip::Foreign) = &self else { return self };
+        let unsent = Written::bare(Outcome::NotYet(NotYet::NotEntitled));
+        let mut report = Report::new(&unsent, None, None).about(ns, name);
+        report.message = Some(format!("{why}. Its ID is {ns}"));
+        Self::Result(report.into())
+    }
+
+    pub fn show(self, out: &mut Out) -> Result<Exit> {
+        Ok(match self {
+            Said::Nothing => Exit::Done,
+            Said::Result(report) => report.list(out)?,
+            Said::Skipped(name, why) => {
+                print::note(format_args!("{name}: skipped, as {why}"));
+                Exit::Done
+            }
+            Said::Unread(name, error) => {
+                print::note(format_args!("{name}: {error}"));
+                Exit::from(&error)
+            }
+        })
+    }
 }
 
 /// The results of a command for a whole app, which goes on past failures.
@@ -85,18 +106,7 @@ pub struct Tally {
 
 impl Tally {
     pub fn say(&mut self, out: &mut Out, said: Said) -> Result<()> {
-        let exit = match said {
-            Said::Nothing => Exit::Done,
-            Said::Result(report) => report.list(out)?,
-            Said::Skipped(name, why) => {
-                print::note(format_args!("{name}: skipped, as {why}"));
-                Exit::Done
-            }
-            Said::Unread(name, error) => {
-                print::note(format_args!("{name}: {error}"));
-                Exit::from(&error)
-            }
-        };
+        let exit = said.show(out)?;
         self.worst = self.worst.max(Some(exit));
         self.failures += u64::from(exit != Exit::Done);
         Ok(())

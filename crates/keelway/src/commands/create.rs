@@ -12,18 +12,19 @@ use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report, signals, values};
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, future};
-use keelway_client::{App, Client, Outcome, Written};
-use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Role, Setting, Time};
+use keelway_client::{App, AppError, Client, Outcome, ReadError, Written};
+use keelway_format::{Action, Change, FirstPolicy, Network, NsId, Prefix, Refusal, Setting, Time};
 use std::time::{Duration, Instant};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
+const SELLERS: &str = "The owner can then make this key an admin there, with `keelway grant --role admin`";
 
 #[derive(clap::Args)]
 #[group(id = "create")]
 pub struct Args {
     /// Any text of up to 255 bytes, or - for one name on each line of standard input
     name: String,
-    /// List it in this app's catalog, which is created if need be, and give it the app's roles and bans
+    /// As its owner, list it in this app's catalog, which is created if need be, and give it the app's rights
     #[arg(long, conflicts_with = "propose")]
     app: Option<String>,
     /// An operator's ticket, or its file. It is kept for later commands
@@ -131,7 +132,18 @@ impl Args {
                     return report.show(out);
                 }
             }
-            creator.app = Some(creator.client.app(catalog, &creator.signer.key));
+            let handle = creator.client.app(catalog, &creator.signer.key);
+            // Any other failure shows at the listing, with the creation's own ID.
+            let is_stranger = catalog != creator.client.namespace(creator.signer.key.public(), app)
+                && matches!(
+                    handle.is_owner().await,
+                    Ok(false) | Err(AppError::Read(_, ReadError::NotReader))
+                );
+            ensure!(
+                !is_stranger,
+                Exit::NotYet.because(format!("only an owner of {app} creates its namespaces. {SELLERS}"))
+            );
+            creator.app = Some(handle);
         }
         if self.name == "-" {
             return unknown_if_unheard(creator.create_all(out).await);
@@ -177,13 +189,11 @@ impl Creator<'_> {
             return Ok(None);
         }
         let governs = match revocable::policy(self.context, known).await {
-            Ok(log) => {
-                log.policy().is_some_and(|policy| policy.is_owner(&me) || policy.has_role(&me, Role::Admin))
-            }
+            Ok(log) => log.policy().is_some_and(|policy| policy.is_owner(&me)),
             Err(error) if revocable::is_hopeless(&error) => false,
             Err(error) => return Err(error),
         };
-        let cure = "list that with the key of its owner or admin, or pick another name";
+        let cure = "list that with the key of its owner, or pick another name";
         ensure!(governs, Exit::Usage.because(format!("{name} already stands for {known}: {cure}")));
         Ok(Some(known))
     }

@@ -8,6 +8,7 @@ use crate::values::{self, OrNone, Size, When};
 use crate::{context::Context, exit::Exit, home::Home, print::Out};
 use anyhow::{Result, bail, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use keelway_client::Handover;
 use keelway_client::{Changes, Point, ReadError};
 use keelway_format::{Change, NsId, Owners, Prefix, PublicKey, SecretKey, Setting, Time, limits};
 use keelway_roster::Site;
@@ -87,6 +88,9 @@ pub struct Handing {
     /// How many of them must sign a change. Needed if there are several
     #[arg(long, value_name = "M")]
     threshold: Option<u8>,
+    /// NS is an app's catalog: hand over all that it lists too. Repeat it to resume
+    #[arg(long, conflicts_with_all = ["id", "expect_seq", "era", "receipt", "propose"])]
+    app: bool,
 }
 
 /// `flag` is the one that gives the threshold.
@@ -259,13 +263,13 @@ impl Command {
                 (Target { delivery, ..target }, Change::Trim { floor: below.floor() })
             }
             Self::Delete(target) => (target, Change::Delete),
-            Self::Rotate(to) if !to.target.delivery.is_proposal() => {
-                let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);
-                return super::rotate::run(context, out, ns, owners, to.target.delivery).await;
+            Self::Rotate(to) if to.app => {
+                let handover = Handover::Rotation(new_owners(&to.owners, to.threshold)?);
+                return super::rotate::hand_over(context, out, &to.target.ns, handover).await;
             }
-            Self::Recover(to) if !to.target.delivery.is_proposal() => {
-                let (owners, ns) = (new_owners(&to.owners, to.threshold)?, context.ns(&to.target.ns)?);
-                return super::rotate::take_over(context, out, ns, owners, to.target.delivery).await;
+            Self::Recover(to) if to.app => {
+                let handover = Handover::Takeover(new_owners(&to.owners, to.threshold)?);
+                return super::rotate::hand_over(context, out, &to.target.ns, handover).await;
             }
             Self::Rotate(to) => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
             Self::Recover(to) => (to.target, Change::Recover(new_owners(&to.owners, to.threshold)?)),

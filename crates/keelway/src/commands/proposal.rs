@@ -3,7 +3,7 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
-use super::{change, closing, create, rotate::Transfer};
+use super::{change, closing, create};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
 use anyhow::{Context as _, Result, bail, ensure};
@@ -225,7 +225,6 @@ impl Submit {
                 shares.retain(|(key, _)| owners.keys.contains(key));
             }
             let write = saved.unwrap_or_else(|| body.with_shares(shares));
-            let transfer = Transfer::begin(context, write.body.ns, write.body.action.changes()).await?;
             let written = closing::submit(context, write.clone()).await?;
             if let Outcome::NotYet(NotYet::Frozen { era }) = written.outcome
                 && matches!(write.body.action.changes(), [Change::Recover(_)])
@@ -256,9 +255,6 @@ impl Submit {
             }
             if step == last || report.exit != Exit::Done {
                 let exit = report.show(out)?;
-                if let (Some(transfer), Ok(at)) = (transfer, written.saved()) {
-                    transfer.finish(at).await?;
-                }
                 return Ok(exit);
             }
         }

@@ -7,7 +7,7 @@ use super::closing::{self, Waits};
 use super::{catalog, revocable};
 use crate::{context::Context, print, values};
 use anyhow::Result;
-use keelway_client::{App, AppError, Changes, Outcome, ReadError, Written};
+use keelway_client::{App, Changes, Outcome, ReadError, Written};
 use keelway_format::{
     Action, Author, Change, Entry, NotYet, NsId, PublicKey, Refusal, Role, SecretKey, Seq, Setting, Time,
     WriteId,
@@ -123,14 +123,6 @@ impl Asked<'_> {
             Ok(listed) => {
                 drop(catalog::remember(self.context, app.catalog(), &listed));
                 (app.copy_rights(self.ns, next).await, "it exists, but lacks the app's roles and bans")
-            }
-            Err(AppError::Write(_, written)) if written.outcome == Outcome::NotYet(NotYet::NotEntitled) => {
-                let undone = "it exists, but is not listed, since no ban would reach it. \
-                    The catalog's owners sign together, and must first grant some key `admin` there";
-                return Ok(Some((*written, undone)));
-            }
-            Err(error @ AppError::Read(_, ReadError::NotReader)) => {
-                (Err(error), "it exists, but only a key that may read the catalog can list it")
             }
             Err(error) => (Err(error), "it exists, but is not in the app's catalog"),
         };

@@ -1,15 +1,32 @@
-//! The keys that stand for an app in a namespace of somebody else's.
+//! The keys that stand for an app in a namespace of somebody else's. Only stored logs have them: a leader takes no
+//! change of overseers except the one that ends an oversight.
 //!
 //! The owners' appointment is one grant of `Admin`, which moves from key to key as its holders hand it on. So no chain
 //! grows, and it falls with its issuer wherever it has come to.
 
 use super::{Grant, Issuer, Keys, Record, trusted_until};
-use crate::table::Row;
-use keelway_format::{Grants, NsId, PublicKey, Role, Seq};
+use crate::{Policy, table::Row};
+use keelway_format::{Change, Grants, NsId, PublicKey, Role, Seq, Write};
 use std::collections::BTreeMap;
 
 /// How many apps can have overseers in one namespace. It bounds the work of a check.
 const APPS: usize = 32;
+
+/// No list of keys may be empty, so an oversight ends by passing to this key, whose secret nobody can know.
+const NOBODY: PublicKey = PublicKey(*b"Keelway's key that nobody holds.");
+
+impl Policy {
+    /// The change that ends an app's oversight, if a key still holds it.
+    pub fn end_of_oversight(&self, app: NsId) -> Option<Change> {
+        let is_held = self.overseers(app).any(|key| *key != NOBODY && self.revoked_at(key).is_none());
+        is_held.then(|| Change::SetOverseers { app, keys: vec![NOBODY] })
+    }
+
+    /// Only a leader asks this. Followers and auditors go on taking such entries.
+    pub fn appoints_overseers(write: &Write) -> bool {
+        matches!(write.body.action.changes(), [Change::SetOverseers { keys, .. }] if keys[..] != [NOBODY])
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Oversight {
