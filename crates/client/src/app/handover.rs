@@ -3,6 +3,7 @@
 use super::{
     App, AppChange, AppError, Listed, Listing, POLICIES_IN_FLIGHT, Skip, Sweep, Swept, not_entitled,
 };
+use super::{History, Rank};
 use crate::Changes;
 use futures::{StreamExt, stream};
 use keelway_format::{Change, NsId, Owners, Refusal, Seq};
@@ -60,21 +61,27 @@ impl App {
         let (asked, mut seen, mut missed) = (AppChange::default(), HashSet::from([self.catalog]), None);
         let is_takeover = matches!(handover, Handover::Takeover(_));
         for _ in 0..ROUNDS {
-            let size = match self.history(self.catalog).await {
-                Ok((_, head)) if !is_takeover => self.rights_as_owner().await.map(|_| head.item.size),
-                read => read.map(|_| 0),
-            };
-            // For a rotation, this is a repeat of one that has reached its end, or else it is refused.
-            let goes_first = is_takeover
-                || matches!(size, Err(AppError::Read(_, ReadError::NotReader) | AppError::Write(..)));
-            if goes_first {
-                let swept = self.hand_over_one(handover, self.catalog, None, |_| false).await;
-                report(self.catalog, None, &swept);
-                swept?.saved(self.catalog)?;
-                if !is_takeover {
-                    return Ok(());
+            let read = if is_takeover { None } else { Some(self.history(self.catalog).await) };
+            let size = match read {
+                Some(Ok((catalog, head))) => {
+                    let is_due = catalog.policy.owners() != handover.owners();
+                    if is_due && catalog.rank(&self.key.public()) < Rank::Owner {
+                        return Err(not_entitled(self.catalog));
+                    }
+                    head.item.size
                 }
-            }
+                // A rotation by a key that may not read is the repeat of one that has reached its end, or is refused.
+                None | Some(Err(AppError::Read(_, ReadError::NotReader))) => {
+                    let swept = self.hand_over_one(handover, self.catalog, None, |_| false).await;
+                    report(self.catalog, None, &swept);
+                    swept?.saved(self.catalog)?;
+                    if !is_takeover {
+                        return Ok(());
+                    }
+                    0
+                }
+                Some(Err(error)) => return Err(error),
+            };
             let sweep = &self.sweep(&asked).await?;
             let (mut listings, trimmed) = sweep.listings(known.clone()).await?;
             listings.retain(|listing| seen.insert(listing.ns));
@@ -91,7 +98,7 @@ impl App {
             failure.map_or(Ok(()), Err)?;
             if !is_takeover {
                 // A namespace that is listed meanwhile must not stay behind.
-                let swept = self.hand_over_one(handover, self.catalog, Some(size? + 1), |_| false).await;
+                let swept = self.hand_over_one(handover, self.catalog, Some(size + 1), |_| false).await;
                 if matches!(&swept, Ok(Swept::Written(one)) if matches!(one.outcome, Outcome::Refused(Refusal::SeqPassed { .. })))
                 {
                     continue;
@@ -111,7 +118,7 @@ impl App {
         handover: &Handover,
         ns: NsId,
         expect_seq: Option<Seq>,
-        is_foreign: impl Fn(Option<&super::History>) -> bool,
+        is_foreign: impl Fn(Option<&History>) -> bool,
     ) -> Result<Swept, AppError> {
         let read = match self.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) if ns != self.catalog => {
@@ -149,9 +156,8 @@ impl Sweep<'_> {
     async fn hand_over(&self, handover: &Handover, listing: &Listing) -> Result<Swept, AppError> {
         let (app, ns) = (self.app, listing.ns);
         // A key that may not read a namespace may yet take it over, or have rotated it.
-        let is_foreign = |lot: Option<&super::History>| {
-            listing.is_foreign || (lot.is_some() && self.is_foreign(listing, lot))
-        };
+        let is_foreign =
+            |lot: Option<&History>| listing.is_foreign || (lot.is_some() && self.is_foreign(listing, lot));
         let end_oversight = async || match app.history(ns).await {
             Ok((lot, _)) if !is_foreign(Some(&lot)) && lot.policy.is_owner(&app.key.public()) => {
                 let Some(end) = lot.policy.end_of_oversight(app.catalog) else { return Ok(()) };

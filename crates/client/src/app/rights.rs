@@ -99,22 +99,20 @@ impl Rights {
     }
 
     /// The keys that `asked` bans, each with whether its grants fall. A namespace's copy of a role has its copier as
-    /// issuer, and so does not fall with the original. So the holders of fallen roles are banned by name.
+    /// issuer, and so does not fall with the original. So the holders of fallen roles are banned by name, but only once
+    /// the catalog has taken the fall.
     fn banned(&self, asked: &AppChange) -> BTreeMap<PublicKey, bool> {
         let mut banned = BTreeMap::from_iter(asked.banned().map(|key| (*key, asked.grants_fall)));
         let is_asked = |given: &Given| given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer));
-        let falls = |given: &Given| is_asked(given) && (asked.grants_fall || self.has_fallen(given));
         for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()) {
-            let is_covered = |role| {
-                self.standing(key)
-                    .any(|one| !falls(one) && (one.role == role || one.role >= Role::Inviter.max(role)))
-            };
-            let lost = self.all_given(key).filter(|given| falls(given) && !is_covered(given.role));
+            let is_covered =
+                |role| self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role));
+            let lost = self.all_given(key).filter(|given| is_asked(given) && self.has_fallen(given));
+            let lost = lost.filter(|given| !is_covered(given.role));
             if let Some(role) = lost.map(|given| given.role).max()
                 && !self.catalog.policy.is_owner(key)
-                && !asked.keys.contains(key)
             {
-                banned.insert(*key, role >= Role::Inviter);
+                *banned.entry(*key).or_default() |= role >= Role::Inviter;
             }
         }
         banned
@@ -151,7 +149,7 @@ impl Rights {
         asked.granted().find_map(|(key, _)| self.bans(key, Rank::None).next()).map(|ban| ban.seq)
     }
 
-    /// What `me` must add to the catalog.
+    /// What `me` must add to the catalog. After a change that [`makes_grants_fall`], more may be missing.
     pub fn unrecorded(&self, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
         let Some(roles) = &asked.roles else {
             return revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));

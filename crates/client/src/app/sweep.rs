@@ -125,17 +125,25 @@ impl App {
 
     /// The first step of a change: puts it in the catalog, from which later namespaces copy it.
     pub async fn record(&self, change: &AppChange) -> Result<Written, AppError> {
-        let (rights, me) = (self.rights().await?, self.key.public());
-        if let Some(at) = rights.bars(change) {
-            return Ok(Written::bare(Outcome::Refused(Refusal::NamesRevokedKey { at })));
+        let (me, mut last) = (self.key.public(), None);
+        loop {
+            let rights = self.rights().await?;
+            if let Some(at) = rights.bars(change) {
+                return Ok(Written::bare(Outcome::Refused(Refusal::NamesRevokedKey { at })));
+            }
+            let changes = rights.unrecorded(&me, change);
+            if !changes.is_empty() && rights.is_beyond(&me, change) {
+                return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
+            }
+            // The holders of the roles that fall are banned in a second round.
+            let looks_again = last.is_none() && changes.iter().any(makes_grants_fall);
+            last = self.send_all(self.catalog, changes).await.or(last);
+            if !(looks_again && last.as_ref().is_some_and(|last| last.saved().is_ok())) {
+                let written =
+                    last.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
+                return Ok(written.unwrap_or_else(|| Written::bare(Outcome::Refused(Refusal::Malformed))));
+            }
         }
-        let changes = rights.unrecorded(&me, change);
-        if !changes.is_empty() && rights.is_beyond(&me, change) {
-            return Ok(Written::bare(Outcome::NotYet(NotYet::NotEntitled)));
-        }
-        let written = self.send_all(self.catalog, changes).await;
-        let written = written.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
-        Ok(written.unwrap_or_else(|| Written::bare(Outcome::Refused(Refusal::Malformed))))
     }
 
     /// The second step. It must begin before the listings are read.

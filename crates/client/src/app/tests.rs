@@ -1,7 +1,7 @@
 //! Random lives of an app on paper, against a plain model. A few are also `vectors/apps.json`.
 
-use super::history::{History, Rank};
-use super::{AppChange, Listing, Rights};
+use super::history::History;
+use super::{AppChange, CatalogOwners, Listing, Rights};
 use keelway_format::*;
 use keelway_log::{Decision, Known, Log, Policy};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -48,10 +48,7 @@ struct World {
 
 impl World {
     fn send(&mut self, at: usize, signer: u8, action: Action) -> Option<()> {
-        self.send_as(WriteId::Auto { deadline: Time(self.time + 1), nonce: 0 }, at, signer, action)
-    }
-
-    fn send_as(&mut self, id: WriteId, at: usize, signer: u8, action: Action) -> Option<()> {
+        let id = WriteId::Auto { deadline: Time(self.time + 1), nonce: 0 };
         self.writes_left = self.writes_left.checked_sub(1)?;
         self.time += 1;
         let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
@@ -98,7 +95,8 @@ impl World {
 
     fn list(&mut self, at: usize, signer: u8) -> Option<()> {
         self.send(CATALOG, signer, Action::data(Listing::payload(self.spaces[at].log.ns(), "lot")))?;
-        self.listings.push((at, Listing::of(self.spaces[CATALOG].entries.last()?)?));
+        let entries = &self.spaces[CATALOG].entries;
+        self.listings.push((at, CatalogOwners::at(Seq::MAX, entries).take(entries.last()?)?));
         Some(())
     }
 
@@ -114,15 +112,15 @@ impl World {
     }
 
     fn complete(&mut self, at: usize, me: u8, asked: Option<&AppChange>) -> Option<()> {
-        let missing = |world: &Self| match asked {
-            Some(asked) => world.rights().missing(&world.history(at), &key(me), asked, Rank::Owner),
-            None => world.rights().missing_to_join(&world.history(at), &key(me)),
+        let nothing_new = AppChange::default();
+        let missing = |world: &Self| {
+            world.rights().missing(&world.history(at), &key(me), asked.unwrap_or(&nothing_new))
         };
         let changes = missing(self);
         self.note(at, me, asked, &changes);
         for change in changes {
             self.change(at, me, change.clone())?;
-            if super::rights::shifts_ranks(&change) {
+            if super::rights::makes_grants_fall(&change) {
                 return self.complete(at, me, asked);
             }
         }
@@ -133,21 +131,22 @@ impl World {
     fn record(&mut self, me: u8, asked: &AppChange) -> Option<()> {
         let changes = self.rights().unrecorded(&key(me), asked);
         self.note(CATALOG, me, Some(asked), &changes);
-        changes.into_iter().try_for_each(|change| self.change(CATALOG, me, change))
+        let looks_again = changes.iter().any(super::rights::makes_grants_fall);
+        changes.into_iter().try_for_each(|change| self.change(CATALOG, me, change))?;
+        if looks_again { self.record(me, asked) } else { Some(()) }
     }
 
     /// Returns the namespaces in which it is told that all is saved.
     fn sweep(&mut self, me: u8, asked: &AppChange) -> Vec<usize> {
         let mut done = Vec::new();
         for (at, listing) in self.listings.clone() {
-            let voucher =
-                self.history(at).voucher(self.spaces[CATALOG].log.ns(), &listing.signer, listing.time);
-            assert_eq!(voucher, (at != VAULT).then_some(Rank::Owner));
+            assert_eq!(listing.is_foreign, at == VAULT);
             if at != VAULT {
                 let is_done = self.complete(at, me, Some(asked)).is_some();
-                let names_owner = asked.keys.contains(&key(self.spaces[at].owner));
-                let has_say = self.history(at).rank(&key(me)) >= Rank::Overseer;
-                assert!(is_done || self.writes_left == 0 || !has_say || names_owner);
+                let has_say = self.policy(at).is_owner(&key(me));
+                assert!(
+                    is_done || self.writes_left == 0 || !has_say || self.policy(at).is_owner(&key(OWNERS[0]))
+                );
                 done.extend(is_done.then_some(at));
             }
         }
@@ -161,6 +160,10 @@ impl World {
         self.grants.iter().filter(fits).map(|grant| grant.2)
     }
 
+    fn is_due(&self, user: u8, held: Role) -> bool {
+        self.roles(user, false).any(|role| role == held || role >= Role::Inviter.max(held))
+    }
+
     fn assert_granted(&self, at: usize, user: u8, role: Role) {
         assert!(
             self.policy(at).has_role(&key(user), role) || self.policy(at).revoked_at(&key(user)).is_some()
@@ -171,14 +174,13 @@ impl World {
         assert!(self.policy(at).revoked_at(&key(banned)).is_some());
         assert!(!falls || !self.policy(at).may_write(&key(banned + GUEST), Time(0)));
         for user in USERS.into_iter().filter(|_| falls && banned == OWNERS[0]) {
-            let is_due =
-                |held| self.roles(user, false).any(|role| role == held || role >= Role::Inviter.max(held));
-            assert!(self.policy(at).rights(&key(user)).all(|right| is_due(right.role)));
+            assert!(self.policy(at).rights(&key(user)).all(|right| self.is_due(user, right.role)));
         }
     }
 
     fn join(&mut self, at: usize) -> Option<()> {
         let owner = self.spaces[at].owner;
+        self.policy(CATALOG).is_owner(&key(owner)).then_some(())?;
         if self.listings.iter().all(|(listed, _)| *listed != at) {
             self.list(at, owner)?;
         }
@@ -201,7 +203,7 @@ impl World {
         self.writes_left = if dice.random_ratio(1, 4) { dice.random_range(0..4) } else { u32::MAX };
         match kind {
             0 | 1 => {
-                let at = self.create(if kind == 0 { owner } else { SELLER });
+                let at = self.create(owner);
                 self.join(at)?;
             }
             2 | 3 => self.join(at)?,
@@ -216,19 +218,24 @@ impl World {
             9..=11 => {
                 let banned = if kind == 9 { user } else { OWNERS[0] };
                 let asked = AppChange::revoke(&[key(banned)], falls);
+                // The model does not follow a ban that is recorded in part.
+                let left = std::mem::replace(&mut self.writes_left, u32::MAX);
                 self.record(owner, &asked)?;
+                self.writes_left = left;
                 *self.bans.entry(banned).or_default() |= falls;
+                for user in USERS.into_iter().filter(|_| banned == OWNERS[0]) {
+                    if let Some(role) = self.roles(user, true).filter(|role| !self.is_due(user, *role)).max()
+                    {
+                        *self.bans.entry(user).or_default() |= role >= Role::Inviter;
+                    }
+                }
                 self.sweep(owner, &asked).into_iter().for_each(|at| self.assert_banned(at, banned, falls));
             }
             12 => {
-                for at in (0..self.spaces.len()).filter(|at| *at != VAULT) {
-                    if self.change(at, OWNERS[0], Change::SetOwners(Owners::one(key(OWNERS[1])))).is_some() {
+                for at in (0..self.spaces.len()).rev().filter(|at| *at != VAULT) {
+                    if self.spaces[at].owner == OWNERS[0] {
+                        self.change(at, OWNERS[0], Change::SetOwners(Owners::one(key(OWNERS[1]))))?;
                         self.spaces[at].owner = OWNERS[1];
-                    } else if let Some(change) = self
-                        .history(at)
-                        .lacks_overseers(self.spaces[CATALOG].log.ns(), &self.rights().overseers())
-                    {
-                        self.change(at, OWNERS[0], change);
                     }
                 }
             }
@@ -252,6 +259,13 @@ impl World {
                     self.bans.entry(user).or_default();
                 }
             }
+            17 => {
+                let commitment = falls.then(|| Owners::one(key(user)).commitment());
+                self.change(CATALOG, owner, Change::SetRecovery(commitment))?;
+                for at in self.sweep(owner, &AppChange::default()) {
+                    assert!(self.spaces[at].owner != owner || self.policy(at).recovery() == commitment);
+                }
+            }
             _ => self.change(at, user, Change::grant([Role::Writer], vec![key(user + GUEST)]))?,
         }
         Some(())
@@ -265,11 +279,7 @@ impl World {
                 space.banned_before.iter().all(|banned| self.policy(at).rights(&key(*banned)).count() == 0)
             );
             for user in USERS.into_iter().filter(|user| self.policy(at).revoked_at(&key(*user)).is_some()) {
-                assert!(
-                    self.bans.contains_key(&user)
-                        || space.revoked_here.contains(&user)
-                        || self.roles(user, true).count() > 0
-                );
+                assert!(self.bans.contains_key(&user) || space.revoked_here.contains(&user));
             }
         }
     }
@@ -318,7 +328,7 @@ fn no_block_stops_the_ban_of_those_keys_that_a_lot_has_granted() {
     world.writes_left = 1;
     world.change(lot, SELLER, Change::grant([Role::Reader], vec![key(200)])).unwrap();
     let asked = AppChange::revoke(&[198, 199, 200].map(key), false);
-    let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked, Rank::Owner).remove(0);
+    let first = world.rights().missing(&world.history(lot), &key(SELLER), &asked).remove(0);
     assert!(world.policy(lot).takes_rights_away(&Action::change(first)));
 }
 
@@ -335,47 +345,49 @@ fn a_list_of_bans_is_beyond_an_admin_only_while_it_would_change_another_admin() 
     assert!(is_beyond(&world, true));
 }
 
+/// The second of two falls reaches a role that the first spared, and that the new owner has copied.
+fn after_a_wider_fall(is_whole: bool) -> World {
+    let (mut world, [old, new], thief) = (World::new(0), OWNERS, key(200));
+    let from_now = |world: &World| Grants::FallAfter(world.spaces[CATALOG].log.size());
+    let wide = if is_whole { Grants::Fall } else { from_now(&world) };
+    world.record(old, &AppChange::grant(&[thief], &[Role::Writer])).unwrap();
+    world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
+    let lots = [from_now(&world), wide].map(|grants| {
+        world.change(CATALOG, new, Change::Revoke { keys: vec![key(old)], grants }).unwrap();
+        let lot = world.create(new);
+        world.join(lot).unwrap();
+        lot
+    });
+    let bids = |world: &World| lots.map(|lot| world.policy(lot).may_write(&thief, Time(0)));
+    assert_eq!(bids(&world), [true, false]);
+    world.record(new, &AppChange::revoke(&[key(old)], false)).unwrap();
+    lots.into_iter().try_for_each(|lot| world.join(lot)).unwrap();
+    assert_eq!(bids(&world), [false, false]);
+    world
+}
+
 #[test]
-fn a_wider_fall_ends_the_copies_that_the_first_spared_and_no_new_grant() {
+fn the_ban_of_a_former_owner_names_the_holders_of_the_roles_that_fell_before() {
     for is_whole in [true, false] {
-        let (mut world, [old, new], thief) = (World::new(0), OWNERS, key(200));
-        let from_now = |world: &World| Grants::FallAfter(world.spaces[CATALOG].log.size());
-        let wide = if is_whole { Grants::Fall } else { from_now(&world) };
-        world.record(old, &AppChange::grant(&[thief], &[Role::Writer])).unwrap();
-        world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
-        let lots = [from_now(&world), wide].map(|grants| {
-            world.change(CATALOG, new, Change::Revoke { keys: vec![key(old)], grants }).unwrap();
-            let lot = world.create(new);
-            world.join(lot).unwrap();
-            lot
-        });
-        let bids = |world: &World| lots.map(|lot| world.policy(lot).may_write(&thief, Time(0)));
-        assert_eq!(bids(&world), [true, false]);
-        world.change(lots[1], new, Change::grant([Role::Writer], vec![thief])).unwrap();
-        lots.into_iter().try_for_each(|lot| world.join(lot)).unwrap();
-        assert_eq!(bids(&world), [false, true]);
+        assert!(after_a_wider_fall(is_whole).policy(CATALOG).revoked_at(&key(200)).is_some());
     }
 }
 
-/// A creation's copy lands after the lot's own ban of the role's issuer. Its process dies, and another repeats it.
-fn after_a_raced_creation() -> World {
-    let (mut world, [old, new], thief) = (World::new(0), OWNERS, key(200));
-    world.record(old, &AppChange::grant(&[thief], &[Role::Writer])).unwrap();
-    world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
-    let lot = world.create(new);
-    for at in [CATALOG, lot] {
-        world.change(at, new, Change::Revoke { keys: vec![key(old)], grants: Grants::Fall }).unwrap();
-    }
-    let id = WriteId::from_text(&super::rights::copy_id(0), Time(world.time + 1));
-    world.send_as(id, lot, new, Action::change(Change::grant([Role::Writer], vec![thief]))).unwrap();
+/// A lot that has an overseer joins a catalog with two owners.
+fn after_an_oversight() -> World {
+    let (mut world, [first, second]) = (World::new(0), OWNERS);
+    let (lot, app) = (world.create(first), world.spaces[CATALOG].log.ns());
+    world.change(lot, first, Change::SetOverseers { app, keys: vec![key(MANAGER)] }).unwrap();
+    world.change(CATALOG, first, Change::SetOwners(Owners::new(1, vec![key(first), key(second)]))).unwrap();
     world.join(lot).unwrap();
     world
 }
 
 #[test]
-fn a_repeated_creation_ends_a_copy_that_raced_its_ban() {
-    let world = after_a_raced_creation();
-    assert!(!world.policy(world.spaces.len() - 1).may_write(&key(200), Time(0)));
+fn a_lot_loses_its_overseers_and_gets_the_catalogs_other_owners() {
+    let world = after_an_oversight();
+    let lot = world.policy(world.spaces.len() - 1);
+    assert!(!lot.is_overseer(&key(MANAGER)) && lot.owners() == world.policy(CATALOG).owners());
 }
 
 #[test]
@@ -385,8 +397,9 @@ fn vectors() {
         let logs = Vec::from_iter(spaces.iter().map(|space| Vec::from_iter(space.entries.iter().map(entry))));
         json!({"logs": logs, "cases": cases})
     };
-    let mut lives =
-        serde_json::Value::from_iter((7..12).map(World::live).chain([after_a_raced_creation()]).map(life));
+    let mut lives = serde_json::Value::from_iter(
+        (7..12).map(World::live).chain([after_a_wider_fall(false), after_an_oversight()]).map(life),
+    );
     // The order of keys otherwise depends on which crates are built beside this one.
     lives.sort_all_objects();
     let text = serde_json::to_string_pretty(&lives).unwrap();
@@ -398,7 +411,7 @@ fn a_listing_is_whatever_javascript_takes_for_one_and_no_damage_panics() {
     let (mut entry, id) = (World::live(0).spaces[CATALOG].entries[0].clone(), "aB".repeat(32));
     let mut name_in = |payload: Vec<u8>| {
         entry.write.body.action = Action::data(payload);
-        Listing::of(&entry).map(|listing| listing.name)
+        Listing::of(&entry, &[]).map(|listing| listing.name)
     };
     let (plain, mut dice) = (id.to_lowercase(), StdRng::seed_from_u64(0));
     for (json, name) in [

@@ -1,5 +1,6 @@
 //! The binary, driven as a script would drive it, against real node processes on loopback.
 
+mod app_owners;
 mod app_rights;
 mod apps;
 mod auction_house;

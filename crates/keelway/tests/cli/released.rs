@@ -208,3 +208,20 @@ fn a_network_that_0_4_0_restored_opens_whole_and_can_be_recovered() {
         "unshare --map-root-user --net bash '{folder}/read-restored.sh' >log 2>&1 || ! tail -n 30 log >&2"
     ));
 }
+
+#[test]
+fn an_overseen_lot_of_09b51ef6_is_foreign_until_it_is_rotated_and_listed() {
+    let shell = Shell::offline();
+    let _node = open(&shell, "09b51ef6-rooms");
+    let (ban, lot) =
+        ("keelway app revoke house bidder", shell.json(0, "keelway ns show sellers-lot")["ns"].clone());
+    shell.fails(5, ban, "foreign");
+    shell.fails(5, "keelway read house --app", lot.as_str().unwrap());
+    shell.ok("keelway grant sellers-lot seller --role admin --key seller; keelway ns rotate sellers-lot dev --key seller");
+    shell.ok(&format!(
+        "keelway ns create sellers-lot --app house --accept-era 1; {ban}; keelway read house --app"
+    ));
+    assert_eq!(shell.json(3, "keelway write sellers-lot more --key bidder")["reason"], "revoked");
+    shell.ok("keelway key new next; keelway ns rotate house next --app");
+    shell.exits(5, "keelway read sellers-lot");
+}

@@ -71,15 +71,24 @@ fn resume(room: &mut Room, era: Era, lost: &[Write]) -> Vec<u8> {
 }
 
 #[test]
-fn a_lost_handing_on_is_repeated_once() {
+fn a_lost_change_of_overseers_ends_the_oversight_once() {
+    for signer in [HOUSE, OWNER] {
+        let mut room = overseen();
+        let lost = [room.write(&[signer], oversee(0, &[HEIR]))];
+        assert_eq!(resume(&mut room, 1, &[]), [HOUSE, ADMIN]);
+        assert_eq!(resume(&mut room, 2, &lost), [ADMIN]);
+        assert_eq!(keelway_log::repeats(&lost, &room.policy_entries()), []);
+    }
+}
+
+#[test]
+fn a_leader_takes_only_the_end_of_an_oversight() {
     let mut room = overseen();
-    let mut lost = vec![room.write(&[HOUSE], oversee(0, &[9])), room.write(&[9], oversee(0, &[HEIR]))];
-    assert_eq!(resume(&mut room, 1, &lost), [HEIR, ADMIN]);
-    room.must(&[HEIR], oversee(0, &[HOUSE]));
-    assert_eq!(resume(&mut room, 2, &lost), [HOUSE, ADMIN]);
-    room.time = room.time.plus_ms(3_600_000);
-    lost.push(room.write(&[HOUSE], oversee(0, &[8])));
-    assert_eq!(resume(&mut room, 3, &lost), [ADMIN, 8]);
+    let end = Action::change(room.policy().end_of_oversight(NsId([0; 32])).unwrap());
+    assert!(keelway_log::Policy::appoints_overseers(&room.write(&[OWNER], oversee(0, &[HEIR]))));
+    assert!(!keelway_log::Policy::appoints_overseers(&room.write(&[OWNER], end.clone())));
+    room.must(&[OWNER], end);
+    assert_eq!((admins(&room), room.policy().end_of_oversight(NsId([0; 32]))), (vec![ADMIN], None));
 }
 
 #[test]
@@ -93,39 +102,6 @@ fn a_lost_return_to_former_owners_is_repeated_once() {
     room.must(&[HEIR], Action::change(back));
     room.must(&[OWNER], Action::change(away));
     assert_eq!(keelway_log::repeats(&lost, &room.policy_entries()), []);
-}
-
-#[test]
-fn a_lost_return_to_a_former_overseer_is_repeated() {
-    let mut room = overseen();
-    room.must(&[HOUSE], oversee(0, &[HEIR]));
-    let lost = [room.write(&[HEIR], oversee(0, &[HOUSE]))];
-    assert_eq!(resume(&mut room, 1, &lost), [HOUSE, ADMIN]);
-}
-
-#[test]
-fn a_change_of_overseers_that_is_found_late_yields_only_to_its_own_rank_or_more() {
-    for (first, later, left) in [(HOUSE, HOUSE, 9), (HOUSE, OWNER, 9), (OWNER, OWNER, 9), (OWNER, HOUSE, 8)] {
-        let mut room = overseen();
-        let lost = [room.write(&[first], oversee(0, &[8]))];
-        resume(&mut room, 1, &[]);
-        room.must(&[later], oversee(0, &[9]));
-        assert_eq!(resume(&mut room, 2, &lost), [ADMIN, left], "{first} {later}");
-    }
-}
-
-#[test]
-fn a_repeated_handing_on_does_not_outrun_the_owners_revocation() {
-    for (revoker, left) in [(OWNER, vec![ADMIN]), (9, vec![ADMIN, 9])] {
-        let mut room = overseen();
-        let lost = [
-            (HOUSE, oversee(0, &[HEIR])),
-            (HEIR, oversee(0, &[9])),
-            (revoker, revoke(&[HEIR], Grants::Fall)),
-        ];
-        let lost = lost.map(|(key, action)| room.write(&[key], action));
-        assert_eq!(resume(&mut room, 1, &lost), left);
-    }
 }
 
 #[test]
