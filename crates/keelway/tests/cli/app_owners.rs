@@ -1,6 +1,6 @@
 //! Giving a whole app to other owners.
 
-use crate::app_rights::{house, writes};
+use crate::app_rights::{house, names, writes};
 use crate::relay::relayed;
 use crate::shell::Shell;
 use keelway_format::wire::{Reply, Request};
@@ -16,7 +16,7 @@ fn a_rotation_changes_one_namespace_and_a_ban_then_names_the_lots() {
     let shell = house("new");
     shell.ok("keelway ns create vase --app house --public; keelway ns rotate house new");
     assert_eq!(owned_by(&shell, "new"), [true, false, false]);
-    shell.fails(5, "keelway app revoke house dev --key new", "2 of the namespaces");
+    names(&shell, "keelway app revoke house dev --key new", "2 of the namespaces");
     shell.exits(5, "keelway ns rotate house new --app");
 }
 
@@ -41,7 +41,7 @@ fn an_apps_rotation_leaves_the_catalog_until_each_lot_has_gone_and_can_be_repeat
         }
         _ => None,
     };
-    relayed(&shell, stall, |flags| shell.fails(5, &format!("{rotate} {flags}"), "keeps its owners"));
+    relayed(&shell, stall, |flags| names(&shell, &format!("{rotate} {flags}"), "keeps its owners"));
     assert_eq!(owned_by(&shell, "new"), [false, true, false]);
     shell.ok(&format!("{rotate}; {rotate}"));
     assert_eq!(owned_by(&shell, "new"), [true; 3]);
@@ -72,7 +72,7 @@ fn a_rotation_succeeds_only_if_it_knows_every_trimmed_listing() {
     shell.ok("keelway ns rotate house new --app");
     assert_eq!(owned_by(&shell, "new"), [true; 3]);
     shell.ok(r#"rm -r "${KEELWAY_HOME:?}/listings"; keelway write house notice --key new"#);
-    shell.fails(5, "keelway ns rotate house dev --app --key new", "only trimmed entries listed");
+    names(&shell, "keelway ns rotate house dev --app --key new", "only trimmed entries listed");
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_rotation_names_a_foreign_lot_and_hands_over_the_rest() {
     let shell = house("new seller");
     let vase = shell.ok("keelway ns create vase");
     shell.ok(&format!(r#"keelway grant house seller; keelway write house '{{"ns":"{vase}"}}' --key seller"#));
-    shell.fails(5, "keelway ns rotate house new --app", "foreign");
+    names(&shell, "keelway ns rotate house new --app", "foreign");
     assert_eq!(owned_by(&shell, "new"), [true, true, false]);
 }
 
@@ -99,7 +99,7 @@ fn a_takeover_reaches_each_lot_that_has_the_catalogs_commitment() {
 fn a_takeover_names_a_lot_that_lacks_the_commitment() {
     let shell = house("spare");
     shell.ok("keelway ns set house --recovery spare; keelway ns create vase --app house");
-    shell.fails(5, "keelway ns recover house spare --key spare --app", "1 of the namespaces");
+    names(&shell, "keelway ns recover house spare --key spare --app", "1 of the namespaces");
     assert_eq!(owned_by(&shell, "spare"), [true, false, true]);
 }
 

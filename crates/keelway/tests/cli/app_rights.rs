@@ -17,6 +17,12 @@ pub fn writes(shell: &Shell, ns: &str, key: &str) -> bool {
     ran.code == 0
 }
 
+/// For a command that goes on past a namespace that fails, and then exits 5.
+pub fn names(shell: &Shell, command: &str, words: &str) {
+    let ran = shell.exits(5, command);
+    assert!(ran.stderr.contains(words), "{ran:?}");
+}
+
 #[test]
 fn a_catalogs_writer_draws_no_other_keys_namespace_into_the_app() {
     let shell = house("seller");
@@ -89,7 +95,7 @@ fn a_sellers_own_lot_is_foreign_until_the_house_owns_and_lists_it() {
     assert_eq!(marks(), "[false,true]");
     let ran = shell.exits(5, read);
     assert!(ran.stderr.contains(&vase) && !ran.stdout.contains("secret"), "{ran:?}");
-    shell.fails(5, ban, &vase);
+    names(&shell, ban, &vase);
 
     shell.ok(&format!("keelway grant {vase} seller --role admin --key seller"));
     shell.ok(&format!("keelway ns rotate {vase} dev --key seller; keelway ns alias vase {vase}"));

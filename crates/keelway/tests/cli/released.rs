@@ -2,6 +2,7 @@
 //!
 //! An archive that is unpacked with `-m` stands for data that is upgraded in place, and any other for a backup.
 
+use crate::app_rights::names;
 use crate::shell::{Running, Shell};
 use std::net::SocketAddr;
 
@@ -215,8 +216,8 @@ fn an_overseen_lot_of_09b51ef6_is_foreign_until_it_is_rotated_and_listed() {
     let _node = open(&shell, "09b51ef6-rooms");
     let (ban, lot) =
         ("keelway app revoke house bidder", shell.json(0, "keelway ns show sellers-lot")["ns"].clone());
-    shell.fails(5, ban, "foreign");
-    shell.fails(5, "keelway read house --app", lot.as_str().unwrap());
+    names(&shell, ban, "foreign");
+    names(&shell, "keelway read house --app", lot.as_str().unwrap());
     shell.ok("keelway grant sellers-lot seller --role admin --key seller; keelway ns rotate sellers-lot dev --key seller");
     shell.ok(&format!(
         "keelway ns create sellers-lot --app house --accept-era 1; {ban}; keelway read house --app"
