@@ -16,8 +16,8 @@ fn a_rotation_changes_one_namespace_and_a_ban_then_names_the_lots() {
     let shell = house("new");
     shell.ok("keelway ns create vase --app house --public; keelway ns rotate house new");
     assert_eq!(owned_by(&shell, "new"), [true, false, false]);
-    names(&shell, "keelway app revoke house dev --key new", "2 of the namespaces");
     shell.exits(5, "keelway ns rotate house new --app");
+    names(&shell, "keelway app revoke house dev --key new", "2 of the namespaces");
 }
 
 #[test]

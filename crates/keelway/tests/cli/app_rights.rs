@@ -91,7 +91,7 @@ fn a_sellers_own_lot_is_foreign_until_the_house_owns_and_lists_it() {
     shell.ok(&format!(r#"keelway grant house seller; keelway write house '{{"ns":"{vase}"}}' --key seller"#));
     shell.ok(&format!("keelway write {vase} secret --key seller"));
     let marks = || shell.ok("keelway app list house --json | jq -sc 'map(.foreign)'");
-    let (ban, read) = ("keelway app revoke house cheat --ungranted", "keelway read house --app");
+    let (ban, read) = ("keelway app revoke house cheat --ungranted", "keelway read --app house");
     assert_eq!(marks(), "[false,true]");
     let ran = shell.exits(5, read);
     assert!(ran.stderr.contains(&vase) && !ran.stdout.contains("secret"), "{ran:?}");

@@ -217,10 +217,10 @@ fn an_overseen_lot_of_09b51ef6_is_foreign_until_it_is_rotated_and_listed() {
     let (ban, lot) =
         ("keelway app revoke house bidder", shell.json(0, "keelway ns show sellers-lot")["ns"].clone());
     names(&shell, ban, "foreign");
-    names(&shell, "keelway read house --app", lot.as_str().unwrap());
+    names(&shell, "keelway read --app house", lot.as_str().unwrap());
     shell.ok("keelway grant sellers-lot seller --role admin --key seller; keelway ns rotate sellers-lot dev --key seller");
     shell.ok(&format!(
-        "keelway ns create sellers-lot --app house --accept-era 1; {ban}; keelway read house --app"
+        "keelway ns create sellers-lot --app house --accept-era 1; {ban}; keelway read --app house"
     ));
     assert_eq!(shell.json(3, "keelway write sellers-lot more --key bidder")["reason"], "revoked");
     shell.ok("keelway key new next; keelway ns rotate house next --app");
