@@ -233,7 +233,7 @@ impl Rights {
             && owners.keys.iter().all(|key| !lot.revoked.contains_key(key));
         let changes = [
             lot.policy.end_of_oversight(self.catalog.ns()),
-            (due != held).then(|| Change::SetRecovery(due)),
+            (due != held).then_some(Change::SetRecovery(due)),
             lacks_owners.then(|| Change::SetOwners(owners.clone())),
         ];
         changes.into_iter().flatten()

@@ -115,7 +115,10 @@ impl App {
         while let Some((swept, ns)) = results.next().await {
             let result = swept.and_then(|swept| match swept {
                 Swept::Skipped(Skip::Foreign) if is_ban => Err(not_entitled(ns)),
-                Swept::Skipped(why @ Skip::Foreign) => Ok(tracing::warn!("skipped {ns}, as {why}")),
+                Swept::Skipped(why @ Skip::Foreign) => {
+                    tracing::warn!("skipped {ns}, as {why}");
+                    Ok(())
+                }
                 swept => swept.saved(ns),
             });
             failure = failure.or(result.err());

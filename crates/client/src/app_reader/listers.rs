@@ -61,7 +61,7 @@ impl Listers {
             return Ok(());
         }
         let read = Read { access: access.clone(), ..Read::new(place.ns) };
-        match client.look(&read, Start::Next).await {
+        match client.look(&read, Start::At(1)).await {
             Err(error @ (ReadError::NotFound | ReadError::Deleted { .. } | ReadError::Stopped)) => Err(error),
             _ if is_listed || place.root.is_some() => Err(ReadError::Foreign),
             _ => Err(ReadError::NotReader),
