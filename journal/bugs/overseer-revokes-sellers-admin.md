@@ -1,7 +1,7 @@
 # A catalog's owner can revoke a seller's own admins
 
 Scripts: none
-State: open
+State: fixed, since [an app holds only what its owner lists](../owners-of-an-app.md). The rest of this page describes `09b51ef6`.
 
 This is a cost of [overseers](banned-admin-keeps-sellers-lots.md), which the model that added them named. Under 0.5.0 a catalog's owner had no right in a seller's lot. It can now read, write and close the lot, and bar the seller's own admins for good. It cannot bar the seller, who can revoke it.
 

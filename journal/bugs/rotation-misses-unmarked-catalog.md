@@ -1,7 +1,7 @@
 # A rotation takes a catalog with no sign of one for a plain namespace
 
 Scripts: none
-State: open
+State: fixed, since [an app holds only what its owner lists](../owners-of-an-app.md). The rest of this page describes `09b51ef6`.
 
 A model that fixed [rotations](rotation-skips-trimmed-lots.md) found it. `ns rotate` then exits 0, and the former key still oversees sellers' lots.
 

@@ -1,7 +1,7 @@
 # A catalog's former owner oversees sellers' lots unless it hands them on
 
 Scripts: none
-State: open
+State: fixed, since [an app holds only what its owner lists](../owners-of-an-app.md). The rest of this page describes `09b51ef6`.
 
 This is what [overseers](former-house-key-keeps-sellers-lots.md) leave. After `ns recover`, a proposal that no overseer submits, or a bare `SetOwners`, the former key still oversees each seller's lot. So does a thief who has handed a lot on to itself. The new owner's bans exit 5 there, until the seller repeats its creation or the former key runs `ns rotate`.
 

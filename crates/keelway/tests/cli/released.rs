@@ -214,14 +214,16 @@ fn a_network_that_0_4_0_restored_opens_whole_and_can_be_recovered() {
 fn an_overseen_lot_of_09b51ef6_is_foreign_until_it_is_rotated_and_listed() {
     let shell = Shell::offline();
     let _node = open(&shell, "09b51ef6-rooms");
-    let (ban, lot) =
-        ("keelway app revoke house bidder", shell.json(0, "keelway ns show sellers-lot")["ns"].clone());
-    names(&shell, ban, "foreign");
-    names(&shell, "keelway read --app house", lot.as_str().unwrap());
-    shell.ok("keelway grant sellers-lot seller --role admin --key seller; keelway ns rotate sellers-lot dev --key seller");
-    shell.ok(&format!(
-        "keelway ns create sellers-lot --app house --accept-era 1; {ban}; keelway read --app house"
-    ));
+    let (ban, read) = ("keelway app revoke house bidder", "keelway read --app house");
+    for lot in ["sellers-lot", "second-lot"] {
+        let ns = shell.ok(&format!("keelway ns show {lot} --json | jq -r .ns"));
+        names(&shell, ban, &ns);
+        names(&shell, read, &ns);
+        shell.ok(&format!("keelway grant {lot} seller --role admin --key seller"));
+        shell.ok(&format!("keelway ns rotate {lot} dev --key seller"));
+        shell.ok(&format!("keelway ns create {lot} --app house --accept-era 1"));
+    }
+    shell.ok(&format!("{ban}; {read}"));
     assert_eq!(shell.json(3, "keelway write sellers-lot more --key bidder")["reason"], "revoked");
     shell.ok("keelway key new next; keelway ns rotate house next --app");
     shell.exits(5, "keelway read sellers-lot");

@@ -378,7 +378,7 @@ impl Apps {
         now: Duration,
     ) -> Result<Option<(Limit, Use)>, NotYet> {
         if (write.body.ns == self.network && revokes_another(log, write, roster))
-            || keelway_log::Policy::appoints_overseers(write)
+            || (keelway_log::Policy::appoints_overseers(write) && rule("core.no_new_overseers"))
             || log
                 .policy()
                 .is_some_and(|policy| policy.is_stale_creation(write) || policy.revokes_anothers_guest(write))

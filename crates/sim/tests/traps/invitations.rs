@@ -1,7 +1,7 @@
 //! What nodes keep of a guest's writes, through sleep, a trim and a move.
 
 use crate::stage::*;
-use keelway_format::{Change, Entry, Invitation, Payload, Role, encode};
+use keelway_format::{Action, Change, Entry, Invitation, NotYet, Payload, Role, encode};
 use keelway_protocol::{Answer, Draft, Outcome, Question};
 use keelway_sim::{Failure, ms};
 
@@ -60,5 +60,17 @@ fn an_invitation_that_grants_nothing_new_is_no_part_of_a_small_policy() {
         let bid = stage.send(user, Draft::data(app.ns, &guest, BID).invitation(invitation), ms(10_000));
         expect(stage.await_outcome(bid)? == Outcome::Saved(4), "the bid is saved")?;
         expect(policy(&mut stage, D)?.len() == 3, "the bid is not a policy entry")
+    });
+}
+
+#[test]
+fn a_leader_takes_no_new_overseers() {
+    needs("core.no_new_overseers", "it is held back", || {
+        let mut stage = Stage::new()?;
+        let (keys, app, user) = (vec![stage.new_key().public()], stage.app.clone(), stage.via(D));
+        let appointment = Action::change(Change::SetOverseers { app: app.ns, keys });
+        let sent = stage.send(user, Draft::new(app.ns, &app.owner, appointment), ms(10_000));
+        expect(stage.await_outcome(sent)? == Outcome::NotYet(NotYet::NotEntitled), "it is held back")?;
+        stage.end()
     });
 }
