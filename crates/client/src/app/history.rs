@@ -66,6 +66,8 @@ pub(crate) struct History {
     pub governors: HashSet<PublicKey>,
     /// Those of them that have been owners.
     pub ever_owners: HashSet<PublicKey>,
+    /// The number of the entry that gave it its present owners.
+    pub owned_since: Seq,
     /// Every recovery commitment that it has had.
     pub commitments: HashSet<Hash>,
     /// Whether an entry has said which app's invitations count here, if any.
@@ -77,7 +79,7 @@ impl History {
     pub fn new(entries: Vec<Entry>) -> Option<Self> {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
-        let (mut policy, mut names_app) = (None::<Box<Policy>>, false);
+        let (mut policy, mut names_app, mut owned_since) = (None::<Box<Policy>>, false, 1);
         let (mut ever_owners, mut commitments) = (HashSet::new(), HashSet::new());
         for &Entry { seq, ref write, .. } in &entries {
             let rank = match (&policy, &write.signers) {
@@ -98,6 +100,7 @@ impl History {
             };
             for change in write.body.action.changes() {
                 match change {
+                    Change::SetOwners(_) | Change::Recover(_) => owned_since = seq,
                     Change::AppGrant { roles, keys } => note(&mut app_given, keys, roles),
                     Change::SetOverseers { keys, .. } => governors.extend(keys),
                     Change::Revoke { keys, grants } => {
@@ -130,6 +133,7 @@ impl History {
             revoked,
             governors,
             ever_owners,
+            owned_since,
             commitments,
             names_app,
         })

@@ -292,7 +292,14 @@ async fn set(
     ensure!(!list.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
     let send =
         async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, waits }.send(changes).await;
-    delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
+    let sets_recovery = list.iter().any(|setting| matches!(setting, Setting::Recovery(_)));
+    let exit = delivery.send_by(context, out, ns, vec![Change::set(list)], send).await?;
+    if sets_recovery && exit == Exit::Done {
+        crate::print::note(
+            "This changes one namespace. If it is a catalog, `keelway app sync` brings its lots the same.",
+        );
+    }
+    Ok(exit)
 }
 
 pub async fn location(context: &Context, ns: NsId) -> Result<serde_json::Value> {

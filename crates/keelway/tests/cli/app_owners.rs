@@ -41,7 +41,7 @@ fn an_apps_rotation_leaves_the_catalog_until_each_lot_has_gone_and_can_be_repeat
         }
         _ => None,
     };
-    relayed(&shell, stall, |flags| names(&shell, &format!("{rotate} {flags}"), "keeps its owners"));
+    relayed(&shell, stall, |flags| names(&shell, &format!("{rotate} {flags}"), "left as it was"));
     assert_eq!(owned_by(&shell, "new"), [false, true, false]);
     shell.ok(&format!("{rotate}; {rotate}"));
     assert_eq!(owned_by(&shell, "new"), [true; 3]);
@@ -120,4 +120,19 @@ fn owners_who_sign_together_ban_through_an_admin_of_the_app() {
         .ok("keelway ns rotate house dev ann --threshold 2 --app; keelway ns create vase --app house --open");
     shell.ok("keelway app revoke house cheat --ungranted --key manager");
     assert!(!writes(&shell, "vase", "cheat"));
+}
+
+#[test]
+fn an_earlier_handover_to_the_same_key_does_not_pass_for_this_one() {
+    let (shell, takeover) = (house("spare thief"), "keelway ns recover house spare --key spare --app");
+    shell.ok("keelway ns create vase --app house");
+    for key in ["dev", "spare"] {
+        shell.ok(&format!(
+            "keelway ns set house --recovery spare --key {key}; keelway app sync house --key {key}"
+        ));
+        shell.ok(&format!("keelway ns rotate house thief --app --key {key}; {takeover}"));
+        assert_eq!(owned_by(&shell, "spare"), [true; 3]);
+    }
+    shell.ok("keelway ns rotate vase dev --key spare");
+    names(&shell, "keelway ns rotate house thief --app --key spare", "left as it was");
 }
