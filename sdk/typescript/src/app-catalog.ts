@@ -7,7 +7,6 @@
  */
 
 import { Listers } from "./app-listers.js";
-import { listedBy } from "./app-reader.js";
 import { markAt } from "./app-starts.js";
 import type { Client, ReadOptions } from "./client.js";
 import type { Place } from "./feed.js";
@@ -21,6 +20,11 @@ export interface Source {
   ns: string;
   isApp: boolean;
 }
+
+const closing = (reader: Reader) => (error: unknown) => {
+  reader.close();
+  throw error;
+};
 
 export class Catalog {
   /** Each once, in the order of their first listings. */
@@ -72,8 +76,9 @@ export class Catalog {
     const reader = (catalog.reader = await client.read(ns, { key, timeoutMs, from: "earliest" }));
     const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
     [catalog.seq, catalog.trimmed, catalog.hasGaps] = [seq, seq, seq > 0 || era! > 0];
+    const policy = seq > 0 ? await client.policy(ns, { key, timeoutMs }).catch(closing(reader)) : [];
+    catalog.listers.owners.skipTo(seq, policy);
     for await (const entries of reader.batches()) catalog.take(entries);
-    const policy = seq > 0 ? await client.policy(ns, { key, timeoutMs }) : [];
     const changes = policy.filter(({ kind }) => kind !== "data");
     catalog.trimmedData = changes.reduceRight((last, change) => last - Number(change.seq === last), seq);
     [catalog.era, catalog.lineage] = [Math.max(catalog.era, era!), lineageAfter(ORIGINAL, policy)];
@@ -158,11 +163,11 @@ export class Catalog {
 
   private take(entries: Entry[]): void {
     for (const entry of entries) {
-      const ns = listedBy(entry);
-      if (ns === undefined) continue;
-      const note = this.listers.add(ns, entry);
+      const listing = this.listers.owners.take(entry);
+      if (!listing) continue;
+      const note = this.listers.add(listing);
       if (note) this.notes.push(note);
-      if (!this.isListed.has(ns)) this.add(ns);
+      if (!this.isListed.has(listing.ns)) this.add(listing.ns);
     }
     this.seq = entries.at(-1)!.seq;
     this.era = entries.reduce((era, entry) => Math.max(era, resumedEra(entry)), this.era);

@@ -1,13 +1,14 @@
 /** A namespace's policy, as far as an app's rights depend on it. `docs/rights.md` has the rules. */
 
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Entry } from "./format/page.js";
 import { settingsOf } from "./format/settings.js";
-import { type Change, LIMITS, type Role, type Write } from "./format/types.js";
+import { type Change, type Role, type Write } from "./format/types.js";
 
-export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, overseer: 3, owner: 4 };
+export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
 const GRANTS_PER_ROLE = 4;
-/** Marks the ID of a copied grant, which may land after a ban that makes its original fall. */
-export const COPY = "636f7079";
+/** No list of keys may be empty, so an oversight ends by passing to this key, whose secret nobody can know. */
+const NOBODY = bytesToHex(utf8ToBytes("Keelway's key that nobody holds."));
 
 /** Who made an entry, and with which rank. There is no issuer if several owners signed together. */
 interface Act {
@@ -46,75 +47,50 @@ export class History {
   /** The app whose invitations count here. It is undefined until an entry says. */
   app: string | null | undefined;
   isDeleted = false;
-  /** Whether its owners have ever had to sign together. */
-  wasJoint = false;
-  private wasOpen = false;
-  private isPublic = false;
-  /** Tells the last revocation that made grants fall from any other. */
-  lastFall = "";
-  readonly times = new Map<number, number>();
-  /** The entries whose IDs start with `COPY`. */
-  readonly copies = new Set<number>();
+  recovery: string | null = null;
+  /** Every recovery commitment that it has had. */
+  readonly commitments = new Set<string | null>();
+  /** The number of the entry that gave it its present owners. */
+  ownedSince = 1;
   readonly appGiven = new Lists<Given>();
   readonly revoked = new Lists<Revoked>();
   /** Every key that has ever been an owner or an admin. */
   readonly governors = new Set<string>();
   /** Those of them that have been owners. */
   readonly everOwners = new Set<string>();
-  readonly offices = new Map<string, Office>();
+  private readonly offices = new Map<string, Office>();
   /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
   private readonly granted = new Lists<Given>();
   private readonly recorded = new Lists<Given>();
 
   constructor(readonly entries: Entry[]) {
-    for (const { seq, time, write } of entries) this.fold(seq, time, write);
+    for (const { seq, write } of entries) this.fold(seq, write);
   }
 
   isOwner(key: string): boolean {
     return this.owners.keys.includes(key);
   }
 
-  /** Whether nobody but its first owner can ever have written to it. */
-  hasHadOneKey(): boolean {
-    return !this.wasOpen && new Set([...this.governors, ...this.recorded.keys()]).size === 1;
-  }
-
   /** That of a key which signs alone. */
   rank(key: string): number {
     if (this.owners.threshold === 1 && this.isOwner(key)) return RANK.owner;
-    if (this.appointment(key) && !this.revoked.has(key)) return RANK.overseer;
     return Math.max(0, ...this.rights(key).map(({ role }) => RANK[role]));
   }
 
-  /** The keys that stand for this app, be they revoked or not. */
-  overseers(app: string): string[] {
+  /** The change that ends an app's oversight, if a key still holds it. Only stored logs have overseers. */
+  endOfOversight(app: string): Change[] {
     const office = this.offices.get(app);
-    return office && this.lasts(office.appointment) ? [...office.keys].sort() : [];
+    const holders = office && this.lasts(office.appointment) ? [...office.keys] : [];
+    const isHeld = holders.some((key) => key !== NOBODY && !this.revoked.has(key));
+    return isHeld ? [{ kind: "set_overseers", app, keys: [NOBODY] }] : [];
   }
 
   /** The oldest that this key holds and that stands, be the key revoked or not. */
-  appointment(key: string | undefined): Given | undefined {
+  private appointment(key: string | undefined): Given | undefined {
     const held = [...this.offices.values()]
       .filter(({ keys }) => keys.has(key!))
       .map((office) => office.appointment);
     return held.filter((one) => this.lasts(one)).sort((a, b) => a.seq - b.seq)[0];
-  }
-
-  /**
-   * If this is a catalog with these owners, the keys that carry its bans into other keys' namespaces. Owners who must
-   * sign together do that through their admins.
-   */
-  overseersUnder({ threshold, keys } = this.owners): string[] {
-    const isAdmin = (key: string) => this.rights(key).some(({ role }) => role === "admin");
-    return (threshold === 1 ? [...keys] : [...this.governors].filter(isAdmin)).sort();
-  }
-
-  /** The change that makes these the app's overseers, unless they are, or they own the namespace and it has none. */
-  lacksOverseers(app: string, due: string[]): Change[] {
-    const keys = due.filter((key) => !this.revoked.has(key)).slice(0, LIMITS.keysPerChange);
-    const held = this.overseers(app);
-    const isNeedless = keys.length === 0 || (held.length === 0 && keys.every((key) => this.isOwner(key)));
-    return isNeedless || String(keys) === String(held) ? [] : [{ kind: "set_overseers", app, keys }];
   }
 
   given(key: string, role: Role): Given[] {
@@ -139,62 +115,12 @@ export class History {
     return hasAny && (!this.revoked.has(key) || (falls && least(this.revoked.of(key)) > 0));
   }
 
-  /**
-   * The rank with which a listing speaks for this namespace, if at all. Any writer of a catalog can list any ID.
-   * A former owner or admin speaks with none, which still lets in a ban that the caller asks for.
-   */
-  voucher(catalog: string, { signer, time }: Pick<Entry, "signer" | "time">): number | undefined {
-    const then = () => new History(this.entries.filter((entry) => entry.seq === 1 || entry.time <= time));
-    if (this.isOwner(signer) || (this.governors.has(signer) && then().isOwner(signer))) return RANK.owner;
-    if (this.overseers(catalog).some((key) => !this.revoked.has(key))) return RANK.overseer;
-    if (this.rank(signer) >= RANK.admin || (this.app === catalog && this.appGiven.size === 0))
-      return RANK.admin;
-    return this.governors.has(signer) ? 0 : undefined;
-  }
-
-  /**
-   * An app's readers may give its entries if a listing speaks for it, or if a lister may read them itself.
-   * Returns whether that is for good, as an owner's listing is.
-   */
-  letsReadersIn(catalog: string, listedAt: (key: string) => number | undefined): boolean | undefined {
-    const known = this.listers(listedAt);
-    // All the listers that the policy does not name have the same say.
-    const ranks = [...known, ""].map(
-      (signer) => this.voucher(catalog, { signer, time: listedAt(signer) ?? 0 }) ?? 0,
-    );
-    const counts = ranks.some((rank) => rank > 0) || this.isPublic || known.some((key) => this.reads(key));
-    return counts ? ranks.includes(RANK.owner) : undefined;
-  }
-
-  /** Whether a listing let them in at entry `seq`, or at any later one. */
-  hasLetReadersIn(catalog: string, listedAt: (key: string) => number | undefined, seq: number): boolean {
-    const [listers, then] = [this.listers(listedAt), new History([])];
-    const counts = () =>
-      then.isPublic ||
-      (then.app === catalog && then.appGiven.size === 0) ||
-      then.overseers(catalog).some((key) => !then.revoked.has(key)) ||
-      listers.some((key) => then.reads(key));
-    return this.entries.some((entry) => {
-      const counted = entry.seq > seq && counts();
-      then.fold(entry.seq, entry.time, entry.write);
-      return counted;
-    });
-  }
-
   rights(key: string): Given[] {
     if (this.revoked.has(key)) return [];
     return this.recorded
       .of(key)
       .filter((given) => this.lasts(given))
       .concat(this.appointment(key) ?? []);
-  }
-
-  private listers(listedAt: (key: string) => number | undefined): string[] {
-    return [...this.governors, ...this.recorded.keys()].filter((key) => listedAt(key) !== undefined);
-  }
-
-  private reads(key: string): boolean {
-    return this.isOwner(key) || this.rights(key).some(({ role }) => role !== "writer");
   }
 
   private lasts({ seq, issuer, rank, role, appointment }: Given): boolean {
@@ -206,20 +132,16 @@ export class History {
     );
   }
 
-  fold(seq: number, time: number, { id, action, signers }: Write): void {
-    if (id.kind === "named" && id.name.startsWith(COPY)) this.copies.add(seq);
-    this.times.set(seq, time);
+  private fold(seq: number, { action, signers }: Write): void {
     const keys = signers.kind === "key" ? [signers.key] : signers.shares.map(({ key }) => key);
     const rank = signers.kind === "key" && action.kind !== "create" ? this.rank(signers.key) : RANK.owner;
     const issuer = keys.length === 1 ? keys[0] : undefined;
     const act = { seq, issuer, rank, appointment: this.appointment(issuer) };
     if (action.kind === "create") {
-      this.rotate(action.policy.owners);
+      this.rotate(action.policy.owners, seq);
       for (const change of action.policy.changes) this.change(change, act);
     } else if (action.kind === "change") {
       this.change(action.change, act);
-      if (action.change.kind === "revoke" && action.change.grants.kind !== "stand")
-        this.lastFall = `${seq}@${time}`;
     } else if (action.invitation) {
       const { issuer, mayRead } = action.invitation;
       const roles: Role[] = mayRead ? ["writer", "reader"] : ["writer"];
@@ -235,7 +157,8 @@ export class History {
   }
 
   private change(change: Change, act: Act): void {
-    if ("owners" in change) this.rotate(change.owners);
+    if ("owners" in change) this.rotate(change.owners, act.seq);
+    if (change.kind === "recover") this.recovery = null;
     if (change.kind === "revoke") {
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
@@ -260,15 +183,14 @@ export class History {
         }
       }
     }
-    const { app = this.app, public: isPublic = this.isPublic, open = false } = settingsOf(change);
-    this.wasOpen ||= open;
-    [this.app, this.isPublic] = [app, isPublic];
+    const { app = this.app, recovery = this.recovery } = settingsOf(change);
+    [this.app, this.recovery] = [app, recovery];
+    this.commitments.add(recovery);
     this.isDeleted ||= change.kind === "delete";
   }
 
-  private rotate(owners: History["owners"]): void {
-    this.owners = owners;
-    this.wasJoint ||= owners.threshold > 1;
+  private rotate(owners: History["owners"], seq: number): void {
+    [this.owners, this.ownedSince] = [owners, seq];
     for (const key of owners.keys) for (const all of [this.governors, this.everOwners]) all.add(key);
   }
 

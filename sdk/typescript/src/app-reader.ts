@@ -5,7 +5,6 @@
  */
 
 import type { Catalog } from "./app-catalog.js";
-import { ABSENT, type Admitted, FOR_GOOD, isAdmitted } from "./app-listers.js";
 import { leewayIn, markId, memberId, memberNote } from "./app-notes.js";
 import {
   after,
@@ -53,7 +52,6 @@ interface Part {
   hasStarted?: boolean;
   timer?: ReturnType<typeof setTimeout>;
   failures: number;
-  admitted: Admitted;
   leeway: Leeway | undefined;
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
@@ -229,10 +227,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
       if (part?.feed !== feed || !part.hasStarted) continue;
       try {
         const batch = feed.next();
-        if (batch && !isAdmitted(part.admitted, batch.entries)) {
-          this.stop(part);
-          void this.start(ns, part);
-        } else if (batch) {
+        if (batch) {
           // A feed from `earliest` may move until its first entry.
           const floor = batch.entries[0]!.seq;
           if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
@@ -299,7 +294,6 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (this.parts.has(ns)) return;
     const part = {
       failures: 0,
-      admitted: ABSENT,
       leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns),
     };
     this.leeways.delete(ns);
@@ -311,8 +305,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [{ looks, plan }, { leeway }, place] = [this, part, this.places.get(ns)!];
     this.running.add(part);
     try {
-      if (part.admitted !== FOR_GOOD)
-        part.admitted = await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
+      await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
       let start = after(place);
       if (leeway?.asOf !== undefined)
         start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };

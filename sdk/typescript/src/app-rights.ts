@@ -12,12 +12,9 @@ export interface Asked {
   keys: Set<string>;
   roles?: Role[];
   grantsFall?: boolean;
-  /** Whether the caller puts the namespace into the app. */
-  joins?: boolean;
 }
 
-/** How long a copy can be on its way, with the difference of two committees' clocks. */
-const SLACK_MS = 600_000;
+export const NOTHING_NEW: Asked = { keys: new Set() };
 
 /** A key, with the last entry whose grants by it may stand. */
 type Ban = [key: string, trusted: number];
@@ -41,9 +38,8 @@ function revocations(lot: History, bans: Ban[]): Change[] {
     .map(([trusted, keys]) => ({ kind: "revoke", keys, grants: grantsOf(trusted) }));
 }
 
-/** Whether a change makes grants fall, or replaces overseers. */
-export const shiftsRanks = (change: Change): boolean =>
-  change.kind === "revoke" ? change.grants.kind !== "stand" : change.kind === "set_overseers";
+export const makesGrantsFall = (change: Change): boolean =>
+  change.kind === "revoke" && change.grants.kind !== "stand";
 
 const tighten = (bans: Map<string, number>, [key, trusted]: Ban) =>
   bans.set(key, Math.min(trusted, bans.get(key) ?? Infinity));
@@ -62,7 +58,7 @@ export class Rights {
     return ban.rank > 0 && !asked.roles && this.unbanned(me, asked).some(([key]) => !this.counts(key, ban));
   }
 
-  /** What `me` must add to the catalog. */
+  /** What `me` must add to the catalog. After a change that `makesGrantsFall`, more may be missing. */
   unrecorded(me: string, asked: Asked): Change[] {
     const { keys, roles } = asked;
     if (!roles) return revocations(this.catalog, this.unbanned(me, asked));
@@ -72,50 +68,17 @@ export class Rights {
     return [...lists].map(([roles, keys]) => ({ kind: "app_grant", roles, keys }));
   }
 
-  /** Whether later bans could reach a namespace that `me` lists. */
-  oversees(me: string): boolean {
-    const hasAdmin = () => [...this.catalog.appGiven.keys()].some((key) => this.isAdmin(key));
-    return this.catalog.isOwner(me) || this.catalog.overseersUnder().length > 0 || hasAdmin();
-  }
-
-  /** Whether a namespace has itself given this key a seller's roles. What the app lets it do, it may do in every lot. */
-  isSeller(lot: History, key: string): boolean {
-    const has = (role: Role) => lot.given(key, role).length > 0;
-    const isOwn = (role: Role) => {
-      const originals = this.catalog.appGiven.of(key).filter((given) => given.role === role);
-      const [own] = lot.given(key, role);
-      return (
-        own !== undefined &&
-        originals.every(({ seq }) => lot.times.get(own.seq)! < this.catalog.times.get(seq)!)
-      );
-    };
-    const mayList = has("writer") && has("reader");
-    return isOwn("inviter") || (mayList && (isOwn("writer") || isOwn("reader")));
-  }
-
-  /** What a namespace lacks that `me` has just listed. */
-  missingToJoin(lot: History, me: string): Change[] {
-    return this.missing(lot, me, { keys: new Set(), joins: true });
-  }
-
   /**
-   * The changes that a namespace lacks, in the order in which they must land: the bans, the overseers, the roles,
-   * and the setting that lets guests in. Of those that `me` may not make, it gives only what is `asked`, and gives that last.
-   *
-   * `me` acts with no higher rank than the listing's `voucher`. After a change that `shiftsRanks`, other things
-   * may be missing.
+   * The changes that a namespace lacks, in the order in which they must land: the bans, the roles, the setting that
+   * lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
+   * and gives that last. After a change that `makesGrantsFall`, other things may be missing.
    */
-  missing(lot: History, me: string, asked: Asked, voucher = RANK.owner): Change[] {
-    const [{ catalog }, rank] = [this, Math.min(lot.rank(me), voucher)];
+  missing(lot: History, me: string, asked: Asked): Change[] {
+    const [{ catalog }, rank, banned] = [this, lot.rank(me), this.banned(asked)];
     const mayBan = ([key]: Ban) =>
-      (rank === RANK.owner && !lot.isOwner(key)) ||
-      (rank === RANK.overseer && !lot.everOwners.has(key) && !lot.appointment(key)) ||
-      (rank === RANK.admin && !lot.governors.has(key));
-    const isAsked = ([key]: Ban) => !asked.roles && asked.keys.has(key);
-    const bans = new Map(this.missingBans(lot, asked).filter((ban) => mayBan(ban) || isAsked(ban)));
-    for (const ban of this.fallenCopies(lot, new Map([...bans].filter(mayBan))))
-      if (mayBan(ban) || (asked.grantsFall && voucher === RANK.owner)) tighten(bans, ban);
-    const allowed = new Map([...bans].filter(mayBan));
+      rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
+    const bans = this.missingBans(lot, banned).filter((ban) => mayBan(ban) || banned.has(ban[0]));
+    const allowed = new Map(bans.filter(mayBan));
 
     const copies = rank === RANK.owner || (rank >= RANK.admin && catalog.isOwner(me));
     const roles = new Map<string, Role[]>();
@@ -135,33 +98,63 @@ export class Rights {
     const invites = () => [...catalog.appGiven.values()].flat().some(({ role }) => RANK[role] > 0);
     const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
     const app = catalog.entries[0]!.ns;
-    const appoints =
-      rank === RANK.owner
-        ? !!asked.joins || lot.offices.has(app)
-        : rank === RANK.overseer && lot.overseers(app).includes(me);
     const setting: Change = { kind: "set", settings: [{ kind: "app", value: app }] };
     const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
     return [
       ...revocations(lot, [...allowed]),
-      ...(appoints ? lot.lacksOverseers(app, catalog.overseersUnder()) : []),
       ...[...grants].map(([names, keys]) => grantOf(names.split(",") as Role[], keys)),
       ...(takesGuests ? [setting] : []),
+      ...(rank === RANK.owner ? this.missingOwnership(lot, me) : []),
       ...revocations(
         lot,
-        [...bans].filter((ban) => !mayBan(ban)),
+        bans.filter((ban) => !mayBan(ban)),
       ),
     ];
   }
 
-  private isAdmin(key: string): boolean {
-    return this.standing(key).some(({ role }) => role === "admin") && this.bans(key).length === 0;
+  /**
+   * The end of an oversight, the catalog's recovery commitment, and its other owners if each of them signs alone.
+   * A namespace keeps the owners that it was given by hand, and a commitment of its own while the catalog has none.
+   */
+  private missingOwnership(lot: History, me: string): Change[] {
+    const { catalog } = this;
+    const [{ owners }, changes] = [catalog, lot.endOfOversight(catalog.entries[0]!.ns)];
+    const commitment = catalog.recovery ?? (catalog.commitments.has(lot.recovery) ? null : lot.recovery);
+    if (commitment !== lot.recovery) changes.push({ kind: "set_recovery", commitment });
+    const lacksOwners =
+      catalog.rank(me) === RANK.owner &&
+      lot.everOwners.size === 1 &&
+      owners.keys.length > 1 &&
+      !owners.keys.some((key) => lot.revoked.has(key));
+    return lacksOwners ? [...changes, { kind: "set_owners", owners }] : changes;
+  }
+
+  /**
+   * The keys that `asked` bans. A namespace's copy of a role has its copier as issuer, and so does not fall with the
+   * original. So the holders of fallen roles are banned by name, but only once the catalog has taken the fall.
+   */
+  private banned({ keys, roles, grantsFall }: Asked): Map<string, number> {
+    const banned = new Map<string, number>();
+    if (roles) return banned;
+    for (const key of keys) banned.set(key, grantsFall ? 0 : Infinity);
+    for (const [key, all] of this.catalog.appGiven) {
+      const isCovered = (fallen: Role) =>
+        this.standing(key).some(
+          ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
+        );
+      const lost = all.filter((one) => keys.has(one.issuer!) && this.hasFallen(one) && !isCovered(one.role));
+      if (lost.length > 0 && !this.catalog.isOwner(key))
+        tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);
+    }
+    return banned;
   }
 
   /** The bans that are asked for, and that no signer with the rank of `me` or more has put in the catalog. */
-  private unbanned(me: string, { keys, grantsFall }: Asked): Ban[] {
-    const [trusted, rank] = [grantsFall ? 0 : Infinity, this.catalog.rank(me)];
-    const lacks = (key: string) => this.bans(key, rank).every((ban) => trusted < ban.trusted);
-    return [...keys].filter(lacks).map((key) => [key, trusted]);
+  private unbanned(me: string, asked: Asked): Ban[] {
+    const rank = this.catalog.rank(me);
+    return [...this.banned(asked)].filter(([key, trusted]) =>
+      this.bans(key, rank).every((ban) => trusted < ban.trusted),
+    );
   }
 
   /** The catalog's revocations of a key that ban it, by signers of this rank or more. */
@@ -195,7 +188,7 @@ export class Rights {
   }
 
   /** Time stamps join the two logs' numbers. */
-  private missingBans(lot: History, asked: Asked): Ban[] {
+  private missingBans(lot: History, asked: Map<string, number>): Ban[] {
     const missing = new Map<string, number>();
     const ban = (key: string, trusted: number) =>
       lot.revoked.of(key).every((soFar) => trusted < soFar.trusted) && tighten(missing, [key, trusted]);
@@ -211,56 +204,8 @@ export class Rights {
       const bans = this.bans(key, lot.governors.has(key) ? RANK.owner : isGuest ? RANK.inviter : RANK.admin);
       if (bans.length > 0) ban(key, inLot(least(bans)));
     }
-    for (const key of asked.roles ? [] : asked.keys) ban(key, asked.grantsFall ? 0 : Infinity);
+    for (const [key, trusted] of asked) ban(key, trusted);
     return [...missing];
-  }
-
-  /**
-   * The keys that hold a role which has fallen in the app. A copy has its copier as issuer, and so does not fall with
-   * the original. Only a revocation of its holder ends it, unless that copier's own grants are `falling`.
-   */
-  private *fallenCopies(lot: History, falling: Map<string, number>): Generator<Ban> {
-    for (const [key, all] of this.catalog.appGiven) {
-      if (lot.isOwner(key) || this.catalog.isOwner(key)) continue;
-      const isCovered = (fallen: Role) =>
-        this.standing(key).some(
-          ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
-        );
-      const isLastingCopy = (given: Given) =>
-        given.issuer !== undefined &&
-        (given.rank === RANK.owner || this.catalog.governors.has(given.issuer)) &&
-        given.seq <= (falling.get(given.issuer) ?? Infinity) &&
-        (lot.stands(key, given) ||
-          (lot.revoked.has(key) && given.seq <= least(lot.revoked.of(given.issuer))));
-      const held = all.filter(
-        (given) =>
-          this.hasFallen(given) &&
-          !isCovered(given.role) &&
-          lot.given(key, given.role).some((copy) => isLastingCopy(copy) && this.isInTime(lot, given, copy)),
-      );
-      const trusted = held.some(({ role }) => RANK[role] > 0) ? 0 : Infinity;
-      if (held.length > 0 && lot.revoked.of(key).every((soFar) => trusted < soFar.trusted))
-        yield [key, trusted];
-    }
-  }
-
-  /**
-   * Whether a namespace's grant came while `original` stood. Bans are copied first, so one that follows the
-   * namespace's own ban of the issuer is a new grant, unless its ID says otherwise.
-   * But the copy of an earlier fall, which spared `original`,
-   * shows nothing. Only its time stamp tells it apart, since a later namespace has either as a whole fall.
-   */
-  private isInTime(lot: History, original: Given, given: Given): boolean {
-    const fellAt = this.bans(original.issuer).find(({ trusted }) => trusted < original.seq)!.seq;
-    const [time, { times }] = [lot.times.get(given.seq)!, this.catalog];
-    const isFirst = this.catalog.felledAt(original.issuer) === fellAt;
-    const falls = lot.revoked
-      .of(original.issuer)
-      .filter((ban) => ban.trusted < Infinity && ban.seq < given.seq);
-    const isNew =
-      !lot.copies.has(given.seq) &&
-      falls.some(({ seq }) => isFirst || times.get(fellAt)! < lot.times.get(seq)!);
-    return !isNew && times.get(original.seq)! <= time + SLACK_MS && time <= times.get(fellAt)! + SLACK_MS;
   }
 
   /**

@@ -5,64 +5,64 @@
  * reads the list. The catalog orders the two, so whichever comes second sees the other.
  */
 
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import pLimit from "p-limit";
-import { COPY, History, RANK } from "./app-history.js";
-import { listedBy } from "./app-reader.js";
-import { type Asked, Rights, shiftsRanks } from "./app-rights.js";
-import { IN_FLIGHT, Succession, trimmedOf } from "./app-succession.js";
+import { Handover } from "./app-handover.js";
+import { History, RANK } from "./app-history.js";
+import { type Asked, makesGrantsFall, NOTHING_NEW, Rights } from "./app-rights.js";
+import { inEach, NOT_ENTITLED, savedIn, Sweeper, trimmedOf } from "./app-sweep.js";
 import type { Client } from "./client.js";
-import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
 import { inOrder } from "./format/settings.js";
-import type { Change, Role } from "./format/types.js";
-import { parseId, printId, type Signer } from "./format/write.js";
+import type { Change, Owners, Role } from "./format/types.js";
+import type { Signer } from "./format/write.js";
 import { checkPublic, invite, type Terms } from "./key.js";
 import { only } from "./options.js";
-import { ReadError, saved, type Written } from "./outcome.js";
-import type { Reader } from "./reader.js";
+import { type ReadError, saved, type Written } from "./outcome.js";
 
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
-
-type Listing = Pick<Entry, "ns" | "signer" | "time"> & { isOwn: boolean };
 
 function keysOf(given: string | string[]): Set<string> {
   checkPublic([given].flat());
   return new Set([given].flat().map(parseKey));
 }
 
+function ownersOf(keys: string | string[], options: { threshold?: number }): Owners {
+  only(options, "threshold");
+  return { threshold: options.threshold ?? 1, keys: [...keysOf(keys)].sort() };
+}
+
 /** One key's handle on an app. Each call is safe to repeat, and throws the first `WriteError` or `ReadError`. */
 export class App {
+  private readonly sweeper: Sweeper;
+
   /** @internal */
   constructor(
     private readonly client: Client,
     readonly catalog: string,
     private readonly as: { key: Signer; timeoutMs?: number },
-  ) {}
+  ) {
+    this.sweeper = new Sweeper(client, catalog, as);
+  }
 
-  /** Creates a namespace, lists it, and gives it the app's bans and roles. Returns its ID. */
+  /** Creates a namespace, lists it, and gives it the app's bans and roles. It takes an owner of the catalog. */
   async create(name: string, options: { acceptEra?: number } = {}): Promise<string> {
     only(options, "acceptEra");
     const { client, catalog, as } = this;
+    const [before, trimmed] = await Promise.all([this.sweeper.history(catalog), this.trimmed()]);
+    if (!before.isOwner(as.key.public)) saved(NOT_ENTITLED);
     const ns = await client.create(name, { ...as, ...options });
-    const [before, trimmed] = await Promise.all([this.history(catalog), this.trimmed()]);
-    if (!new Rights(before).oversees(as.key.public)) saved({ outcome: "not_yet", reason: "not_entitled" });
-    // Another app lists this catalog, and its guests must not list namespaces here.
-    if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) >= RANK.admin)
+    // Another app lists this catalog, and its guests must not read or write here.
+    if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) === RANK.owner)
       saved(await client.change(catalog, NO_GUESTS, as));
+    const ownedAt = (at: number) =>
+      new History(before.entries.filter(({ seq }) => seq <= at)).isOwner(as.key.public);
     for (let id = `catalog/${ns}`; ;) {
       const written = await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id });
       const isTaken = written.outcome === "refused" && written.reason === "conflict";
-      if (!isTaken && saved(written) > trimmed) break;
+      if (!isTaken && saved(written) > trimmed && ownedAt(saved(written))) break;
       id = `catalog/${ns}/after-${isTaken ? written.at : saved(written)}`;
     }
-    // A rotation, or a ban that makes a role fall, may look at the namespace before its copy has landed.
-    for (let rights = await this.rights(), isDone = false; !isDone;) {
-      await this.complete(ns, rights, (lot) => rights.missingToJoin(lot, as.key.public), true);
-      const [then, now] = [rights.catalog, (rights = await this.rights()).catalog];
-      isDone =
-        then.lastFall === now.lastFall && String(then.overseersUnder()) === String(now.overseersUnder());
-    }
+    if (ns !== catalog)
+      await this.complete(ns, await this.sweeper.history(ns), await this.rights(), NOTHING_NEW);
     return ns;
   }
 
@@ -77,7 +77,8 @@ export class App {
   }
 
   /**
-   * Bars keys from the catalog and all the app's namespaces, later ones too.
+   * Bars keys from the catalog and all the app's namespaces, later ones too. A key whose role in the app falls with
+   * them is banned too, unless another owner has given it that role.
    * If listings may have been trimmed, it reaches the rest and then throws `trimmed`.
    */
   async revoke(keys: string | string[], options: { grants?: "stand" | "fall" } = {}): Promise<void> {
@@ -87,20 +88,22 @@ export class App {
     const asked = { keys: keysOf(keys), grantsFall: grants === "fall" };
     const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
     if (recorded) saved(recorded);
-    if (trimmed > 0) throw new ReadError("trimmed", this.catalog, { floor: trimmed + 1 });
+    if (trimmed) throw trimmed;
   }
 
-  /**
-   * Hands the catalog to other owners, and with it the oversight of other keys' namespaces. If a former owner may
-   * still oversee one, it does the rest and then throws. It can be repeated while the key may read the catalog.
-   */
+  /** Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks. */
+  async sync(): Promise<void> {
+    await this.inEach(NOTHING_NEW);
+  }
+
+  /** Gives the app's namespaces and then its catalog to other owners. */
   async rotate(keys: string | string[], options: { threshold?: number } = {}): Promise<void> {
-    only(options, "threshold");
-    const { threshold = 1 } = options;
-    await new Succession(this.client, this.catalog, this.as, {
-      threshold,
-      keys: [...keysOf(keys)].sort(),
-    }).run();
+    await new Handover(this.sweeper, { kind: "set_owners", owners: ownersOf(keys, options) }).rotate();
+  }
+
+  /** Takes over the catalog and then the app's namespaces, as a key of their recovery commitment. */
+  async recover(keys: string | string[], options: { threshold?: number } = {}): Promise<void> {
+    await new Handover(this.sweeper, { kind: "recover", owners: ownersOf(keys, options) }).takeOver();
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
@@ -109,131 +112,67 @@ export class App {
     return invite(this.as.key, this.catalog, guest, { ...terms, app: true });
   }
 
-  private kept(ns: string): Promise<Reader> {
-    return this.client.read(ns, { ...this.as, from: "earliest" });
-  }
-
   private async trimmed(): Promise<number> {
-    const reader = await this.kept(this.catalog);
+    const reader = await this.sweeper.kept();
     reader.close();
     return trimmedOf(reader);
   }
 
-  private async history(ns: string): Promise<History> {
-    return new History(await this.client.policy(ns, this.as));
-  }
-
   private async rights(): Promise<Rights> {
-    return new Rights(await this.history(this.catalog));
+    return new Rights(await this.sweeper.history(this.catalog));
   }
 
-  /** Puts a change in the catalog, unless it is there. */
-  private async record(asked: Asked): Promise<Written | undefined> {
+  /** Puts a change in the catalog, unless it is there. The holders of the roles that fall are banned in a second round. */
+  private async record(asked: Asked, isFirst = true): Promise<Written | undefined> {
     if (asked.keys.size === 0 || asked.roles?.length === 0)
       return { outcome: "refused", reason: "malformed" };
     const [rights, me] = [await this.rights(), this.as.key.public];
     const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
     if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };
-    if (changes.length > 0 && rights.isBeyond(me, asked))
-      return { outcome: "not_yet", reason: "not_entitled" };
-    return this.sendAll(this.catalog, changes);
+    if (changes.length > 0 && rights.isBeyond(me, asked)) return NOT_ENTITLED;
+    const written = await this.sendAll(this.catalog, changes);
+    const looksAgain = isFirst && written?.outcome === "saved" && changes.some(makesGrantsFall);
+    return looksAgain ? this.record(asked, false) : written;
   }
 
   /** The first that is not saved, or else the last. */
-  private async sendAll(ns: string, changes: Change[], areCopies = false): Promise<Written | undefined> {
+  private async sendAll(ns: string, changes: Change[]): Promise<Written | undefined> {
     let last;
     for (const change of changes) {
-      const id = `named-${COPY}${bytesToHex(randomBytes(12))}`;
-      const isMarked = areCopies && change.kind.startsWith("grant");
       // Its numbers come from the policy that was just read.
-      const as = { ...this.as, era: this.client.knownEra(ns) };
-      last = await this.client.change(ns, change, isMarked ? { ...as, id } : as);
+      last = await this.client.change(ns, change, { ...this.as, era: this.client.knownEra(ns) });
       if (last.outcome !== "saved") break;
     }
     return last;
   }
 
-  /** A namespace that fails holds up no other. Returns the catalog's last entry that has been trimmed, or 0. */
-  private async inEach(asked: Asked): Promise<number> {
-    const [rights, reader, me] = [await this.rights(), await this.kept(this.catalog), this.as.key.public];
-    const [trimmed, listings, inTurn] = [trimmedOf(reader), [] as Listing[], pLimit(IN_FLIGHT)];
-    for await (const entry of reader) {
-      const ns = listedBy(entry);
-      if (ns !== undefined)
-        listings.push({ ns, signer: entry.signer, time: entry.time, isOwn: this.listsOwn(entry, ns) });
-    }
-    const foreign = new Set<string>();
-    const apply = (listing: Listing) =>
-      this.complete(listing.ns, rights, (lot) => {
-        const hasSay = lot.governors.has(me) || lot.rank(me) > 0;
-        const voucher = listing.signer === me && hasSay ? RANK.owner : lot.voucher(this.catalog, listing);
-        if (voucher !== undefined && (asked.roles ?? []).every((role) => voucher > RANK[role]))
-          return rights.missing(lot, me, asked, voucher);
-        foreign.add(listing.ns);
-        return [];
-      }).catch((error: ReadError) => {
-        // A lot that its own creator has listed is the app's, so it counts as a failure.
-        if (error.code !== "not_reader" || listing.isOwn || !rights.catalog.isOwner(me)) throw error;
-        foreign.add(listing.ns);
-      });
-    for (const result of await Promise.allSettled(listings.map((listing) => inTurn(apply, listing))))
-      if (result.status === "rejected" && (result.reason as ReadError).code !== "no_namespace")
-        throw result.reason;
-    // Readers of the app still read these, so a ban has failed unless another listing brought it there.
-    for (const ns of foreign) {
-      const lot = asked.roles ? undefined : await this.history(ns);
+  /** Returns an error if listings may have been trimmed. */
+  private async inEach(asked: Asked): Promise<ReadError | undefined> {
+    const [{ sweeper }, rights, isBan] = [this, await this.rights(), !asked.roles && asked.keys.size > 0];
+    const { listings, trimmed } = await sweeper.listings();
+    await inEach(listings, async (listing) => {
+      const [{ ns }, lot] = [listing, await sweeper.historyIfAny(listing.ns)];
+      if (lot?.isDeleted) return;
+      if (!sweeper.isForeign(rights.catalog, listing, lot))
+        return this.complete(ns, lot ?? (await sweeper.history(ns)), rights, asked);
       const holds = (key: string) =>
         lot?.revoked.of(key).some(({ trusted }) => !asked.grantsFall || trusted === 0);
-      if ([...asked.keys].every(holds)) continue;
-      console.warn(`skipped a listing of ${ns}, which none of its owners or admins made`);
-      if (!asked.roles) saved({ outcome: "not_yet", reason: "not_entitled" });
-    }
+      if (!isBan)
+        console.warn(`skipped ${ns}, as it is foreign: the catalog's owner must own it, and list it`);
+      else if (![...asked.keys].every(holds)) savedIn(ns, NOT_ENTITLED);
+    });
     return trimmed;
   }
 
-  private async complete(
-    ns: string,
-    rights: Rights,
-    missing: (lot: History) => Change[],
-    areCopies = false,
-  ): Promise<void> {
-    if (ns === this.catalog) return;
-    const lot = await this.history(ns);
-    const changes = lot.isDeleted ? [] : missing(lot);
-    const shift = changes.findIndex(shiftsRanks);
-    if (shift >= 0) changes.length = shift + 1;
-    const setting = changes.findIndex(({ kind }) => kind === "set");
-    // That setting takes a read of the whole namespace, for which no ban waits.
-    const isPart = setting >= 0 && changes[0]!.kind === "revoke";
-    if (isPart) changes.length = changes.findIndex(({ kind }) => kind !== "revoke");
-    else if (setting >= 0 && (await this.isCatalog(ns, rights, lot))) changes[setting] = NO_GUESTS;
-    const written = await this.sendAll(ns, changes, areCopies);
+  private async complete(ns: string, lot: History, rights: Rights, asked: Asked): Promise<void> {
+    const changes = lot.isDeleted ? [] : rights.missing(lot, this.as.key.public, asked);
+    const fall = changes.findIndex(makesGrantsFall);
+    if (fall >= 0) changes.length = fall + 1;
+    const written = await this.sendAll(ns, changes);
     const refusal = written?.outcome === "refused" && written.reason;
     if (!written || refusal === "deleted") return;
     // A key has been revoked meanwhile, and the next round leaves it out.
-    if (refusal !== "names_revoked_key") saved(written);
-    if (refusal || isPart || shift >= 0) return this.complete(ns, rights, missing, areCopies);
-  }
-
-  /** Whether the signer of a listing of `ns` has created that. */
-  private listsOwn({ text, signer }: Entry, ns: string): boolean {
-    const { name } = JSON.parse(text) as { name?: unknown };
-    return typeof name === "string" && ns === this.client.namespace(name, signer);
-  }
-
-  /** Whether an owner or admin has listed a namespace in it, or a seller its own. Nothing in a policy need show that. */
-  private async isCatalog(ns: string, rights: Rights, lot: History): Promise<boolean> {
-    const entries = await this.kept(ns);
-    const isTrimmed = trimmedOf(entries) > 0;
-    for await (const entry of entries) {
-      const [listed, { signer }] = [listedBy(entry), entry];
-      if (listed === undefined) continue;
-      const isOwn = this.listsOwn(entry, listed);
-      // The ID of a listing that is made again depends on an entry that is gone.
-      const isAgain = isTrimmed && isOwn && entry.write.id.kind !== "auto";
-      if (!isAgain && entry.id !== printId(parseId(`catalog/${listed}`, 0))) continue;
-      if (lot.governors.has(signer) || (isOwn && rights.isSeller(lot, signer))) return true;
-    }
-    return false;
+    if (refusal !== "names_revoked_key") savedIn(ns, written);
+    if (refusal || fall >= 0) return this.complete(ns, await this.sweeper.history(ns), rights, asked);
   }
 }

@@ -20,8 +20,6 @@ const AFTER_LOSSES = 253_402_300_798_000;
 const RECORD = 7;
 /** How far an automatic ID's deadline may be after its entry's time stamp. */
 const DEADLINE_AHEAD_MS = 300_000;
-/** How many apps can have overseers in one namespace. */
-const APPS = 32;
 
 const Sealed = struct({ label: hash, check: hash, text: bytes });
 type Sealed = Value<typeof Sealed>;
@@ -89,7 +87,12 @@ const hashOf = (write: Write): Hash => signedAs(encode(Write, write)).hash;
 export const changeOf = ({ action }: Write): Change | undefined =>
   action.kind === "change" ? action.change : undefined;
 
-function ownersIn({ write }: Entry): Owners[] {
+const isIn = (entries: Entry[], write: Write): boolean =>
+  entries.some(
+    (one) => changeOf(one.write)?.kind === changeOf(write)?.kind && hashOf(one.write) === hashOf(write),
+  );
+
+export function ownersIn({ write }: Entry): Owners[] {
   const change = changeOf(write);
   if (write.action.kind === "create") return [write.action.policy.owners];
   return change && "owners" in change ? [change.owners] : [];
@@ -104,51 +107,14 @@ function surelyBefore({ id }: Write, entries: Entry[]): number {
   return first < 0 ? entries.length : first;
 }
 
-/** The log's changes of an app's overseers since then. */
-function maybeAfter(lost: Write, app: string, entries: Entry[]): { write: Write; keys: string[] }[] {
-  return entries.slice(surelyBefore(lost, entries)).flatMap(({ write }) => {
+/** Leaders take no new overseers, so a change of overseers that was lost ends that app's oversight. */
+function endedOversights(lost: Write[], entries: Entry[]): Change[] {
+  const apps = lost.flatMap((write) => {
     const change = changeOf(write);
-    return change?.kind === "set_overseers" && change.app === app ? [{ write, keys: change.keys }] : [];
+    return change?.kind === "set_overseers" && !isIn(entries, write) ? [change.app] : [];
   });
-}
-
-/** The owners cannot hand an appointment on, so they appoint those whom it would have reached. */
-function appointments(lost: Write[], entries: Entry[], allOwners: Owners[]): Change[] {
-  if (!lost.some((write) => changeOf(write)?.kind === "set_overseers")) return [];
-  const [now, whole, taken] = [new History(entries), new History(entries), new Map<string, Write[]>()];
-  for (const [at, write] of lost.entries()) {
-    const [change, isOwners, { signers }] = [changeOf(write), areSigners(whole.owners, write), write];
-    if (change?.kind === "set_overseers") {
-      const { app } = change;
-      const appointed = maybeAfter(write, app, entries)
-        .filter((later) => allOwners.some((owners) => areSigners(owners, later.write)))
-        .at(-1);
-      const holds = (key: string) =>
-        (appointed?.keys.includes(key) ?? true) &&
-        whole.overseers(app).includes(key) &&
-        !whole.revoked.has(key);
-      const counts = isOwners
-        ? !appointed && (whole.offices.size < APPS || whole.offices.has(app))
-        : signers.kind === "key" && holds(signers.key);
-      if (!counts) continue;
-      if (!taken.get(app)?.push(write)) taken.set(app, [write]);
-    } else if (change?.kind === "set_owners" && !isOwners) continue;
-    // No revocation spares what has so high a number.
-    whole.fold(2 ** 52 + at, 0, write);
-  }
-  return [...taken.keys()].sort().flatMap((app): Change[] => {
-    const [writes, reached] = [taken.get(app)!, whole.overseers(app)];
-    const standing = (keys: string[]) => [...new Set(keys)].filter((key) => !now.revoked.has(key)).sort();
-    // No list is empty, so a handing on that a revocation undid ends at the key that is about to be revoked.
-    const felled = writes.flatMap(({ signers }) =>
-      signers.kind === "key" && whole.revoked.has(signers.key) ? [signers.key] : [],
-    );
-    const keys = standing(reached.length > 0 ? reached : felled);
-    // Overseers whom the log has had since, and replaced, are not brought back.
-    const had = [now.overseers(app), ...maybeAfter(writes.at(-1)!, app, entries).map((later) => later.keys)];
-    const hasHad = had.some((former) => String(standing(former)) === String(keys));
-    return hasHad || keys.length === 0 ? [] : [{ kind: "set_overseers", app, keys }];
-  });
+  const now = new History(apps.length > 0 ? entries : []);
+  return [...new Set(apps)].sort().flatMap((app) => now.endOfOversight(app));
 }
 
 /** A recovery's plan has checked `lost` against the history that saved them. */
@@ -172,7 +138,7 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
       change?.kind === "set_owners" &&
       areSigners(owners, write) &&
       !change.owners.keys.some((key) => revoked.has(key)) &&
-      !entries.some((entry) => entry.kind === change.kind && hashOf(entry.write) === hashOf(write))
+      !isIn(entries, write)
     )
       [owners, parted] = [change.owners, surelyBefore(write, entries)];
   }
@@ -180,7 +146,7 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
   const had = allOwners.slice(-1 - entries.slice(parted).flatMap(ownersIn).length);
   const isNew = !had.some((former) => same(former, owners));
   if (!isNew) owners = allOwners.at(-1)!;
-  const changes = appointments(lost, entries, allOwners);
+  const changes = endedOversights(lost, entries);
   if (isNew) changes.push({ kind: "set_owners", owners });
   const lineage = lineageOf({ entries });
   for (const write of lost) {

@@ -90,7 +90,7 @@ const READ_ERRORS = {
   no_namespace: "there is no such namespace: create it, or read with `wait`",
   not_reader: "the namespace is private: read with a key or token that may read it",
   foreign:
-    "the namespace is private, and the key that listed it may not read it: if it is the app's, repeat its creation as its owner. If not, trim its listing and seek to its end",
+    "no owner of the catalog listed the namespace: if it is the app's, rotate it to the catalog's owner, who then lists it. If not, trim its listing and seek to its end",
   token_expired: "the token has expired, or expires over an hour ahead: get a new one",
   trimmed: "the entries were trimmed: read from `earliest`",
   deleted: "the namespace was deleted",

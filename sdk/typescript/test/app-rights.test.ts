@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { History } from "../src/app-history.js";
-import { Rights } from "../src/app-rights.js";
+import { NOTHING_NEW, Rights } from "../src/app-rights.js";
 import { decode, encode, Input } from "../src/format/codec.js";
 import { Entry } from "../src/format/page.js";
 import { Change, type Role } from "../src/format/types.js";
@@ -42,7 +42,7 @@ test("a namespace lacks the same changes as in the vectors", () => {
         grantsFall: asked.grants_fall,
       };
       const found = !change
-        ? rights.missingToJoin(lot, key)
+        ? rights.missing(lot, key, NOTHING_NEW)
         : log === 0
           ? rights.unrecorded(key, change)
           : rights.missing(lot, key, change);

@@ -32,12 +32,12 @@ test("an app's grant keeps a key that a leaked inviter let in, in either order",
   );
 });
 
-test("neither a role nor an invitation reaches what is no lot of the app", async (t) => {
+test("no role reaches what is no lot of the app, and no invitation a catalog that has granted", async (t) => {
   t.mock.method(console, "warn", () => {});
   const [bus, [seller, guest]] = [await client(t), await keys(2)];
   const [app, vault] = [bus.app(await bus.create(t.name)), await bus.create("vault")];
   const sale = await app.create("sale");
-  await bus.app(sale).create("vase");
+  await bus.app(sale).grant(seller!.public);
   saved(await bus.grant(app.catalog, seller!.public));
   for (const ns of [vault, "ab".repeat(32)])
     saved(await bus.write(app.catalog, JSON.stringify({ ns }), { key: seller }));
@@ -48,76 +48,71 @@ test("neither a role nor an invitation reaches what is no lot of the app", async
   assert.equal((await bus.write(sale, "{}", { key: guest, invitation })).outcome, "not_yet");
 });
 
-test("an invitation counts in no catalog that only a seller has filled", async (t) => {
-  const [seller, guest] = await keys(2);
-  const bus = await client(t, ticketFor(seller!));
-  const app = bus.app(await bus.create(t.name));
-  const [shop, lot] = [await app.create("shop"), await app.create("beside the shop")];
-  saved(await bus.grant(shop, seller!.public, { role: ["writer", "reader"] }));
-  await bus.app(shop, { key: seller }).create("vase");
-  await app.grant((await bus.policy(shop))[0]!.signer, { role: "inviter" });
-  const invitation = await app.invite(guest!.public, { expires: bus.time() + 600_000 });
-  const bid = async (ns: string) => (await bus.write(ns, "{}", { key: guest, invitation })).outcome;
-  assert.deepEqual([await bid(shop), await bid(lot)], ["not_yet", "saved"]);
-});
-
-test("a seller's lot follows the catalog's owners, and joint owners need an admin", async (t) => {
-  const [seller, ann, ben] = await keys(3);
-  const bus = await client(t, ticketFor(seller!));
-  const app = bus.app(await bus.create(t.name), { key: seller });
-  const handTo = (...keys: string[]) => ({
-    kind: "set_owners" as const,
-    owners: { threshold: keys.length, keys: keys.sort() },
-  });
-  saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
-  const lot = await app.create("vase");
-  saved(await bus.change(app.catalog, handTo(ann!.public)));
-  await app.create("vase");
-  assert.equal((await bus.write(lot, "bid")).outcome, "not_yet");
-  saved(
-    await bus.revoke(app.catalog, (await bus.policy(app.catalog, { key: ann }))[0]!.signer, { key: ann }),
-  );
-  await app.create("vase");
-  assert.equal((await bus.write(lot, "bid")).outcome, "refused");
-  saved(await bus.change(app.catalog, handTo(ann!.public, ben!.public), { key: ann }));
-  await assert.rejects(app.create("urn"), { name: "WriteError" });
-});
-
-test("a rotation hands on a seller's lot, where the new owner bans the old one and its admin", async (t) => {
-  const [seller, heir, desk] = await keys(3);
+test("only an owner creates a lot, and a seller's own is foreign until the house owns and lists it", async (t) => {
+  const [seller, cheat] = await keys(2);
   const bus = await client(t, ticketFor(seller!));
   const app = bus.app(await bus.create(t.name));
   const house = (await bus.policy(app.catalog))[0]!.signer;
-  saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
-  const lot = await bus.app(app.catalog, { key: seller }).create("vase");
+  saved(await bus.grant(app.catalog, seller!.public, { role: "admin" }));
+  await assert.rejects(bus.app(app.catalog, { key: seller }).create("urn"), { name: "WriteError" });
+  assert.equal((await bus.head(bus.namespace("urn", seller!.public))).lastSeq, 0);
+
+  const ns = await bus.create("vase", { key: seller });
+  saved(await bus.write(app.catalog, JSON.stringify({ ns }), { key: seller }));
+  const owners = { threshold: 1, keys: [house] };
+  saved(await bus.change(ns, { kind: "set_owners", owners }, { key: seller }));
+  await assert.rejects(app.revoke(cheat!.public), new RegExp(ns));
+  saved(await bus.write(app.catalog, JSON.stringify({ ns })));
+  await app.revoke(cheat!.public);
+  assert.equal((await bus.write(ns, "bid", { key: cheat })).outcome, "refused");
+});
+
+test("a rotation hands over each lot, where the new owner bans the old one and its admin", async (t) => {
+  const [bus, [heir, desk]] = [await client(t), await keys(2)];
+  const app = bus.app(await bus.create(t.name));
+  const [house, lot] = [(await bus.policy(app.catalog))[0]!.signer, await app.create("handed over")];
   await app.grant(desk!.public, { role: "admin" });
   await app.rotate(heir!.public);
+  await app.rotate(heir!.public);
+  await bus.app(app.catalog, { key: heir }).rotate(house);
+  await app.rotate(heir!.public);
+  cli("ns", "rotate", app.catalog, heir!.public, "--app");
   const bids = () =>
     Promise.all(
       [{}, { key: desk }, { key: heir }].map(async (as) => (await bus.write(lot, "bid", as)).outcome),
     );
   assert.deepEqual(await bids(), ["not_yet", "saved", "saved"]);
-  await bus.app(app.catalog, { key: heir }).revoke([house, desk!.public], { grants: "fall" });
+  await bus.app(app.catalog, { key: heir }).revoke(house, { grants: "fall" });
   assert.deepEqual(await bids(), ["refused", "refused", "saved"]);
 });
 
-test("a rotation fails while a former owner may oversee a seller's lot", async (t) => {
-  const [seller, ann, ben] = await keys(3);
-  const bus = await client(t, ticketFor(seller!));
-  const market = async (name: string) => {
-    const app = bus.app(await bus.create(`${name} market`));
-    saved(await bus.grant(app.catalog, seller!.public, { role: ["writer", "reader"] }));
-    await bus.app(app.catalog, { key: seller }).create(name);
-    return app;
-  };
-  const [joint, trimmed, begun] = [await market("joint"), await market("trimmed"), await market("begun")];
-  await assert.rejects(joint.rotate([ann!.public, ben!.public], { threshold: 2 }), { name: "WriteError" });
-  saved(await bus.change(trimmed.catalog, { kind: "trim", floor: 4 }));
+test("a rotation fails if it may have missed a lot", async (t) => {
+  const [bus, [ann, ben]] = [await client(t), await keys(2)];
+  const [trimmed, split] = [
+    bus.app(await bus.create("trimmed market")),
+    bus.app(await bus.create("split market")),
+  ];
+  await trimmed.create("unlisted since");
+  saved(await bus.change(trimmed.catalog, { kind: "trim", floor: 3 }));
   await assert.rejects(trimmed.rotate(ann!.public), { code: "trimmed" });
-  saved(
-    await bus.change(begun.catalog, { kind: "set_owners", owners: { threshold: 1, keys: [ann!.public] } }),
-  );
-  await assert.rejects(bus.app(begun.catalog, { key: ann }).rotate(ann!.public), { code: "not_reader" });
+  const lot = await split.create("given away");
+  saved(await bus.change(lot, { kind: "set_owners", owners: { threshold: 1, keys: [ben!.public] } }));
+  await assert.rejects(split.rotate(ann!.public), new RegExp(lot));
+  saved(await bus.write(split.catalog, "still its owner's"));
+});
+
+test("a takeover reaches the lots that have the catalog's commitment", async (t) => {
+  const [bus, spare] = [await client(t), await Key.generate()];
+  const app = bus.app(await bus.create(t.name));
+  const early = await app.create("before the commitment");
+  cli("ns", "set", app.catalog, "--recovery", spare.public);
+  await app.sync();
+  const late = await app.create("after the commitment");
+  for (let times = 2; times > 0; times--) await bus.app(app.catalog, { key: spare }).recover(spare.public);
+  for (const ns of [app.catalog, early, late]) {
+    saved(await bus.write(ns, "bid", { key: spare }));
+    assert.equal((await bus.write(ns, "bid")).outcome, "not_yet");
+  }
 });
 
 test("a grant skips a stranger's namespace, and a ban fails there", async (t) => {
