@@ -16,6 +16,7 @@ from typing import Any, get_type_hints
 from urllib.parse import urlsplit
 
 import httpx
+import keelway
 import pytest
 
 from rig import ALICE, BINARY, Network
@@ -73,8 +74,8 @@ def plain(parsed: Any) -> Any:
 
 
 @contextmanager
-def running(network: Network, *flags: str) -> Iterator[Proxy]:
-    command = [str(BINARY), "proxy", *flags, "--json", "--home", str(network.home), "--timeout", "60s"]
+def running(network: Network, *flags: str, timeout: str = "60s") -> Iterator[Proxy]:
+    command = [str(BINARY), "proxy", *flags, "--json", "--home", str(network.home), "--timeout", timeout]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             yield Proxy(process)
@@ -148,6 +149,10 @@ def test_it_lends_only_what_its_flags_allow(network: Network) -> None:
             "grant": keys,
             "revoke": keys,
             "invite": keys,
+            "app_grant": keys,
+            "app_revoke": keys,
+            "app_invite": keys,
+            "app_sync": None,
             "token": {},
             "set_": {"public": True},
             "trim": {"below": 2},
@@ -314,3 +319,78 @@ def test_it_creates_the_same_names_and_ignores_no_option(network: Network) -> No
         assert [proxy.http.post(path, json=body).status_code for path, body in calls] == [400] * len(calls)
         assert proxy.http.request("DELETE", "/v1/ns/lot", json={"expect_seq": 9}).status_code == 400
         assert len(network.log("lot")) == 1
+
+
+def test_grants_bans_and_invitations_for_a_whole_app(network: Network) -> None:
+    with running(network, "--admin", "--all-keys") as proxy:
+
+        def bids(key: str, **query: Any) -> list[str]:
+            written = [proxy("write", lot, body=b"bid", key=key, **query) for lot in lots]
+            return [one["reason"] or one["outcome"] for one in written]
+
+        for name in "alice", "bob", "guest", "stranger":
+            proxy("new_key", body={"name": name})
+        house, lots = proxy("create", body={"name": "house"})["ns"], ["old", "new"]
+        proxy("create", body={"name": "old", "app": "house"})
+        granted = proxy("app_grant", "house", body={"keys": ["alice", "bob"]})
+        assert (granted["outcome"], granted["ns"], granted["seq"]) == ("saved", house, None)
+        assert proxy("app_revoke", "house", body={"keys": ["alice"]})["outcome"] == "saved"
+        proxy("create", body={"name": "new", "app": "house"})
+        assert (bids("alice"), bids("bob")) == (["revoked"] * 2, ["saved"] * 2)
+
+        [invitation] = proxy("app_invite", "house", body={"keys": ["guest"]})
+        assert bids("guest", invitation=invitation) == ["saved"] * 2
+        proxy("revoke", "house", body={"keys": ["bob"], "ungranted": True})
+        assert proxy("app_sync", "house")["outcome"] == "saved"
+        assert bids("bob") == ["revoked"] * 2
+
+        before = network.log("house")
+        calls: list[tuple[str, Any, int]] = [
+            ("grants", {"keys": ["alice"]}, 409),
+            ("grants?key=guest", {"keys": ["stranger"]}, 403),
+            ("revocations?key=guest", {"keys": ["stranger"]}, 403),
+            ("revocations", {"keys": ["stranger"]}, 400),
+            ("revocations", {"keys": []}, 400),
+            ("revocations", {"keys": ["guest"], "grants_fall_after": 0}, 400),
+            ("grants", {"keys": ["guest"], "role": "admin"}, 400),
+            ("grants", {"keys": ["guest"], "roles": []}, 400),
+            ("grants?expect_seq=2", {"keys": ["guest"]}, 400),
+            ("invitations", {"keys": ["guest"], "may_read": True}, 400),
+            ("sync", {"keys": ["guest"]}, 400),
+        ]
+        for path, body, status in calls:
+            assert proxy.http.post(f"/v1/apps/house/{path}", json=body).status_code == status, (path, body)
+        assert network.log("house") == before
+
+        assert proxy.fate("create", body={"name": "own", "app": house}, key="bob") == "not_yet: not_entitled"
+        bob = next(key["key"] for key in proxy("list_keys") if key["name"] == "bob")
+        own = keelway.namespace_id(network.id, bob, "own")
+        assert proxy.fate("write", own, body=b"", key="bob") == "not_yet: no_namespace"
+
+
+def test_a_ban_that_misses_a_lot_says_which(network: Network) -> None:
+    with running(network, "--admin", "--all-keys") as proxy:
+        proxy("new_key", body={"name": "seller"})
+        house = proxy("create", body={"name": "house"})["ns"]
+        foreign = proxy("create", body={"name": "foreign"}, key="seller")["ns"]
+        proxy("grant", "house", body={"keys": ["seller"]})
+        listed = proxy("write", "house", body=json.dumps({"ns": foreign}).encode(), key="seller")["seq"]
+        proxy("create", body={"name": "lot", "app": "house", "settings": {"open": True}})
+        for ns, reason in (foreign, "not_entitled"), (house, "trimmed"):
+            answer = proxy.http.post("/v1/apps/house/revocations", json={"keys": ["seller"]})
+            told = answer.json()
+            assert (answer.status_code, told["outcome"], told["reason"]) == (403, "not_yet", reason)
+            assert told["ns"] == ns
+            assert ns in told["message"]
+            assert proxy.fate("write", "lot", body=b"bid", key="seller") == "refused: revoked"
+            proxy("trim", "house", body={"below": listed + 1})
+
+
+def test_a_ban_without_a_majority_is_unknown(network: Network) -> None:
+    network.cli("ns", "create", "lot", "--app", "house", "--open")
+    with running(network, "--admin", timeout="2s") as proxy:
+        network.freeze(*network.urls)
+        for ungranted in False, True:
+            ban = {"keys": [ALICE.public], "ungranted": ungranted}
+            answer = proxy.http.post("/v1/apps/house/revocations", json=ban, timeout=60)
+            assert (answer.status_code, answer.json()["outcome"]) == (504, "unknown")

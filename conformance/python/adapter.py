@@ -137,6 +137,24 @@ class Adapter:
         saved = self.client.write(ns, bytes.fromhex(data), key=key)
         return {"receipt": self.client.receipt(saved, key=key).hex()}
 
+    def in_app(self, key: keelway.Key, ns: str, what: str, **given: Any) -> Json:
+        app = self.client.app(ns, key=key)
+        try:
+            match what:
+                case "create":
+                    return {"ns": app.create(given["name"])}
+                case "invite":
+                    return {"text": app.invite(given["guest"], expires=given["expires"] / 1000)}
+                case "grant":
+                    app.grant(given["keys"], given.get("roles", "writer"))
+                case "rotate" | "recover":
+                    getattr(app, what)(given["keys"])
+                case _:
+                    getattr(app, what)(**given)
+        except keelway.WriteError as error:
+            return {"outcome": OUTCOMES[type(error)], "reason": error.reason, "id": error.id, "ns": error.ns}
+        return {}
+
     def read_app(self, ns: str, **options: Any) -> Json:
         self.source = self.client.read_app(ns, on_error=self.failed.append, **options)
         return {"cursor": self.source.cursor}

@@ -1,5 +1,6 @@
 //! The Rust client behind the line protocol of `conformance/README.md`.
 
+mod app_rights;
 mod apps;
 mod points;
 
@@ -7,7 +8,7 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use hex::FromHex;
 use keelway_client::format::{
-    Change, Entry, Grants, Invitation, NsId, PublicKey, Refusal, Role, SecretKey, Setting, Time, Token,
+    Change, Entry, Grants, Invitation, NsId, PublicKey, Refusal, SecretKey, Setting, Time, Token,
 };
 use keelway_client::{
     Changes, Client, Draft, Options, Outcome, Pending, Read, ReadError, Reader, Start, Writer, Written,
@@ -98,6 +99,7 @@ enum Op {
         what: String,
     },
     At(points::At),
+    InApp(app_rights::Op),
     #[serde(untagged)]
     App(apps::Op),
 }
@@ -139,6 +141,15 @@ impl Adapter {
         let key = || given.as_ref().context("this needs a seed");
         Ok(match op {
             Op::App(op) => op.run(client, ns, key(), &mut self.batches).await?,
+            Op::InApp(op) => match op.run(&client.app(ns, key()?)).await {
+                Ok(answer) => answer,
+                Err(error) => {
+                    let ns = error.ns();
+                    let mut answer = self.outcome(&error.written()?);
+                    (answer["ns"], answer["id"]) = (json!(ns), Value::Null);
+                    answer
+                }
+            },
             Op::DatedWrite { data } => {
                 let written = client.write(ns, key()?, hex::decode(data)?).await;
                 json!({"receipt": client.dated_receipt(&written, key()?.into()).await.map(hex::encode)})
@@ -168,9 +179,7 @@ impl Adapter {
                 self.change(ns, key()?, Changes::new(vec![Change::set(settings)]).named(id)).await
             }
             Op::Grant { keys, roles, id } => {
-                let names = roles.unwrap_or_else(|| vec!["writer".into()]);
-                let all = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
-                let roles = all.into_iter().filter(|role| names.iter().any(|name| name == role.name()));
+                let roles = app_rights::roles(roles);
                 let changes = Changes::of_keys(&keys, |keys| Change::grant(roles.clone(), keys));
                 self.change(ns, key()?, changes.named(id)).await
             }

@@ -1,8 +1,8 @@
 //! A write's outcome, as every command that writes prints it.
 
 use crate::{context::Context, exit::Exit, home::Label, print, print::Out};
-use anyhow::Result;
-use keelway_client::{Outcome, Point, Written};
+use anyhow::{Context as _, Result};
+use keelway_client::{AppError, Outcome, Point, ReadError, Written};
 use keelway_format::{Change, NotYet, NsId, Refusal, WriteId};
 use serde::Serialize;
 use std::{collections::HashSet, fmt};
@@ -83,6 +83,30 @@ impl Report {
             },
             exit: written.outcome.into(),
         }
+    }
+
+    /// The result of a call for a whole app. A failure names its namespace, and a success has no one number.
+    pub fn of_app(catalog: NsId, result: Result<(), AppError>, signer: &Label) -> Result<Self> {
+        let bare = |outcome| Self::new(&Written::bare(outcome), None, None);
+        let Err(error) = result else {
+            return Ok(Self { ns: Some(catalog), seq: None, ..bare(Outcome::Saved(0)) });
+        };
+        let ns = error.ns();
+        let place = format!("in {} {ns}", if ns == catalog { "the catalog" } else { "the app's namespace" });
+        let report = match error.written() {
+            Err(ReadError::Trimmed { floor }) => Self {
+                reason: Some("trimmed"),
+                message: Some(format!(
+                    "the entries below {floor} are trimmed, so the namespaces that only they listed are not reached: \
+                     repeat the creation of each that is still in use"
+                )),
+                ..bare(Outcome::NotYet(NotYet::NotEntitled))
+            },
+            written => Self::new(&written.context(place.clone())?, None, Some(signer)),
+        };
+        let message = report.message.as_ref().map(|why| format!("{place}: {why}"));
+        // The call is repeated whole, and takes no ID.
+        Ok(Self { ns: Some(ns), message, id: None, ..report })
     }
 
     #[must_use]

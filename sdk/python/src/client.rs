@@ -1,5 +1,6 @@
 //! One connection. Namespaces are IDs here; Python resolves names.
 
+use crate::app_rights::AppRights;
 use crate::apps::{self, GroupName, Lag, Origin, Turns, group_error};
 use crate::closing::{self, Watch};
 use crate::errors::{Raised, Subject, connect_error, parse};
@@ -13,7 +14,7 @@ use crate::settings::Number;
 use crate::task::{Task, is_forked};
 use crate::writer::{Data, Lane};
 use futures::{TryFutureExt, channel::oneshot, future::join_all};
-use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId, Role};
+use keelway_client::format::{Action, Change, FirstPolicy, Grants, NsId};
 use keelway_client::{Access, Changes, Cursor, Draft, Group, Options, Point, Read, Start, Written};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
@@ -182,13 +183,7 @@ impl Connection {
         roles: Vec<String>,
         id: Option<String>,
     ) -> PyResult<Task> {
-        let role = |name: &String| {
-            [Role::Reader, Role::Writer, Role::Inviter, Role::Admin]
-                .into_iter()
-                .find(|known| known.name() == name)
-        };
-        let roles = (roles.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
-            .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))?;
+        let roles = crate::key::roles(&roles)?;
         let changes = Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::grant(roles.clone(), keys));
         self.change_all(ns, key, changes, id)
     }
@@ -342,6 +337,10 @@ impl Connection {
                 location.members.into_iter().map(|member| (member.name, member.url)),
             ))
         })
+    }
+
+    fn app(&self, catalog: &str, key: &Key, accept_era: u32) -> PyResult<AppRights> {
+        AppRights::new(&self.0, parse(catalog)?, key, accept_era)
     }
 
     fn read_app(

@@ -1,6 +1,6 @@
 //! The client's errors as the exceptions of `keelway._errors`.
 
-use keelway_client::{ConnectError, Outcome, ReadError, Trust, format::NotYet, format::NsId};
+use keelway_client::{AppError, ConnectError, Outcome, ReadError, Trust, format::NotYet, format::NsId};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{fmt::Display, str::FromStr};
 
@@ -36,7 +36,21 @@ pub fn connect_error(error: ConnectError) -> PyErr {
 
 /// `outcome` is any but `Saved`.
 pub fn write_error(outcome: Outcome, id: Option<String>) -> PyErr {
-    let text = outcome.to_string();
+    write_error_saying(outcome.to_string(), outcome, id)
+}
+
+/// It names the namespace that failed. It has no ID, since the call is repeated whole.
+pub fn app_error(error: AppError, trust: &Trust) -> Raised {
+    let ns = error.ns();
+    match error.written().map(|written| written.outcome) {
+        Ok(outcome) => {
+            Raised { error: write_error_saying(format!("in {ns}: {outcome}"), outcome, None), ns: Some(ns) }
+        }
+        Err(error) => Subject::of(ns).error(error, trust),
+    }
+}
+
+fn write_error_saying(text: String, outcome: Outcome, id: Option<String>) -> PyErr {
     match outcome {
         Outcome::Refused(why) => python::Refused::new_err((text, why.code(), id)),
         Outcome::NotYet(why @ NotYet::OverRate { retry_ms }) => {

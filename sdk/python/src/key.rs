@@ -1,7 +1,7 @@
 //! Signing keys, and what they sign offline.
 
 use crate::errors::parse;
-use keelway_client::format::{Hash, Invitation, PublicKey, SecretKey, Time, Token};
+use keelway_client::format::{Hash, Invitation, PublicKey, Role, SecretKey, Time, Token};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::{path::PathBuf, sync::Arc};
 
@@ -87,6 +87,13 @@ impl Key {
     fn __repr__(&self) -> String {
         format!("<keelway.Key {}>", self.public())
     }
+}
+
+pub fn roles(names: &[String]) -> PyResult<Vec<Role>> {
+    let all = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
+    let role = |name: &String| all.into_iter().find(|known| known.name() == name);
+    (names.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
+        .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))
 }
 
 /// A public key in either form, as the 64 digits that entries and JSON have.

@@ -4,6 +4,7 @@
 //! Python objects are made on Python's own threads. So a busy interpreter cannot make the client miss
 //! a ping, and nothing calls into one that is shutting down.
 
+mod app_rights;
 mod apps;
 mod client;
 mod closing;
@@ -26,6 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 mod _native {
     #[pymodule_export]
     use crate::{
+        app_rights::AppRights,
         apps::{Lag, Turns, share_of},
         client::{Connection, Head, namespace_id},
         closing::Watch,

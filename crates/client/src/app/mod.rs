@@ -45,6 +45,12 @@ pub enum AppError {
 }
 
 impl AppError {
+    /// The catalog, or the listed namespace that failed.
+    pub fn ns(&self) -> NsId {
+        let (Self::Write(ns, _) | Self::Read(ns, _)) = self;
+        *ns
+    }
+
     /// As the outcome of the write that it stopped. A read that timed out leaves that unknown, and whoever may not
     /// read a policy may not change it.
     pub fn written(self) -> Result<Written, ReadError> {
@@ -216,6 +222,11 @@ impl App {
     /// Whether the key is one of the catalog's owners.
     pub async fn is_owner(&self) -> Result<bool, AppError> {
         Ok(self.rights().await?.catalog.policy.is_owner(&self.key.public()))
+    }
+
+    /// Fails unless the key is one of the catalog's owners.
+    pub async fn need_owner(&self) -> Result<(), AppError> {
+        self.rights_as_owner().await.map(drop)
     }
 
     async fn rights_as_owner(&self) -> Result<Arc<Rights>, AppError> {

@@ -98,7 +98,7 @@ impl Command {
 }
 
 /// Reads the app's policies until each key has turned up in one.
-async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
+pub(super) async fn check_granted(context: &Context, catalog: NsId, keys: &[PublicKey]) -> Result<()> {
     let listed = listings(context, kept(catalog)).await?.map_ok(|listing| listing.ns);
     let policies = stream::iter([Ok(catalog)])
         .chain(listed)

@@ -7,6 +7,7 @@ with keelway.connect(urls, network, key=keelway.Key.load("alice.key")) as client
         print(entry.seq, entry.data)
 """
 
+from ._app_rights import App, AsyncApp
 from ._apps import Batch, Batches, Claim
 from ._client import AsyncClient, Client, connect, connect_async
 from ._closing import Closing
@@ -45,6 +46,8 @@ from ._native import (
 from ._streams import AsyncWriter, Pending, Reader, Writer, merge
 
 __all__ = [
+    "App",
+    "AsyncApp",
     "AsyncClient",
     "AsyncWriter",
     "Batch",

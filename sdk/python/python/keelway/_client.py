@@ -4,35 +4,29 @@ from __future__ import annotations
 
 import os
 import re
-from collections.abc import Iterable
-from collections.abc import Set as AbstractSet
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from types import EllipsisType
 from typing import TYPE_CHECKING, Literal, TypeAlias
 
+from ._app_rights import App, AsyncApp
 from ._apps import Batches, OwnPlaces, Worker
+from ._arguments import Role, many, owners_of
 from ._closing import Closing
 from ._exit import settle_when_worker_ends
-from ._native import Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
+from ._native import AppRights, Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
 from ._streams import AsyncWriter, OnError, Reader, Writer
 from ._tasks import awaiting, blocking, finish, taking
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
-Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
 Start: TypeAlias = int | Literal["earliest", "last", "next"]
 Point: TypeAlias = int | str | Saved | Head
 Resume: TypeAlias = str | os.PathLike[str] | None
 
 _ID = re.compile("[0-9a-fA-F]{64}")
-
-
-def _many(values: str | Iterable[str]) -> list[str]:
-    """A set is sorted, so that a named change has the same bytes in the process that retries it."""
-    if isinstance(values, str):
-        return [values]
-    return sorted(values) if isinstance(values, AbstractSet) else list(values)
 
 
 class _Operations:
@@ -43,7 +37,7 @@ class _Operations:
         self, urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30
     ) -> None:
         """Connects in the background. `timeout` is the seconds that a write or one page may take."""
-        self._connection = Connection(_many(urls), network, timeout)
+        self._connection = Connection(many(urls), network, timeout)
         self._resumed: tuple[bytes | str, Places] | None = None
         settle_when_worker_ends()
         self.network = network
@@ -86,6 +80,9 @@ class _Operations:
         if (key := key or self.key) is None:
             raise ValueError("writes and names of namespaces need a key: connect with key=...")
         return key
+
+    def _app(self, catalog: str, key: Key | None) -> tuple[str, Callable[[int], AppRights]]:
+        return self._id(catalog), partial(self._connection.app, self._id(catalog), self._signer(key))
 
     def _ready(self) -> Task[None]:
         """Waits until a node is connected."""
@@ -143,7 +140,7 @@ class _Operations:
     ) -> Task[Saved]:
         """Gives one role or several to any number of public keys, and returns the last entry that this
         took. As in every change, `id` works as it does in `write`."""
-        return self._connection.grant(self._id(ns), self._signer(key), _many(keys), _many(role), id)
+        return self._connection.grant(self._id(ns), self._signer(key), many(keys), many(role), id)
 
     def _revoke(
         self,
@@ -156,9 +153,10 @@ class _Operations:
         id: str | None = None,
     ) -> Task[Saved]:
         """Revokes public keys for ever. The grants that they made stand, except those at numbers above
-        `grants_fall_after`. `era` is as in `write`."""
+        `grants_fall_after`. `era` is as in `write`. It changes one namespace, even in a catalog: for a ban
+        in all of an app's, use `app(name).revoke`."""
         return self._connection.revoke(
-            self._id(ns), self._signer(key), _many(keys), grants_fall_after, id, era
+            self._id(ns), self._signer(key), many(keys), grants_fall_after, id, era
         )
 
     def _change(
@@ -272,11 +270,7 @@ class _Operations:
         id: str | None = None,
     ) -> Task[Saved]:
         """Hands the namespace to other public keys. With several, say how many must sign a change."""
-        if len(keys := _many(owners)) > 1 and threshold is None:
-            raise ValueError("say how many of the owners must sign: give `threshold`")
-        return self._connection.rotate(
-            self._id(ns), self._signer(key), keys, 1 if threshold is None else threshold, id
-        )
+        return self._connection.rotate(self._id(ns), self._signer(key), *owners_of(owners, threshold), id)
 
     def _policy(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Task[Policy]:
         """Who may do what, from policy entries that are checked here."""
@@ -367,6 +361,10 @@ class Client(_Operations):
     receipt = blocking(_Operations._receipt)
     lag = blocking(_Operations._lag)
     seek = blocking(_Operations._seek)
+
+    def app(self, catalog: str, *, key: Key | None = None) -> App:
+        """Calls for all the namespaces that a catalog lists. `create` makes a catalog, like any namespace."""
+        return App(*self._app(catalog, key))
 
     def writer(self, ns: str, *, key: Key | None = None) -> Writer:
         return Writer(self._connection.writer(self._id(ns), self._signer(key)))
@@ -471,6 +469,10 @@ class AsyncClient(_Operations):
     receipt = awaiting(_Operations._receipt)
     lag = awaiting(_Operations._lag)
     seek = awaiting(_Operations._seek)
+
+    def app(self, catalog: str, *, key: Key | None = None) -> AsyncApp:
+        """See `Client.app`."""
+        return AsyncApp(*self._app(catalog, key))
 
     def writer(self, ns: str, *, key: Key | None = None) -> AsyncWriter:
         return AsyncWriter(self._connection.writer(self._id(ns), self._signer(key)))

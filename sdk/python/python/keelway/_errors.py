@@ -21,7 +21,11 @@ class WriteError(KeelwayError):
 
     `reason` is a stable code such as "revoked". Writing the same data with `id=error.id` retries the
     same write, so it cannot land twice. `id` is None if the write was never signed or sent.
+
+    After a call on a whole app, `ns` is the ID of the namespace that failed. That call is simply repeated.
     """
+
+    ns: str | None = None
 
     def __init__(self, message: str, reason: str, id: str | None) -> None:
         super().__init__(message, reason, id)

@@ -20,6 +20,8 @@ use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 const BODY_BYTES: usize = 8 << 20;
+/// Calls under these count as writes, in the budget and when the proxy stops, unless their method is safe.
+const WRITE_PATHS: [&str; 2] = ["/v1/ns", "/v1/apps"];
 
 /// Lets in a call that has the token, once there is room for its body.
 pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Answer<Response> {
@@ -33,7 +35,8 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
             .into_response());
     }
     let ((mut parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
-    let may_write = !parts.method.is_safe() && parts.uri.path().starts_with("/v1/ns");
+    let may_write =
+        !parts.method.is_safe() && WRITE_PATHS.iter().any(|path| parts.uri.path().starts_with(path));
     let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| BODY_BYTES.min(bytes as usize));
     let weight = |bytes: usize| if may_write { bytes.max(LEAST_WRITE_BYTES) } else { bytes };
     let unsent =

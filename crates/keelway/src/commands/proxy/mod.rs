@@ -4,6 +4,7 @@
 //! token, which neither another local user nor a web page in a local browser has.
 //! Its OpenAPI document is made from the same handlers and types that serve the calls.
 
+mod apps;
 mod budget;
 mod call;
 mod namespaces;
@@ -91,6 +92,10 @@ fn routes() -> (Router<Arc<Proxy>>, utoipa::openapi::OpenApi) {
         .routes(routes!(writes::write_batch))
         .routes(routes!(reads::read))
         .routes(routes!(reads::stream_app))
+        .routes(routes!(apps::app_grant))
+        .routes(routes!(apps::app_revoke))
+        .routes(routes!(apps::app_sync))
+        .routes(routes!(apps::app_invite))
         .routes(routes!(rights::grant))
         .routes(routes!(rights::revoke))
         .routes(routes!(rights::invite))

@@ -80,7 +80,7 @@ impl Settings {
 #[serde(deny_unknown_fields)]
 pub struct Creation {
     name: String,
-    /// The name or ID of a catalog to list it in, which must exist.
+    /// The name or ID of a catalog to list it in, which must exist and have the key as an owner.
     app: Option<String>,
     settings: Option<Settings>,
 }
@@ -93,9 +93,15 @@ pub async fn create(call: Call, Body(Creation { name, app, settings }): Body<Cre
     call.proxy.need_admin()?;
     let (Call { client, signer, .. }, context) = (&call, &call.proxy.context);
     let settings = settings.unwrap_or_default().list()?;
-    let (ns, created) = client.create(&signer.key, checked_name(&name)?);
-    let mut written = created.await;
+    let checked = checked_name(&name)?;
     let app = app.map(|app| context.ns(&app)).transpose()?.map(|catalog| client.app(catalog, &signer.key));
+    if let Some(app) = &app
+        && let Err(error) = app.need_owner().await
+    {
+        return Ok(Report::of_app(app.catalog(), Err(error), &signer.name)?);
+    }
+    let (ns, created) = client.create(&signer.key, checked);
+    let mut written = created.await;
     let asked = Asked { context, ns, key: &signer.key, waits: Default::default() };
     if written.saved().is_ok()
         && let Some((last, _)) = asked.finish_creation(&name, settings, app.as_ref()).await?

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use axum::Json;
 use clap::ValueEnum;
 use keelway_client::{Changes, Outcome, Point, ReadError, Written};
-use keelway_format::{Change, Grants, PublicKey, Time, limits};
+use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Time, limits};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,7 +55,7 @@ pub async fn new_key(Call { proxy, .. }: Call, Body(NewKey { name }): Body<NewKe
     Ok(Json(proxy.key(name)?.into()))
 }
 
-fn public_keys<Q>(call: &Call<Q>, keys: Vec<String>) -> Result<Vec<PublicKey>> {
+pub fn public_keys<Q>(call: &Call<Q>, keys: Vec<String>) -> Result<Vec<PublicKey>> {
     call.proxy.need_admin()?;
     ensure!(!keys.is_empty(), usage("give at least one key"));
     crate::keys::public_keys(&call.proxy.context.home, &keys).map_err(usage)
@@ -65,23 +65,28 @@ fn public_keys<Q>(call: &Call<Q>, keys: Vec<String>) -> Result<Vec<PublicKey>> {
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     /// Public keys, or names of local keys.
-    keys: Vec<String>,
+    pub keys: Vec<String>,
     /// Any of `reader`, `writer`, `inviter` and `admin`. The default is `writer`.
     roles: Option<Vec<String>>,
 }
 
+impl Grant {
+    pub fn roles(&self) -> Result<Vec<Role>> {
+        let Some(names) = &self.roles else { return Ok(vec![Role::Writer]) };
+        ensure!(!names.is_empty(), usage("give at least one role, or leave `roles` out"));
+        names.iter().map(|name| RoleName::from_str(name, true).map(Into::into).map_err(usage)).collect()
+    }
+}
+
 /// Gives keys roles in a namespace.
 #[utoipa::path(post, path = "/v1/ns/{ns}/grants", tag = "rights", params(Ns, As, Changing), request_body = Grant, responses(Outcomes))]
-pub async fn grant(
-    Ns { ns }: Ns,
-    call: Call<Changing>,
-    Body(Grant { keys, roles }): Body<Grant>,
-) -> Answer<Report> {
-    let role = |name: &String| RoleName::from_str(name, true).map(Into::into).map_err(usage);
-    let roles =
-        roles.unwrap_or_else(|| vec!["writer".into()]).iter().map(role).collect::<Result<Vec<_>>>()?;
-    call.change(ns, Changes::of_keys(&public_keys(&call, keys)?, |keys| Change::grant(roles.clone(), keys)))
-        .await
+pub async fn grant(Ns { ns }: Ns, call: Call<Changing>, Body(grant): Body<Grant>) -> Answer<Report> {
+    let roles = grant.roles()?;
+    call.change(
+        ns,
+        Changes::of_keys(&public_keys(&call, grant.keys)?, |keys| Change::grant(roles.clone(), keys)),
+    )
+    .await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -137,15 +142,24 @@ pub struct Guests {
     expires: Option<u64>,
 }
 
+impl Guests {
+    pub fn invite(
+        self,
+        call: &Call,
+        ns: NsId,
+        sign: fn(&SecretKey, NsId, PublicKey, bool, Time) -> Invitation,
+    ) -> Result<Vec<String>> {
+        let expires = self.expires.map_or(values::local_time().plus_ms(INVITATION_MS), Time);
+        let sign = |guest| sign(&call.signer.key, ns, guest, self.read == Some(true), expires).to_string();
+        Ok(public_keys(call, self.keys)?.into_iter().map(sign).collect())
+    }
+}
+
 /// Signs an invitation for each key, in order. It sends nothing.
 #[utoipa::path(post, path = "/v1/ns/{ns}/invitations", tag = "rights", params(Ns, As), request_body = Guests,
     responses((status = 200, description = "The invitations.", body = Vec<String>), Failures))]
 pub async fn invite(Ns { ns }: Ns, call: Call, Body(guests): Body<Guests>) -> Answer<Json<Vec<String>>> {
-    let expires = guests.expires.map_or(values::local_time().plus_ms(INVITATION_MS), Time);
-    let sign = |guest| {
-        keelway_format::Invitation::sign(&call.signer.key, ns, guest, guests.read == Some(true), expires)
-    };
-    Ok(Json(public_keys(&call, guests.keys)?.into_iter().map(|guest| sign(guest).to_string()).collect()))
+    Ok(Json(guests.invite(&call, ns, Invitation::sign)?))
 }
 
 #[derive(Deserialize, ToSchema)]
