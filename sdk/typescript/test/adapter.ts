@@ -2,6 +2,7 @@
 
 import { createInterface } from "node:readline";
 import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
+import { WriteError } from "keelway";
 import type { AppBatch, Claim, Point, Role, Settings, Writer, Written } from "keelway";
 
 interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
@@ -10,6 +11,7 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   key: Key;
   ns: string;
   name: string;
+  grants_fall?: boolean;
   data: string & string[];
   id?: string;
   ids?: string[];
@@ -145,6 +147,21 @@ const ops: Record<string, (call: Call) => unknown> = {
   async dated_write({ ns, data, key }: Call) {
     const written = await client.write(ns, Buffer.from(data, "hex"), { key });
     return { receipt: hex((await client.receipt(written, { key }))!) };
+  },
+  async in_app({ ns, key, what, name, keys, roles, grants_fall, guest, expires }: Call) {
+    const app = client.app(ns, { key });
+    try {
+      if (what === "create") return { ns: await app.create(name) };
+      if (what === "invite") return { text: await app.invite(guest, { expires }) };
+      if (what === "grant") await app.grant(keys, { role: roles });
+      else if (what === "revoke") await app.revoke(keys, { grants: grants_fall ? "fall" : "stand" });
+      else if (what === "sync") await app.sync();
+      else await app[what as "rotate" | "recover"](keys);
+      return {};
+    } catch (error) {
+      if (!(error instanceof WriteError)) throw error;
+      return { outcome: error.written.outcome, reason: error.written.reason, id: null, ns: error.ns };
+    }
   },
   async read_app({ ns, key, follow, resume, start }: Call) {
     const reader = await client.readApp(ns, { key, follow, resume, from: start as "last" | "next", onError });
