@@ -18,6 +18,9 @@ with Dev() as net:
         body = json.dumps({"keys": [eve], "ungranted": True}).encode()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         HTTP.open(urllib.request.Request(f"http://127.0.0.1:{port}/v1/apps/house/revocations", body, headers))
+        # Python's sweep would carry this ban too.
+        if net.run("write", "old", "bid", "--key", "eve")[1][0]["outcome"] == "saved":
+            finish(True, "eve bids in old after the proxy's ban")
         network = net.ok("dev", "status")[0]["network"]
         key = keelway.Key.load(net.home / "home/keys/dev.key")
         with keelway.connect([net.listed[0]["url"]], network, key=key) as client:
