@@ -16,10 +16,11 @@ export const NOT_ENTITLED = { outcome: "not_yet", reason: "not_entitled" } as co
 /** The last entry that has been trimmed, or 0, for a reader that has just begun at the earliest. */
 export const trimmedOf = (reader: Reader): number => parseInt(reader.cursor().split(":")[1]!);
 
-/** As `saved`, with the namespace in the error's message. */
+/** As `saved`, with the namespace in the error and its message. */
 export function savedIn(ns: string, written: Written): number {
   if (written.outcome === "saved") return written.seq;
   const error = new WriteError(written);
+  error.ns = ns;
   error.message += ` (in ${ns})`;
   throw error;
 }

@@ -16,7 +16,7 @@ import type { Change, Owners, Role } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { checkPublic, invite, type Terms } from "./key.js";
 import { only } from "./options.js";
-import { type ReadError, saved, type Written } from "./outcome.js";
+import type { ReadError, Written } from "./outcome.js";
 
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
@@ -48,18 +48,18 @@ export class App {
     only(options, "acceptEra");
     const { client, catalog, as } = this;
     const [before, trimmed] = await Promise.all([this.sweeper.history(catalog), this.trimmed()]);
-    if (!before.isOwner(as.key.public)) saved(NOT_ENTITLED);
+    if (!before.isOwner(as.key.public)) savedIn(catalog, NOT_ENTITLED);
     const ns = await client.create(name, { ...as, ...options });
     // Another app lists this catalog, and its guests must not read or write here.
     if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) === RANK.owner)
-      saved(await client.change(catalog, NO_GUESTS, as));
+      savedIn(catalog, await client.change(catalog, NO_GUESTS, as));
     const ownedAt = (at: number) =>
       new History(before.entries.filter(({ seq }) => seq <= at)).isOwner(as.key.public);
     for (let id = `catalog/${ns}`; ;) {
       const written = await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id });
       const isTaken = written.outcome === "refused" && written.reason === "conflict";
-      if (!isTaken && saved(written) > trimmed && ownedAt(saved(written))) break;
-      id = `catalog/${ns}/after-${isTaken ? written.at : saved(written)}`;
+      if (!isTaken && savedIn(catalog, written) > trimmed && ownedAt(savedIn(catalog, written))) break;
+      id = `catalog/${ns}/after-${isTaken ? written.at : savedIn(catalog, written)}`;
     }
     if (ns !== catalog)
       await this.complete(ns, await this.sweeper.history(ns), await this.rights(), NOTHING_NEW);
@@ -72,7 +72,7 @@ export class App {
     const { role = "writer" } = options;
     const asked = { keys: keysOf(keys), roles: inOrder([role].flat()) };
     const recorded = await this.record(asked);
-    if (recorded) saved(recorded);
+    if (recorded) savedIn(this.catalog, recorded);
     await this.inEach(asked);
   }
 
@@ -87,7 +87,7 @@ export class App {
     if (!["stand", "fall"].includes(grants)) throw new TypeError('`grants` is "stand" or "fall"');
     const asked = { keys: keysOf(keys), grantsFall: grants === "fall" };
     const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
-    if (recorded) saved(recorded);
+    if (recorded) savedIn(this.catalog, recorded);
     if (trimmed) throw trimmed;
   }
 

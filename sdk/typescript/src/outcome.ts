@@ -75,6 +75,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
 
 export class WriteError extends Error {
   override name = "WriteError";
+  /** After a call on a whole app, the namespace that failed. */
+  declare ns?: string;
   constructor(readonly written: Exclude<Written, { outcome: "saved" }>) {
     super(`${written.outcome}: ${EXPLANATIONS[written.reason]}`);
   }
