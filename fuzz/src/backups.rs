@@ -67,7 +67,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     trimmed.take(&longer, 9);
     trimmed.trim(longer.ns(), 8);
     let invitation = Invitation::sign(&key(OWNER), longer.ns(), key(9).public(), false, Time(1000));
-    let invited = Action::Data { payload: Payload::Bytes("guest".into()), invitation: Some(invitation.into()) };
+    let invited =
+        Action::Data { payload: Payload::Bytes("guest".into()), invitation: Some(invitation.into()) };
     let rotten = Holder::of(&[&longer.with(9, invited)]);
     [&b"bid"[..], b"more", b"guest"].into_iter().for_each(|payload| rotten.rot(payload));
     [&HONEST, &trimmed.backup(), &rotten.backup(), &SIGNED.plan.encode(), &SIGNED.seed]
