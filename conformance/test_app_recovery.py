@@ -2,9 +2,8 @@
 
 import json
 import subprocess
-from pathlib import Path
 
-from rig import ALICE, BINARY, BOB, Connect, Network, fate
+from rig import ALICE, BINARY, BOB, OWNER, Network
 
 
 def command(network: Network, *args: str) -> list[str]:
@@ -16,10 +15,10 @@ def is_revoked(network: Network, ns: str, key: str) -> bool:
 
 
 def test_a_lot_gets_the_bans_before_it_opens_and_a_frozen_one_holds_up_no_other(network: Network) -> None:
-    network.cli("key", "new", "seller")
-    network.cli("ns", "create", "house")
-    network.cli("grant", "house", "seller", "--role", "writer,reader")
-    network.cli("ns", "create", "vase", "--app", "house", "--key", "seller")
+    network.cli("key", "new", "partner")
+    network.cli("ns", "create", "vase", "--app", "house")
+    network.cli("grant", "vase", OWNER.public, "--role", "admin")
+    network.cli("ns", "rotate", "vase", "partner")
     network.cli("app", "grant", "house", BOB.public)
     network.cli("ns", "create", "lot", "--app", "house", "--open")
     network.cli("revoke", "house", ALICE.public, "--ungranted")
@@ -59,30 +58,3 @@ def test_no_write_is_called_expired_while_its_log_is_frozen(network: Network) ->
     assert subprocess.call(fate) == 5
     network.cli("ns", "resume", "lot")
     assert subprocess.call(fate) == 3
-
-
-def test_resuming_repeats_a_lost_handing_on_once(network: Network, connect: Connect) -> None:
-    def recover(*backups: Path) -> list[str]:
-        network.recover(*backups)
-        for name in "plan", "plan.seed":
-            backups[0].with_name(name).unlink()
-        assert isinstance(fate(client.call("resume", lot, open=True)), int)
-        bids = {key: command(network, "write", lot, "bid", "--key", key) for key in ("old", "new")}
-        return [key for key, bid in bids.items() if subprocess.run(bid, check=False).returncode == 0]
-
-    client = connect()
-    for key in "old", "new":
-        network.cli("key", "new", key)
-    house = network.cli("ns", "create", "house", "--public", "--open", "--key", "old")[0]["ns"]
-    lot = client.create("lot")
-    network.cli("ns", "create", "lot", "--app", house)
-    early = network.back_up(house, lot)
-    network.cli("ns", "rotate", house, "new", "--key", "old")
-    late = network.back_up(house, lot)
-    assert recover(early) == ["old"]
-    assert recover(network.back_up(house, lot), late) == ["new"]
-
-    subprocess.run(command(network, "ns", "resume", house, "--key", "old"), check=False)
-    network.cli("ns", "resume", house, "--key", "new")
-    network.cli("ns", "rotate", house, "old", "--key", "new")
-    assert recover(network.back_up(house, lot)) == ["old"]

@@ -1,4 +1,4 @@
-"""An app's readers give a private namespace only if its lister has a say there, or may read it."""
+"""An app's readers give a namespace only if an owner of the catalog has listed it."""
 
 import json
 
@@ -55,8 +55,8 @@ def test_a_listing_from_before_a_creation_is_judged_after_its_trim(
     house = market(client)
     with keelway.connect(network.urls[0], network.id) as offline:
         vase, payroll = offline.namespace("vase", ALICE.public), offline.namespace("payroll", OWNER.public)
-    for ns in vase, payroll:
-        client.write(house, listing(ns), ALICE)
+    for ns, lister in (vase, OWNER), (payroll, ALICE):
+        client.write(house, listing(ns), lister)
     run = job(client, house, in_group)
     assert run() == ([], [])
     trim_all(network, house)
@@ -67,42 +67,37 @@ def test_a_listing_from_before_a_creation_is_judged_after_its_trim(
 
 
 @EITHER
-def test_a_lot_whose_lister_is_revoked_is_reported_even_once_its_listing_is_trimmed(
+def test_a_sellers_lot_is_reported_until_the_house_owns_and_lists_it(
     network: Network, connect: Connect, in_group: bool
 ) -> None:
     client = connect()
-    house, read, unread = market(client), client.create("read"), client.create("unread")
+    house, vase = market(client), client.send(op="create", seed=ALICE.seed, name="vase")["ns"]
+    gone = client.create("gone")
     run = job(client, house, in_group)
-    for ns in read, unread:
-        client.call("grant", ns, keys=[ALICE.public], roles=["admin"])
-    client.write(house, listing(read), ALICE)
-    assert run() == ([f"{read}:1", f"{read}:2"], [])
-    client.write(house, listing(unread), ALICE)
-    for ns in read, unread:
-        bid(client, ns)
-        network.cli("revoke", ns, ALICE.public)
-    assert run() == ([], sorted([read, unread]))
+    client.call("grant", vase, ALICE, keys=[OWNER.public], roles=["admin"])
+    for ns in vase, gone:
+        client.write(house, listing(ns), ALICE)
+    assert run() == ([], sorted([vase, gone]))
+    network.cli("ns", "delete", gone)
+    assert run() == ([], [vase])
+    client.write(house, listing(vase))
+    assert run() == ([f"{vase}:1", f"{vase}:2"], [])
     trim_all(network, house)
-    assert run() == ([], sorted([read, unread]))
-    if in_group:
-        assert sorted(client.call("lag", house, group="g")["failed"]) == sorted([read, unread])
-        assert client.call("seek", house, group="g", places=[f"{unread}:4"]) == {}
-    client.write(house, listing(read))
-    assert run() == ([f"{read}:3", f"{read}:4"], [] if in_group else [unread])
+    assert ([bid(client, vase)], []) == run()
 
 
-def test_a_follow_stops_where_the_lister_may_no_longer_read(network: Network, connect: Connect) -> None:
+def test_a_follow_takes_up_a_foreign_lot_once_an_owner_lists_it(network: Network, connect: Connect) -> None:
     [lot], client = create_lots(network, 1), connect()
     house, news = market(client), client.create("news")
     network.cli("ns", "set", news, "--public")
     client.write(house, listing(news), ALICE)
     client.call("read_app", house, follow=True)
-    assert batches(client, 3)["entries"] == sorted([f"{lot}:1", f"{news}:1", f"{news}:2"])
-    network.cli("ns", "set", news, "--public=false")
-    secret, failed = bid(client, news), list[str]()
+    first = batches(client, 1)
+    assert first["entries"] == [f"{lot}:1"]
+    failed = first["failed"]
     while failed != [news]:
         owed, taken = bid(client, lot), batches(client, 1)
         assert taken["entries"] == [owed]
         failed = taken["failed"]
     client.write(house, listing(news))
-    assert batches(client, 2)["entries"] == [f"{news}:3", secret]
+    assert batches(client, 2)["entries"] == [f"{news}:1", f"{news}:2"]
