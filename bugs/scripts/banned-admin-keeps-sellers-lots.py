@@ -1,6 +1,6 @@
 """An app's owner must be able to ban the app's admin from every listed lot.
 
-The house makes `desk` an admin of its app, and a seller creates a lot there. The house bans `desk` three times.
+The house makes `desk` an admin of its app, and creates a lot for a seller. The house bans `desk` three times.
 `desk` then bids in that lot and lets a new key in. With --control `desk` was only an inviter.
 """
 
@@ -9,9 +9,8 @@ from catalogkit import *
 with Network() as net:
     keys(net, "seller", "desk", "shill")
     net.create("house")
-    net.ok("grant", "house", "seller", "--role", "writer,reader")
     net.ok("app", "grant", "house", "desk", "--role", "inviter" if CONTROL else "admin")
-    lot = net.create("lot", "--app", "house", "--key", "seller")
+    lot = sellers_lot(net)
     codes = [net.run("app", "revoke", "house", "desk", "--grants", "fall")[0] for _ in range(3)]
     has_bid = writes(net, lot, "desk")
     has_let_in = answered(net, "grant", lot, "shill", "--key", "desk") and writes(net, lot, "shill")

@@ -1,7 +1,7 @@
 """An app's reader must give each entry after its place in a namespace that it can read, or report that it does not.
 
-An admin lists the house's lot, which a group and a cursor read, also after a trim of the catalog. Bids are saved, and
-the house then bans that admin. With --control it bans nobody.
+A key that owns the catalog for a while lists the house's lot, which a group and a cursor read, also after a trim of the
+catalog. Bids are saved, and the house then bans that key. With --control it bans nobody.
 """
 
 from connectorskit import *
@@ -14,16 +14,18 @@ with Network() as net:
         return [(code, out.count("a bid"), why.strip()) for code, out, why in results]
 
     net.key("desk")
-    net.create("house"), net.create("lot")
-    net.ok("grant", "house", "desk", "--role", "writer,reader")
+    house, lot = net.create("house"), net.create("lot")
+    net.ok("ns", "rotate", "house", "desk")
     net.ok("grant", "lot", "desk", "--role", "admin")
-    net.ok("ns", "create", "lot", "--app", "house", "--key", "desk")
+    net.ok("write", house, json.dumps({"ns": lot, "name": "lot"}), "--key", "desk")
+    net.ok("ns", "rotate", "house", "me", "--key", "desk")
     consume()
-    net.ok("ns", "trim", "house", "--below", "4")
+    net.ok("ns", "trim", "house", "--below", "5")
     save(net, "a bid", 2, "lot")
     [result[:2] for result in consume()] == [(0, 2)] * 2 or setup_failed("the lot is not read after the trim")
     save(net, "a bid", 3, "lot")
-    CONTROL or net.ok("app", "revoke", "house", "desk")
+    # This home did not make the trimmed listing, so the app's ban cannot reach the lot.
+    CONTROL or (net.run("app", "revoke", "house", "desk"), net.ok("revoke", "lot", "desk"))
     net.ok("read", "lot")
     results, behind = consume(), lag(net, "books").get("lag")
 finish(

@@ -19,10 +19,9 @@ with Network() as net:
         finish(True, "the creation exits 0, but gives no open lot")
     has_bid = any(writes(net, lot, "cheat") for lot in lots)
     again = net.run("app", "revoke", "house", "cheat")[0]
-    net.ok("grant", "house", "seller", "--role", "reader")
-    made = create("second")
-    (made[0] == 0 and writes(net, made[1][0]["ns"], "bob")) or finish(True, "a seller who may read cannot open a lot")
-    writes(net, made[1][0]["ns"], "cheat") and finish(True, "the ban does not hold in the lot of a seller who may read")
+    second = sellers_lot(net, "--open", name="second")
+    writes(net, second, "bob") or finish(True, "the owner cannot open a lot")
+    writes(net, second, "cheat") and finish(True, "the ban does not hold in the lot that the owner made for the seller")
 finish(
     has_bid, f"the creation exits {code}, and a repeat of the ban {again}; the banned key bids in the lot: {has_bid}"
 )

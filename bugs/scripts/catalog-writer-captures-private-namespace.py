@@ -1,4 +1,4 @@
-"""A seller who may list its lots in the catalog lists the house's private `payroll`, whose ID follows from the house's public key.
+"""A seller who may write the catalog lists the house's private `payroll`, whose ID follows from the house's public key.
 The house's next `app grant --role reader` must not let the seller read it.
 
 --control lists nothing.
@@ -13,8 +13,6 @@ with Network() as net:
     net.create("lot", "--app", "house")
     net.ok("grant", "house", "seller", "--role", "writer,reader")
     net.ok("app", "grant", "house", "me", "--role", "admin")
-    code, made, _ = net.run("ns", "create", "sellers-lot", "--app", "house", "--key", "seller")
-    (code == 0 and made[0]["ns"] in listed(net, "house")) or finish(True, "the seller cannot list its own lot")
     if not CONTROL:
         net.run("write", "house", json.dumps({"ns": payroll, "name": "lot-7"}), "--key", "seller")
     code = net.run("app", "grant", "house", "seller", "--role", "reader")[0]

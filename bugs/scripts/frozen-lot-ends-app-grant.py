@@ -1,29 +1,24 @@
-"""After a recovery the house has resumed its own 100 lots, and a seller's lot is still frozen. The house's desk repeats its
-`app grant` of a bidder, whose grants have fallen. It must go on past the frozen lot, and give a result for each other.
+"""After a recovery the house has resumed its own 100 lots, and one that it has sold is still frozen. The house's
+`app grant` of a bidder must go on past the frozen lot, and give a result for each other.
 
---control has the seller resume its lot first.
+--control has the lot's buyer resume it first.
 """
 
 from catalogkit import *
 
 with Network(3, ("--no-tickets", "--members", "3")) as net:
-    keys(net, "seller", "boss", "desk", "bob")
+    keys(net, "buyer", "bob")
     net.create("house")
-    net.ok("grant", "house", "seller", "boss", "desk", "--role", "writer,reader")
-    net.ok("app", "grant", "house", "me", "boss", "--role", "admin")
-    sellers = net.create("sellers", "--app", "house", "--key", "seller")
+    sold = net.create("sold", "--app", "house")
+    net.ok("ns", "rotate", sold, "buyer")
+    net.ok("grant", sold, "me", "--role", "admin", "--key", "buyer")
     lots = [f"lot{number}" for number in range(100)]
     net.ok("ns", "create", "-", "--app", "house", "--timeout", "30s", stdin="\n".join(lots))
-    net.ok("app", "grant", "house", "desk", "--role", "inviter", "--key", "boss", "--timeout", "30s")
-    grant = ["app", "grant", "house", "bob", "--key", "desk", "--timeout", "30s"]
-    net.ok(*grant)
+    grant = ["app", "grant", "house", "bob", "--timeout", "30s"]
     copy_folders(net, "nightly")
     restore(net, "nightly")
-    CONTROL and net.ok("ns", "resume", sellers, "--key", "seller")
+    CONTROL and net.ok("ns", "resume", sold, "--key", "buyer")
     net.run("ns", "resume", "house", "--app", "--timeout", "30s")
-    net.run("app", "revoke", "house", "boss", "--grants", "fall", "--timeout", "30s")
-    net.run("app", "grant", "house", "desk", "--role", "inviter", "--timeout", "30s")
-    (writes(net, lots[0], "desk") and not writes(net, lots[0], "bob")) or setup_failed("the grants did not fall")
     code, results, why = net.run(*grant)
     told = sum(one["name"] in lots for one in results)
     reached = sum(answered(net, "may-write", lot, "bob") for lot in lots)

@@ -1,7 +1,7 @@
-"""A retry of `ns rotate` must not succeed in silence while the former key still oversees a seller's lot.
+"""A retry of `ns rotate --app` must not succeed in silence while the former key has rights in a seller's lot.
 
-The lot's committee is down during the rotation, which fails. Once that is back, the same command is repeated with its
-`--id`. With --control the committee stays up.
+The lot's committee is down during the rotation, which fails. Once that is back, the same command is repeated.
+With --control the committee stays up.
 """
 
 from catalogkit import *
@@ -10,10 +10,9 @@ from connectorskit import apart
 with Network(3, ("--no-tickets", "--members", "3"), repair(balance=False)) as net:
     keys(net, "seller", "fresh")
     net.create("house")
-    net.ok("grant", "house", "seller", "--role", "writer,reader")
-    lot = net.create("lot", "--app", "house", "--key", "seller")
+    lot = sellers_lot(net)
     down = apart(net, lot)[: 0 if CONTROL else 3]
-    rotate = ("ns", "rotate", "house", "fresh", "--id", "handover")
+    rotate = ("ns", "rotate", "house", "fresh", "--app")
     for node in down:
         node.stop()
     first = net.text(*rotate, "--timeout", "3s")[0]

@@ -1,4 +1,4 @@
-"""`ns rotate` must hand on a lot whose listing was trimmed, or say that the former key may still oversee it.
+"""`ns rotate --app` must hand on a lot whose listing was trimmed, or say that the former key may still own it.
 
 The house has seen the listing, trims its catalog, and rotates it. With --control it does not trim.
 """
@@ -8,11 +8,10 @@ from catalogkit import *
 with Network() as net:
     keys(net, "seller", "fresh")
     net.create("house")
-    net.ok("grant", "house", "seller", "--role", "writer,reader")
-    lot = net.create("lot", "--app", "house", "--key", "seller")
+    lot = sellers_lot(net)
     listed(net, "house") == [lot] or setup_failed("the lot is not listed")
-    CONTROL or net.ok("ns", "trim", "house", "--below", "4")
-    code, _, why = net.text("ns", "rotate", "house", "fresh")
+    CONTROL or net.ok("ns", "trim", "house", "--below", "3")
+    code, _, why = net.text("ns", "rotate", "house", "fresh", "--app")
     ban = net.run("app", "revoke", "house", "me", "--key", "fresh")[0]
     has_read, has_closed = reads(net, lot, "me"), answered(net, "ns", "close", lot)
 finish(

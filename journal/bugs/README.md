@@ -56,7 +56,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 
 | Bug | Scripts |
 |---|---|
-| [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-client-cannot-read-overseen-lot`, `old-auditor-rejects-admins-trim` |
+| [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-auditor-rejects-admins-trim` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
 | [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
 | [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
@@ -282,7 +282,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Nodes that go back to 0.5.0 start, and then call their sound folders damaged](going-back-calls-folders-damaged.md) | `going-back-calls-folders-damaged` |
 | [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
 | [A group passes over the trimmed entries of a later lot without a word](group-skips-trimmed-new-lot.md) | `group-skips-trimmed-new-lot` |
-| [An app's guest can list in a nested catalog whose seller also bids in the app](guest-enters-catalog-of-bidding-seller.md) | `guest-enters-catalog-of-bidding-seller` |
+| [An app's guest can list in a nested catalog whose seller also bids in the app](guest-enters-catalog-of-bidding-seller.md) |  |
 | [`--arrive` took a folder whose copying was interrupted](half-copied-folder-arrives.md) | `half-copied-folder-arrives` |
 | [A restore stalls if the survivor was half way through copying a trimmed namespace](half-copied-trim-stalls-restore.md) |  |
 | [`pipe` hangs without a word on a connection that goes silent in the middle of a batch](half-sent-statement-hangs-pipe.md) | `half-sent-statement-hangs-pipe` |
@@ -641,7 +641,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A seek to a whole cursor is ignored by a group's first run into PostgreSQL](seek-before-first-booking-is-ignored.md) | `seek-before-first-booking-is-ignored` |
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
 | [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
-| [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) | `seller-cannot-list-in-nested-catalog` |
+| [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) |  |
 | [TypeScript's `reader.save()` fails when processes share a folder](shared-folder-fails-a-save.md) | `shared-folder-fails-a-save` |
 | [A lot that two apps list stops the second app's PostgreSQL sink](shared-lot-stops-postgres-sink.md) | `shared-lot-stops-postgres-sink` |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |

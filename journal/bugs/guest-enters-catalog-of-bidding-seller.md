@@ -1,6 +1,6 @@
 # An app's guest can list in a nested catalog whose seller also bids in the app
 
-Scripts: `guest-enters-catalog-of-bidding-seller`
+Scripts: none, since [its script is retired](../app-scripts.md)
 State: fixed
 
 A model that tested the clients found it. Listed namespaces take an app's invitations, except catalogs that hold roles or listings.
