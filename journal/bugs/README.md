@@ -10,7 +10,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
 | [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
@@ -373,6 +372,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`resume` drops a lost rotation back to an earlier owner, and the revocation behind it](lost-return-to-first-owner.md) | `lost-return-to-first-owner` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
+| [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
 | [A client that knew a lost change of stewards never learned of the next one](lost-rotation-hides-later-stewards.md) |  |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |

@@ -7,8 +7,8 @@ use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out};
 use anyhow::Result;
-use futures::TryStreamExt;
-use keelway_client::{AppChange, AppError, Swept};
+use futures::{StreamExt, TryStreamExt, stream};
+use keelway_client::{AppChange, AppError, ReadError, Swept};
 use keelway_format::{Era, NsId};
 use serde_json::json;
 
@@ -51,16 +51,23 @@ impl Args {
 
 async fn resume_app(context: &Context, out: &mut Out, catalog: NsId, name: &str, open: bool) -> Result<Exit> {
     let (signer, client, mut tally) = (&context.signer()?, context.client()?, Tally::default());
-    let listed = listings(context, kept(catalog)).await?;
+    // The catalog's resumption may repeat a change of owners, after which this key may not read it. Only this key can
+    // repeat that change in the namespaces, so it reads the list and the rights first.
+    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
+    let listed: Vec<_> = listings(context, kept(catalog)).await?.collect().await;
+    let before = app.sweep(&nothing_new).await;
     let itself =
         client.resume(catalog, &signer.key, open).await.map_err(|error| AppError::Read(catalog, error));
     let itself = itself.map(|written| written.map_or(Swept::Settled, Swept::from));
     tally.say(out, Said::of(itself, catalog, name, &signer.name))?;
-    // The catalog's resumption may have repeated a ban.
-    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
-    let swept = &app.sweep(&nothing_new).await.map_err(unread)?;
+    // It may also have repeated a ban.
+    let swept = match app.sweep(&nothing_new).await {
+        Err(AppError::Read(_, ReadError::NotReader | ReadError::Frozen { .. })) => before,
+        after => after,
+    };
+    let swept = &swept.map_err(unread)?;
     let results = sweep::in_order(
-        listed,
+        stream::iter(listed),
         POLICIES_IN_FLIGHT,
         |listing| listing.as_ref().map(|listing| listing.ns).unwrap_or_default(),
         |listing| async move {

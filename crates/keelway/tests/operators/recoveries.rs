@@ -402,27 +402,37 @@ fn a_member_is_found_at_a_url_that_only_the_profile_has() {
     eventually(&shell, &format!("keelway status --node {moved} --timeout 5s"));
 }
 
+/// Loses every disk, and recovers from these backups. The nodes run until the result is dropped.
+fn recover_from(shell: &Shell, backups: &str) -> Vec<Running> {
+    shell.ok("keelway dev stop; rm -r home/dev/node?/data");
+    let renew = |node: &Value| {
+        let name = text(&node["name"]);
+        let run = shell.start(&format!("{} 2>>home/dev/{name}/again.log", on(&name, "--new-disk")));
+        eventually(shell, &format!("curl -sf {}/livez", text(&node["url"])));
+        run
+    };
+    let running = Vec::from_iter(shell.nodes().iter().map(renew));
+    shell.ok(&format!("keelway recover plan {backups} --out plan --replace --timeout 5s"));
+    shell.ok("keelway sign plan --key steward; keelway recover apply plan");
+    running
+}
+
+/// Takes backups until one holds a namespace up to entry `last`.
+fn back_up_to(shell: &Shell, file: &str, ns: &str, last: Seq) {
+    let backup = format!("keelway node backup {file} --config home/dev/node1/node.toml --replace");
+    let export = format!("keelway export {ns} --backup {file} --out held.export --json");
+    eventually(shell, &format!("rm -f held.export; {backup} && {export} | jq -e '.last_seq == {last}'"));
+}
+
 #[test]
 fn a_revocation_in_a_copy_that_is_left_out_is_repeated_before_the_namespace_opens() {
     let shell = Shell::with_network(3);
     let recover = |backups: &str| {
-        shell.ok("keelway dev stop; rm -r home/dev/node?/data");
-        let renew = |node: &Value| {
-            let name = text(&node["name"]);
-            let run = shell.start(&format!("{} 2>>home/dev/{name}/again.log", on(&name, "--new-disk")));
-            eventually(&shell, &format!("curl -sf {}/livez", text(&node["url"])));
-            run
-        };
-        let running = Vec::from_iter(shell.nodes().iter().map(renew));
-        shell.ok(&format!("keelway recover plan {backups} --out plan --replace --timeout 5s"));
-        shell.ok("keelway sign plan --key steward; keelway recover apply plan; keelway ns resume lot");
+        let running = recover_from(&shell, backups);
+        shell.ok("keelway ns resume lot");
         running
     };
-    let back_up = |file: &str, last: Seq| {
-        let backup = format!("keelway node backup {file} --config home/dev/node1/node.toml --replace");
-        let export = format!("keelway export lot --backup {file} --out lot.export --json");
-        eventually(&shell, &format!("rm -f lot.export; {backup} && {export} | jq -e '.last_seq == {last}'"));
-    };
+    let back_up = |file: &str, last: Seq| back_up_to(&shell, file, "lot", last);
     let last = || shell.json(0, "keelway write lot bid")["seq"].as_u64().unwrap();
     shell.ok("cp home/dev/keys/steward.key home/keys; keelway key new cheat; keelway ns create lot --open");
     back_up("early.kwb", last());
@@ -435,4 +445,30 @@ fn a_revocation_in_a_copy_that_is_left_out_is_repeated_before_the_namespace_open
     let _running = recover("resumed.kwb late.kwb");
     assert_eq!(shell.json(3, "keelway write lot bid --key cheat")["reason"], "revoked");
     shell.ok("keelway key new honest; keelway write lot bid --key honest");
+}
+
+#[test]
+fn an_apps_resumption_repeats_the_lost_rotation_of_a_private_catalog_in_its_lots_too() {
+    let shell = Shell::with_network(3);
+    let back_up = |file: &str, key: &str| {
+        for ns in ["house", "lot"] {
+            let last = shell.json(0, &format!("keelway ns policy {ns} {key}"))["last_seq"].as_u64().unwrap();
+            back_up_to(&shell, file, ns, last);
+        }
+    };
+    shell.ok(
+        "cp home/dev/keys/steward.key home/keys; keelway key new fresh; keelway ns create lot --app house",
+    );
+    back_up("early.kwb", "");
+    shell.ok("keelway ns rotate house fresh --app");
+    back_up("late.kwb", "--key fresh");
+    let running = recover_from(&shell, "early.kwb");
+    shell.ok("keelway ns resume house --app");
+    back_up("resumed.kwb", "");
+    drop(running);
+    let _running = recover_from(&shell, "resumed.kwb late.kwb");
+    shell.fails(5, "keelway ns resume house --app", "repeat");
+    shell.ok("keelway ns resume house --app --key fresh");
+    shell.ok("keelway write lot bid --key fresh");
+    assert_eq!(shell.json(5, "keelway write lot bid")["reason"], "not_writer");
 }
