@@ -10,6 +10,7 @@ The scripts of apps were run against the new design. Each that failed was rewrit
 | Script | What it demanded that is gone | What it demands now |
 |---|---|---|
 | `admins-ban-of-fallen-admin-misses-later-lots` | A key whose role fell still bids in an open lot | The fall bans it, in earlier and later lots, whatever the moderator's ban exits with |
+| `app-grant-revokes-regranted-key` | A key whose role fell can be granted anew | The new owner grants it before the fall. Neither the fall nor a later grant takes a right from it or its guest |
 | `banned-admin-keeps-sellers-lots` | A seller creates the lot | The same ban, in a lot whose admin is the seller |
 | `banned-lister-drops-lot-in-silence` | An admin's listing counts | A former owner lists the lot and is then banned. No bid is skipped in silence |
 | `blind-creator-opens-lot-to-banned-key` | A seller who may read the catalog creates a lot | No attempt of a seller opens a lot to a banned key, and the ban holds in the lot that the owner makes |
@@ -33,6 +34,10 @@ The scripts of apps were run against the new design. Each that failed was rewrit
 | `guest-enters-catalog-of-bidding-seller` | It varied the guess at what is a catalog by the seller's roles. With no guess, it is `outer-guest-enters-sellers-catalog` |
 | `old-client-cannot-read-overseen-lot` | This release cannot make an overseen lot. A client of 0.5.0 still cannot read one that `09b51ef6` stored |
 | `seller-cannot-list-in-nested-catalog` | It demanded only that a seller can list |
+
+## Other users of apps
+
+`bugs/record/apps.py`, the kits, `examples/` and `outside/` create lots only as the catalog's owner, so none had to change.
 
 ## What is weaker
 

@@ -1,6 +1,6 @@
-"""The house changes its key, and bans the old one with `--grants fall`, so the desk's role in the app falls. It then creates
-a lot, and makes the desk an inviter of that lot alone. The desk admits a guest. An `app grant` of a third key must take no
-right from either, since a key whose grant fell can be granted anew.
+"""The house changes its key, gives the desk its role in the app again, and bans the old key with `--grants fall`. It then
+creates a lot, in which the desk admits a guest. Neither that ban nor an `app grant` of a third key may take a right from
+the desk or the guest.
 
 --control grants the third key in the lot, and not in the app. --typescript makes the `app grant` from TypeScript.
 """
@@ -12,9 +12,10 @@ with Network() as net:
     house = net.create("house")
     net.ok("app", "grant", "house", "desk", "--role", "inviter")
     net.ok("ns", "rotate", "house", "new")
+    net.ok("app", "grant", "house", "desk", "--role", "inviter", "--key", "new")
     net.ok("app", "revoke", "house", "me", "--grants", "fall", "--key", "new")
     lot = net.create("lot", "--app", "house", "--key", "new")
-    net.ok("grant", lot, "desk", "--role", "inviter", "--key", "new")
+    writes(net, lot, "desk") or finish(True, "the fall bans a key that the new owner has granted")
     net.ok("grant", lot, "guest", "--key", "desk")
     all(writes(net, lot, key) for key in ("desk", "guest")) or setup_failed("the new grants do not count")
     if CONTROL:
