@@ -12,4 +12,6 @@ with Dev() as net:
     code, _, note = net.text("ns", "set", "house", "--recovery", "fresh")
     CONTROL and net.ok("app", "sync", "house")
     taken = net.text("ns", "recover", "lot", "leaked", "--key", "leaked")[0] == 0
-finish(taken and "app sync" not in note, f"`ns set` exits {code} and says {note!r}; the former key takes the lot: {taken}")
+finish(
+    taken and "app sync" not in note, f"`ns set` exits {code} and says {note!r}; the former key takes the lot: {taken}"
+)
