@@ -349,6 +349,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A test misses a reply that is not the first of its message](location-behind-a-verdict-fails-test.md) |  |
 | [Workers use up PostgreSQL's connections while a table is locked](locked-table-uses-up-connections.md) | `locked-table-uses-up-connections` |
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
+| [A lone worker never delivered part of a large app](lone-worker-starves-large-app.md) | `lone-worker-starves-large-app` |
 | [After a short outage a worker sleeps for a third of its lease](long-lease-sleeps-after-outage.md) | `long-lease-sleeps-after-outage` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |

@@ -57,6 +57,9 @@ pub struct Read {
     /// Reads with the same number have one consumer, which takes entries from whichever has some. Past the
     /// client's budget they fetch one page between them, where other reads fetch one each.
     pub group: Option<u32>,
+    /// Whether a follow ends as busy when the node has no room for it, or when a follow that does not give way needs
+    /// its room. Its consumer then reads without following.
+    pub gives_way: bool,
 }
 
 impl Read {
@@ -67,7 +70,17 @@ impl Read {
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
         let (access, from) = (Access::Public, Start::At(1));
-        Self { ns, access, from, to: None, follow: false, wait: false, timeout: None, group: None }
+        Self {
+            ns,
+            access,
+            from,
+            to: None,
+            follow: false,
+            wait: false,
+            timeout: None,
+            group: None,
+            gives_way: false,
+        }
     }
 
     #[must_use]

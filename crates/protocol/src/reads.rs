@@ -18,7 +18,7 @@ use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
 use keelway_format::wire::{Query, Tag};
-use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError};
+use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError, challenge};
 use keelway_log::Eras;
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,6 +28,9 @@ use std::{sync::Arc, time::Duration};
 const OPENING_BYTES: usize = 64 << 20;
 /// Pages that come this close together keep the link busy.
 const FETCHING: Duration = Duration::from_secs(2);
+/// How long the room that a follow has given up is kept for the one that needs it.
+const ROOM_KEPT: Duration = Duration::from_secs(5);
+const NO_ROOM: ReadError = ReadError::Timeout(Doubt::Busy);
 
 enum Recipient {
     Query(Tag),
@@ -56,6 +59,9 @@ pub(crate) struct Reads {
     /// When a page of entries that was asked for last came.
     fetched_at: Option<Duration>,
     followers: BTreeSet<(NsId, Id)>,
+    /// The follows that [give way](Read::gives_way), and until when no new one is asked for.
+    giving_way: BTreeSet<Id>,
+    room_kept_until: Duration,
     arrivals: VecDeque<Arrival>,
     /// The ticket of the first arrival. The rest count up from it.
     first_ticket: u64,
@@ -71,6 +77,12 @@ impl Reads {
             && cursor.ns != read.ns
         {
             return link.emit(Event::Ended(id, Err(ReadError::Diverged { at: cursor.seq, recovery: None })));
+        }
+        if read.follow && read.gives_way {
+            if link.now.elapsed < self.room_kept_until {
+                return link.emit(Event::Ended(id, Err(NO_ROOM)));
+            }
+            self.giving_way.insert(id);
         }
         if let Start::After(cursor) = read.from
             && cursor.is_ahead()
@@ -258,6 +270,7 @@ impl Reads {
     fn stop(&mut self, link: &mut Link, id: Id) -> Option<Reader> {
         let mut reader = self.readers.remove(&id)?;
         self.followers.remove(&(reader.read.ns, id));
+        self.giving_way.remove(&id);
         if self.followers.is_empty() {
             self.audit_at = None;
         }
@@ -312,7 +325,30 @@ impl Reads {
         if matches!(why, Decline::Busy { .. }) && self.is_fetching(link) {
             self.queries.calls.excuse(tag);
         }
+        if matches!(why, Decline::Busy { retry_ms: 1.. })
+            && why != challenge::WANTED
+            && let Some(&Open { asker: Asker::Reader(id), query: Query::Follow, .. }) =
+                self.queries.expecting(tag)
+        {
+            if self.giving_way.contains(&id) {
+                return Ok(Some(NO_ROOM));
+            }
+            self.make_room(link);
+        }
         self.queries.declined(link, tag, why)
+    }
+
+    /// Ends one running follow that gives way.
+    fn make_room(&mut self, link: &mut Link) {
+        if let Some(id) = self.giving_way.iter().copied().find(|id| self.is_granted(*id)) {
+            self.room_kept_until = link.after(ROOM_KEPT);
+            self.end(link, id, Err(NO_ROOM));
+        }
+    }
+
+    fn is_granted(&self, id: Id) -> bool {
+        let opener = self.readers.get(&id).and_then(|reader| self.queries.calls.get(reader.opener?));
+        opener.is_some_and(|call| call.stage() == Stage::Answered)
     }
 
     /// Gives more time to a page that waits only for the link, or a follow that waits for its turn, and returns whether it did.
@@ -374,11 +410,7 @@ impl Reads {
     /// Takes a live page whose certificate's signatures are checked.
     pub fn live(&mut self, link: &mut Link, page: Arc<Page>) -> Result<(), Fault> {
         let ns = page.head.item.ns;
-        let is_granted = |id: &Id| {
-            let opener = self.readers.get(id).and_then(|reader| self.queries.calls.get(reader.opener?));
-            opener.is_some_and(|call| call.stage() == Stage::Answered)
-        };
-        let granted: Vec<Id> = self.followers_of(ns).filter(is_granted).collect();
+        let granted: Vec<Id> = self.followers_of(ns).filter(|id| self.is_granted(*id)).collect();
         let has_room = |id: &Id| self.has_room(link, *id);
         if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
             return self.arrive(link, Recipient::Followers(granted), page);

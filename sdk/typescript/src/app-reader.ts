@@ -30,6 +30,8 @@ const RETRY_MS = { first: 100, longest: 10_000 };
 const REPORTED_TRY = 5;
 /** A recovery can undo a deletion, so a follow asks after each namespace that has left, with a pause between any two. */
 const REVISIT_MS = { each: 5000, between: 20 };
+/** The same for those that the node has no room to follow. Each visit asks for a follow, and failing that reads to the head. */
+const POLL_MS = { each: 1000, between: 1 };
 const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "foreign", "frozen", ...NO_ANSWER];
 
 /** Verified entries of one or more namespaces, each in its own order. A first read that has none to give begins with an empty one. */
@@ -56,6 +58,8 @@ interface Part {
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
   hasLeft?: boolean;
+  /** Whether this visit is a plain read, because the node has no room for a follow. */
+  polls?: boolean;
 }
 
 /** A payload as JSON, or nothing. */
@@ -99,8 +103,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private readonly running = new Set<Part>();
   private failure: Error | undefined;
   private isClosed = false;
-  /** When the last revisit is due, by `performance.now()`. */
-  private revisitAt = 0;
+  /** When the last visit at each pace is due, by `performance.now()`. */
+  private readonly visitsAt = new Map<typeof REVISIT_MS, number>();
 
   /** @internal It reads nothing before `begin` or `seek`. */
   constructor(
@@ -239,7 +243,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
           part.leeway = undefined;
           this.rota.wake(feed);
         } else if (feed.isDone) {
+          const { polls } = part;
           this.stop(part);
+          if (polls) this.revisit(ns, part, POLL_MS);
         }
       } catch (error) {
         this.failed(ns, part, error as Error);
@@ -312,7 +318,15 @@ export class AppReader implements AsyncIterable<AppBatch> {
       else if (leeway && part.seeksFloor) start = { from: "earliest", floor: undefined };
       else await looks.checkNotRewound(ns, place, this.resumed);
       if (!this.running.has(part)) return;
-      const span = { ...start, to: Infinity, follow: plan.follow, wait: false, timeoutMs: looks.timeoutMs };
+      const follow = plan.follow && !part.polls;
+      const span = {
+        ...start,
+        to: Infinity,
+        follow,
+        givesWay: true,
+        wait: false,
+        timeoutMs: looks.timeoutMs,
+      };
       const feed = new Feed(looks.session.queries, ns, looks.access, span, this.rota);
       Object.assign(part, { feed, hasStarted: false });
       await feed.start();
@@ -331,21 +345,25 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private stop(part: Part): void {
     clearTimeout(part.timer);
     part.feed?.close();
-    part.feed = undefined;
+    [part.feed, part.polls] = [undefined, false];
     this.running.delete(part);
   }
 
+  private revisit(ns: string, part: Part, pace: typeof REVISIT_MS): void {
+    const at = Math.max(performance.now() + pace.each, (this.visitsAt.get(pace) ?? 0) + pace.between);
+    this.visitsAt.set(pace, at);
+    part.timer = setTimeout(() => void this.start(ns, part), at - performance.now());
+    this.running.add(part);
+  }
+
   private failed(ns: string, part: Part, error: Error): void {
+    const wasFollow = this.plan.follow && !part.polls;
     this.stop(part);
     this.rota.wake();
     if (!(error instanceof ReadError) || error.code === "stopped") return void (this.failure = error);
+    if (error.code === "busy" && wasFollow) return void this.start(ns, Object.assign(part, { polls: true }));
     part.hasLeft = this.catalog.hasLeft(error) || (!!part.hasLeft && CAN_PASS.includes(error.code));
-    if (part.hasLeft) {
-      if (!this.plan.follow) return;
-      this.revisitAt = Math.max(performance.now() + REVISIT_MS.each, this.revisitAt + REVISIT_MS.between);
-      part.timer = setTimeout(() => void this.start(ns, part), this.revisitAt - performance.now());
-      return void this.running.add(part);
-    }
+    if (part.hasLeft) return this.plan.follow ? this.revisit(ns, part, REVISIT_MS) : undefined;
     if (error.code === "trimmed" && part.leeway && error.floor! - 1 <= part.leeway.older && !part.seeksFloor)
       return void this.start(ns, Object.assign(part, { seeksFloor: true }));
     const goesOn = this.plan.follow && CAN_PASS.includes(error.code);

@@ -57,6 +57,8 @@ export interface Span {
   to: number;
   follow: boolean;
   wait: boolean;
+  /** Whether a follow fails as `busy` when there is no room for it. */
+  givesWay?: boolean;
   timeoutMs: number;
 }
 
@@ -307,6 +309,7 @@ export class Feed {
         timeoutMs,
         floor,
         mayWait: wait,
+        givesWay: this.span.givesWay,
         answer: (page) => {
           if (isLive) this.hold(page);
           isLive ||= page.head.size > 0;

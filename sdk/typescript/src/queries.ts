@@ -37,6 +37,8 @@ const REORDERED_MS = 1000;
 const FOLLOWS_ASKED = 2048;
 /** How long a follow waits before it asks again whether its namespace is still frozen. */
 const THAW_POLL_MS = 1000;
+/** How long the room that a follow has given up is kept for the one that needs it. */
+const ROOM_KEPT_MS = 5000;
 /** Asks for a head and no entries, and needs no token. */
 export const TIME = { kind: "policy", from: Number.MAX_SAFE_INTEGER } as const;
 /** Asks for the head of a namespace that does not exist, or if the committee is unsure of the time, the latest that it may be. */
@@ -73,6 +75,8 @@ export interface Question<Q extends Query = Query> {
   floor?: Height | undefined;
   /** For a follow: whether it waits for the namespace to be created. */
   mayWait?: boolean;
+  /** For a follow: whether it fails as `busy` when the node has no room for it, or another kind of follow needs its room. */
+  givesWay?: boolean | undefined;
   /** Whether it is withdrawn once the node has shown the decree, or said that it knows of none. */
   endsAtDecree?: boolean;
   /** Nobody waits for such a question, and a node that ignores it is not left for that. */
@@ -135,6 +139,9 @@ export class Queries {
   private grantedAt = -Infinity;
   private auditAt = performance.now() + AUDIT_EVERY_MS;
   private audited: { open: OpenQuery; height: Height } | undefined;
+  /** The follows that give way, and until when no new one is asked for. */
+  private readonly givingWay = new Set<OpenQuery>();
+  private roomKeptUntil = -Infinity;
   private isClosed = false;
 
   constructor(
@@ -159,7 +166,10 @@ export class Queries {
     };
     this.open.set(open.tag, open);
     if (query.kind === "follow") this.follows.set(ns, (this.follows.get(ns) ?? new Set()).add(open));
+    if (question.givesWay) this.givingWay.add(open);
     if (this.isClosed) this.end(open, new ReadError("stopped", ns));
+    else if (question.givesWay && performance.now() < this.roomKeptUntil)
+      this.end(open, new ReadError("busy", ns));
     else this.send(open);
     return () => this.end(open, new ReadError("stopped", ns));
   }
@@ -417,6 +427,10 @@ export class Queries {
       this.challenges.set(committee, FIRST_CHALLENGE);
       return this.retry(open, "busy");
     }
+    if (why.kind === "busy" && why.retryMs > 0 && query.kind === "follow") {
+      if (open.question.givesWay) return end("busy");
+      this.makeRoom();
+    }
     if (why.kind === "busy") return this.retry(open, "busy", why.retryMs);
     if (why.kind === "not_yet" && why.why.kind === "frozen") {
       // A follow that has started waits for the owners, as it does through any other outage.
@@ -447,6 +461,15 @@ export class Queries {
       if (this.clock.doubts(ns, why.now)) void this.probeForTokens(ns);
     }
     this.retry(open, "timeout");
+  }
+
+  /** Ends one running follow that gives way. */
+  private makeRoom(): void {
+    for (const open of this.givingWay) {
+      if (!open.isGranted) continue;
+      this.roomKeptUntil = performance.now() + ROOM_KEPT_MS;
+      return this.end(open, new ReadError("busy", open.question.ns));
+    }
   }
 
   /** A follow of a namespace that does not exist is only declined. A certified head says whether that is true. */
@@ -557,6 +580,7 @@ export class Queries {
     const { ns } = open.question;
     clearTimeout(open.timer);
     this.passTurn(open);
+    this.givingWay.delete(open);
     if (open.sentAt !== undefined || open.isGranted) this.link.send({ kind: "cancel", tag: open.tag });
     const follows = this.follows.get(ns);
     if (follows?.delete(open) && follows.size === 0) this.follows.delete(ns);

@@ -4,7 +4,7 @@ use super::listers::Listers;
 use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Entry, NsId};
-use keelway_protocol::{Cursor, Read, ReadError, Start};
+use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -17,15 +17,20 @@ const REPORTED_TRY: u32 = 5;
 /// A recovery can undo a deletion. So a follow asks after each namespace that has left this often, and with this pause
 /// between any two.
 const REVISIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(20));
+/// The same for the namespaces that the node has no room to follow. Each visit asks for a follow, and failing that
+/// reads to the head.
+const POLL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(1));
 
-/// When the last of a reader's revisits is due.
+/// When the last of a reader's visits of each kind is due.
 #[derive(Clone, Default)]
-pub(super) struct Revisits(Arc<Mutex<Option<Instant>>>);
+pub(super) struct Revisits(Arc<[Mutex<Option<Instant>>; 2]>);
 
 impl Revisits {
-    fn book(&self) -> Instant {
-        let (mut last, soonest) = (self.0.lock().expect("no holder panics"), Instant::now() + REVISIT.0);
-        let at = last.map_or(soonest, |last| soonest.max(last + REVISIT.1));
+    fn book(&self, has_left: bool) -> Instant {
+        let (each, between) = if has_left { REVISIT } else { POLL };
+        let mut last = self.0[usize::from(has_left)].lock().expect("no holder panics");
+        let soonest = Instant::now() + each;
+        let at = last.map_or(soonest, |last| soonest.max(last + between));
         *last.insert(at)
     }
 }
@@ -66,6 +71,8 @@ pub(super) struct Part {
     pub is_listed: bool,
     pub revisits: Revisits,
     has_left: bool,
+    /// Whether this visit is a plain read, because the node has no room for a follow.
+    polls: bool,
 }
 
 impl Part {
@@ -78,7 +85,7 @@ impl Part {
         resumed: Resumed,
     ) -> Self {
         let leeway = leeway.filter(|_| place.root.is_none()).unwrap_or(Leeway::Older(0));
-        let read = Read { ns: place.ns, ..read };
+        let read = Read { ns: place.ns, gives_way: true, ..read };
         Self {
             client,
             read,
@@ -93,17 +100,18 @@ impl Part {
             is_listed: true,
             revisits: Revisits::default(),
             has_left: false,
+            polls: false,
         }
     }
 
     pub async fn step(mut self) -> Option<(Step, Self)> {
         while !self.is_over {
             if self.has_left {
-                tokio::time::sleep_until(self.revisits.book()).await;
+                tokio::time::sleep_until(self.revisits.book(true)).await;
             } else if let Some(doublings) = self.failures.checked_sub(1) {
                 tokio::time::sleep((RETRY.0 * (1 << doublings.min(16))).min(RETRY.1)).await;
             }
-            let error = match self.next_piece().await {
+            let error = match self.visit().await {
                 Ok(None) => return None,
                 Err(error) if has_left(&error, self.is_listed) || (self.has_left && can_pass(&error)) => {
                     (self.has_left, self.reader, self.is_over) = (true, None, !self.read.follow);
@@ -132,6 +140,25 @@ impl Part {
         None
     }
 
+    /// The next piece, from a follow while the node has room for one, and otherwise from paced reads.
+    async fn visit(&mut self) -> Result<Option<Piece>, ReadError> {
+        loop {
+            match self.next_piece().await {
+                Err(ReadError::Timeout(Doubt::Busy)) if self.read.follow && !self.polls => {
+                    (self.reader, self.polls) = (None, true);
+                }
+                Ok(None) if self.polls => {
+                    (self.reader, self.polls) = (None, false);
+                    tokio::time::sleep_until(self.revisits.book(false)).await;
+                }
+                next => {
+                    self.polls &= next.is_ok();
+                    return next;
+                }
+            }
+        }
+    }
+
     async fn next_piece(&mut self) -> Result<Option<Piece>, ReadError> {
         let reader = match self.reader {
             Some(ref mut reader) => reader,
@@ -154,7 +181,8 @@ impl Part {
     }
 
     async fn open(&self) -> Result<Reader, ReadError> {
-        let (client, read) = (&self.client, self.read.clone());
+        let (client, read) =
+            (&self.client, Read { follow: self.read.follow && !self.polls, ..self.read.clone() });
         match self.leeway {
             Leeway::AsOf { time, has_last, is_late } => {
                 let size = client.size_at(&read, time).await?;
