@@ -66,8 +66,9 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Grants that fall](rights.md)
 - [The policy keeps the invitation, and not the bid that carried it](redemptions.md)
 - [One command is one entry](one-entry.md)
-- [Limits on writers, the soft close, and rights for an app](room-rules.md)
+- [Limits on writers, the soft close, and rights for an app](room-rules.md) (partly replaced since)
 - [The leader guards a first extension](first-extension.md)
+- [An app holds only what its owner lists](owners-of-an-app.md)
 - [Tickets are checked by one node, and limits are for one node](tickets.md)
 - [One kind of proof](one-kind-of-proof.md)
 - [Checking an export](audit.md)
@@ -155,6 +156,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Faults on real processes, with no hooks in the node](real-faults.md)
 - [Power loss and partitions on separate machines](separate-machines.md) (partly replaced since)
 - [A long run, start-up against size, and upgrading under load](long-run.md)
+- [The scripts of apps, once only owners list](app-scripts.md)
+- [Trying to break the fixes of 0.6.0](breaking-the-fixes.md)
 - [One suite for three clients](conformance.md)
 - [Running CI's checks side by side](ci.md)
 - [Fuzzing](fuzzing.md)

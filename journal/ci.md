@@ -12,4 +12,6 @@ Each `cargo test --workspace --test NAME` has the whole workspace's features. So
 The programs that start many nodes share two steps, and the simulator and the model run under `nice`. A machine of under 16 cores runs the plain `cargo test --workspace`, and then each check in turn.
 
 The first run shared its host with other builds, at a load of 90 to 170, and took 22 minutes. So it shows no gain, and says little of a quiet host. The build took 6 minutes. The longest steps were the conformance suite (938 s), the seeds (921 s) and the new search of cold starts (787 s).
-The suite mostly waits, and has since gone from four processes to eight. The search now starts in the first wave.
+The suite mostly waits, and has since gone from four processes to eight.
+
+The second run, on the same busy host, took 17 minutes. The build took 7 of them, the suite 476 s, the seeds 486 s and the search 431 s. The search ended last, so it now starts in the first wave. No quiet run has been timed.

@@ -10,13 +10,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
-| [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
-| [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 
 ## Open after a failed attempt
@@ -25,7 +22,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
-| [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
 
 ## Fixed in part
@@ -125,6 +121,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader` |
 | [After one cancelled wait, a Python watch's loop ended as if the lot had closed](cancelled-watch-ends-while-open.md) | `cancelled-watch-ends-while-open` |
+| [A ban from Python or the proxy missed an app's existing lots](catalog-ban-misses-existing-lots.md) | `catalog-ban-misses-existing-lots` |
 | [An inviter of the catalog banned the app's admin](catalog-inviter-bans-apps-admin.md) | `catalog-inviter-bans-apps-admin` |
 | [A catalog's writer drew the owner's private namespace into the app](catalog-writer-captures-private-namespace.md) | `catalog-writer-captures-private-namespace`, `catalog-writer-gains-vault` |
 | [A catalog's writer sends the owner's private namespace to the app's sink](catalog-writer-pipes-private-namespace.md) | `catalog-writer-pipes-private-namespace` |
@@ -373,8 +370,8 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`resume` drops a lost rotation back to an earlier owner, and the revocation behind it](lost-return-to-first-owner.md) | `lost-return-to-first-owner` |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
-| [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
 | [A client that knew a lost change of stewards never learned of the next one](lost-rotation-hides-later-stewards.md) |  |
+| [After it repeats a catalog's lost rotation, `ns resume --app` opens none of the house's lots](lost-rotation-strands-apps-lots.md) | `lost-rotation-strands-apps-lots` |
 | [One lost sounding left a gateway's ranges uncounted for good](lost-sounding-uncounts-ranges.md) |  |
 | [A backup with an earlier era's lost entries is not joined, and displaces the later era](lost-tail-bars-join-of-copies.md) | `lost-tail-bars-join-of-copies` |
 | [A newcomer that a lost history had dismissed could not take the same seat again](lost-tombstone-bars-newcomer.md) |  |
@@ -463,6 +460,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
 | [TypeScript's outbox keeps a worker's records for the next run](outbox-revives-dead-worker.md) |  |
 | [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
+| [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
@@ -617,6 +615,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
 | [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
+| [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
 | [A rotation passes over lots whose listings were trimmed, in silence](rotation-skips-trimmed-lots.md) | `rotation-skips-trimmed-lots` |
 | [One bad byte cost a recovery all that the last survivor held](rotten-byte-loses-whole-survivor.md) | `rotten-byte-loses-whole-survivor` |
 | [A network that was rsynced back from snapshots made no leap](rsynced-snapshots-make-no-leap.md) | `lost-backup-replaces-saved-writes` |
@@ -643,6 +642,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
 | [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
 | [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) |  |
+| [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
 | [TypeScript's `reader.save()` fails when processes share a folder](shared-folder-fails-a-save.md) | `shared-folder-fails-a-save` |
 | [A lot that two apps list stops the second app's PostgreSQL sink](shared-lot-stops-postgres-sink.md) | `shared-lot-stops-postgres-sink` |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
@@ -710,6 +710,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A large posted write gave up after 5 s while memory was short](taken-post-gives-way.md) |  |
+| [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
 | [Heirs' proposals and running clients could not thaw a namespace](takeover-never-learns-the-era.md) | `takeover-never-learns-the-era` |
 | [Two tests could get one port](tests-share-a-port.md) |  |
 | [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |

@@ -1,5 +1,8 @@
 # A ban from Python or the proxy missed an app's existing lots
 
+Scripts: `catalog-ban-misses-existing-lots`
+State: fixed
+
 **The fault.** Python and the proxy could revoke a key only in one namespace. In a catalog that said `saved`, and later lots copied
 it, but the key went on bidding in the lots that were already listed.
 

@@ -1,7 +1,7 @@
 # A lot that takes an app's guests keeps them when a seller makes it a catalog
 
 Scripts: none
-State: fixed, since [an app holds only what its owner lists](../owners-of-an-app.md). The rest of this page describes `09b51ef6`. after a failed attempt
+State: fixed, since [an app holds only what its owner lists](../owners-of-an-app.md). The rest of this page describes `09b51ef6`.
 
 This is what [looking for sellers' listings](outer-guest-enters-sellers-catalog.md) leaves. An empty namespace that its owner lists in an app is a lot by every sign, and takes the app's guests. A seller who then lists in it may not change its policy.
 
