@@ -11,7 +11,7 @@ mod python {
     macro_rules! import {
         ($($name:ident)*) => { $(pyo3::import_exception!(keelway._errors, $name);)* };
     }
-    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Closed);
+    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Foreign Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Closed);
 }
 
 pub fn closed() -> PyErr {
@@ -126,9 +126,8 @@ impl From<Raised> for PyErr {
 fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
     match error {
         ReadError::NotFound => python::NotFound::new_err(text),
-        ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => {
-            python::NotReader::new_err(text)
-        }
+        ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
+        ReadError::Foreign => python::Foreign::new_err(text),
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
         ReadError::Frozen { era } => python::Frozen::new_err((text, era)),

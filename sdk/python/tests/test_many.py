@@ -126,6 +126,15 @@ def test_an_app_that_is_read_from_last_begins_with_its_entries(client: Client) -
     assert [len(batch.entries) for batch in client.read_app("house", start="last")] == [1]
 
 
+def test_a_listing_that_no_owner_signed_is_reported_as_foreign(client: Client) -> None:
+    seller, errors = keelway.Key.generate(), list[keelway.ReadError]()
+    house, vault = client.create("market"), client.create("vault")
+    client.grant(house, seller.public)
+    client.write(house, f'{{"ns": "{vault}"}}', key=seller)
+    assert not [one for batch in client.read_app(house, on_error=errors.append) for one in batch.entries]
+    assert [(type(error), error.ns) for error in errors] == [(keelway.Foreign, vault)]
+
+
 def test_a_worker_that_is_closed_while_it_loads_its_places_just_ends(client: keelway.Client) -> None:
     def places(_: keelway.Claim) -> list[str]:
         worker.close()

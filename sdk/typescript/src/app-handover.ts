@@ -38,8 +38,10 @@ export class Handover {
       if (isDue && catalog.rank(app.as.key.public) < RANK.owner) savedIn(app.catalog, NOT_ENTITLED);
       const { lastSeq } = await app.client.head(app.catalog, app.as);
       const trimmed = await this.lotsGo(catalog);
+      // A repeat must not take it for a whole rotation, if it is none.
+      const since = trimmed || this.foreign ? undefined : 0;
       // A namespace that is listed meanwhile must not stay behind.
-      const written = await this.send(app.catalog, catalog, 0, lastSeq + 1);
+      const written = await this.send(app.catalog, catalog, since, lastSeq + 1);
       if (written?.outcome === "refused" && written.reason === "seq_passed") continue;
       if (written) savedIn(app.catalog, written);
       return this.end(trimmed);
@@ -90,13 +92,13 @@ export class Handover {
   private async send(
     ns: string,
     lot: History | undefined,
-    since: number,
+    since: number | undefined,
     expectSeq?: number,
   ): Promise<Written | undefined> {
     const [{ client, as }, { change }] = [this.app, this];
     if (lot && same(lot.owners, change.owners)) return undefined;
     const options = expectSeq ? { ...as, expectSeq, era: client.knownEra(ns) } : as;
-    if (change.kind === "recover") return client.change(ns, change, options);
+    if (change.kind === "recover" || since === undefined) return client.change(ns, change, options);
     const commitment = toHex(hashing(Domain.Recovery).put(Owners, change.owners).digest());
     const written = await client.change(ns, change, { ...options, id: `app/owners/${since}/${commitment}` });
     // The policy shows that it has come back since, or data has taken the name.

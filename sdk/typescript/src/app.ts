@@ -91,9 +91,13 @@ export class App {
     if (trimmed) throw trimmed;
   }
 
-  /** Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks. */
+  /**
+   * Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks.
+   * As a ban does, it throws for a foreign namespace or a trimmed listing.
+   */
   async sync(): Promise<void> {
-    await this.inEach(NOTHING_NEW);
+    const trimmed = await this.inEach(NOTHING_NEW);
+    if (trimmed) throw trimmed;
   }
 
   /** Gives the app's namespaces and then its catalog to other owners. */
@@ -148,7 +152,7 @@ export class App {
 
   /** Returns an error if listings may have been trimmed. */
   private async inEach(asked: Asked): Promise<ReadError | undefined> {
-    const [{ sweeper }, rights, isBan] = [this, await this.rights(), !asked.roles && asked.keys.size > 0];
+    const [{ sweeper }, rights, isBan] = [this, await this.rights(), !asked.roles];
     const { listings, trimmed } = await sweeper.listings();
     await inEach(listings, async (listing) => {
       const [{ ns }, lot] = [listing, await sweeper.historyIfAny(listing.ns)];
@@ -159,7 +163,7 @@ export class App {
         lot?.revoked.of(key).some(({ trusted }) => !asked.grantsFall || trusted === 0);
       if (!isBan)
         console.warn(`skipped ${ns}, as it is foreign: the catalog's owner must own it, and list it`);
-      else if (![...asked.keys].every(holds)) savedIn(ns, NOT_ENTITLED);
+      else if (asked.keys.size === 0 || ![...asked.keys].every(holds)) savedIn(ns, NOT_ENTITLED);
     });
     return trimmed;
   }

@@ -62,6 +62,7 @@ test("only an owner creates a lot, and a seller's own is foreign until the house
   const owners = { threshold: 1, keys: [house] };
   saved(await bus.change(ns, { kind: "set_owners", owners }, { key: seller }));
   await assert.rejects(app.revoke(cheat!.public), new RegExp(ns));
+  await assert.rejects(app.sync(), new RegExp(ns));
   saved(await bus.write(app.catalog, JSON.stringify({ ns })));
   await app.revoke(cheat!.public);
   assert.equal((await bus.write(ns, "bid", { key: cheat })).outcome, "refused");
@@ -95,6 +96,7 @@ test("a rotation fails if it may have missed a lot", async (t) => {
   await trimmed.create("unlisted since");
   saved(await bus.change(trimmed.catalog, { kind: "trim", floor: 3 }));
   await assert.rejects(trimmed.rotate(ann!.public), { code: "trimmed" });
+  await assert.rejects(trimmed.rotate(ann!.public), { name: "WriteError" });
   const lot = await split.create("given away");
   saved(await bus.change(lot, { kind: "set_owners", owners: { threshold: 1, keys: [ben!.public] } }));
   await assert.rejects(split.rotate(ann!.public), new RegExp(lot));

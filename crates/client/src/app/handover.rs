@@ -72,7 +72,7 @@ impl App {
                 }
                 // A rotation by a key that may not read is the repeat of one that has reached its end, or is refused.
                 None | Some(Err(AppError::Read(_, ReadError::NotReader))) => {
-                    let swept = self.hand_over_one(handover, self.catalog, 0, None, |_| false).await;
+                    let swept = self.hand_over_one(handover, self.catalog, Some(0), None, |_| false).await;
                     report(self.catalog, None, &swept);
                     swept?.saved(self.catalog)?;
                     if !is_takeover {
@@ -97,8 +97,11 @@ impl App {
             }
             failure.map_or(Ok(()), Err)?;
             if !is_takeover {
+                // A repeat must not take it for a whole rotation, if it is none.
+                let since = (missed.is_none() && trimmed.is_none()).then_some(0);
                 // A namespace that is listed meanwhile must not stay behind.
-                let swept = self.hand_over_one(handover, self.catalog, 0, Some(size + 1), |_| false).await;
+                let swept =
+                    self.hand_over_one(handover, self.catalog, since, Some(size + 1), |_| false).await;
                 if matches!(&swept, Ok(Swept::Written(one)) if matches!(one.outcome, Outcome::Refused(Refusal::SeqPassed { .. })))
                 {
                     continue;
@@ -112,13 +115,14 @@ impl App {
     }
 
     /// A rotation has a name, so a former owner that may no longer read the namespace still learns that it is saved.
-    /// `since` keeps that name apart from those of the app's earlier rotations. Whoever has taken over may read.
+    /// `since` keeps that name apart from those of the app's earlier rotations, and None gives it no name.
+    /// Whoever has taken over may read.
     /// `is_foreign` gets its policy, if this key may read that.
     async fn hand_over_one(
         &self,
         handover: &Handover,
         ns: NsId,
-        since: Seq,
+        since: Option<Seq>,
         expect_seq: Option<Seq>,
         is_foreign: impl Fn(Option<&History>) -> bool,
     ) -> Result<Swept, AppError> {
@@ -142,8 +146,8 @@ impl App {
             let era = expect_seq.map(|_| self.client.trust().era(ns));
             self.client.change_all(ns, &self.key, &changes.in_era(era)).await
         };
-        let name = format!("app/owners/{since}/{}", handover.owners().commitment());
-        let written = send(matches!(handover, Handover::Rotation(_)).then_some(name)).await;
+        let name = since.map(|since| format!("app/owners/{since}/{}", handover.owners().commitment()));
+        let written = send(name.filter(|_| matches!(handover, Handover::Rotation(_)))).await;
         // The policy shows that it has come back since, or that data has taken the name.
         Ok(match (written.outcome, read) {
             (Outcome::Saved(at), Some((_, head))) if at <= head.item.size => send(None).await.into(),
@@ -174,7 +178,7 @@ impl Sweep<'_> {
             end_oversight().await?;
         }
         let swept =
-            app.hand_over_one(handover, ns, self.rights.catalog.owned_since, None, is_foreign).await?;
+            app.hand_over_one(handover, ns, Some(self.rights.catalog.owned_since), None, is_foreign).await?;
         if is_takeover {
             end_oversight().await?;
         }

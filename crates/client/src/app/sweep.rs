@@ -78,7 +78,8 @@ impl App {
         self.in_each(&change).await
     }
 
-    /// Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks.
+    /// Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks. As a ban does, it
+    /// fails for a foreign namespace or a trimmed listing.
     pub async fn sync(&self) -> Result<(), AppError> {
         self.in_each(&AppChange::default()).await
     }
@@ -107,7 +108,7 @@ impl App {
 
     /// A namespace that fails holds up no other.
     async fn in_each(&self, change: &AppChange) -> Result<(), AppError> {
-        let (sweep, is_ban) = (&self.sweep(change).await?, change.is_revocation() && !change.keys.is_empty());
+        let (sweep, is_ban) = (&self.sweep(change).await?, change.is_revocation());
         let (listings, trimmed) = sweep.listings(Vec::new()).await?;
         let apply = |listing: Listing| async move { (sweep.apply(&listing).await, listing.ns) };
         let mut results = futures::stream::iter(listings).map(apply).buffer_unordered(IN_FLIGHT);

@@ -15,6 +15,9 @@ use std::collections::HashSet;
 
 /// One policy may be tens of megabytes.
 const POLICIES_IN_FLIGHT: usize = 64;
+const MISSED: &str = "the bans hold in every namespace above, but not in those that only trimmed entries listed. \
+    Repeat the `ns create --app` of each that is still in use, which gives it them. \
+    This command cannot tell when that is done";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -143,7 +146,7 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     }
     let mut is_whole = true;
     if change.is_revocation() || !is_refused {
-        is_whole = in_each(context, out, &mut tally, app, Some(change)).await?;
+        is_whole = in_each(context, out, &mut tally, app, change).await?;
     }
     let exit = tally.end(match (is_refused, is_silently_saved) {
         (true, _) => "changed",
@@ -153,18 +156,17 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         (_, true) => "changed, though later ones will get the role. Repeat the command to resume",
         _ => "changed. Repeat the command to resume",
     })?;
-    let missed = "the ban holds in every namespace above, but not in those that only trimmed entries listed. \
-        Repeat the `ns create --app` of each that is still in use, which gives it the ban. \
-        This command cannot tell when that is done";
-    ensure!(is_whole, Exit::NotYet.because(missed));
+    ensure!(is_whole, Exit::NotYet.because(MISSED));
     Ok(exit)
 }
 
 async fn sync(context: &Context, out: &mut Out, name: &str) -> Result<Exit> {
     let (app, mut tally) =
         (context.client()?.app(context.ns(name)?, &context.signer()?.key), Tally::default());
-    in_each(context, out, &mut tally, &app, None).await?;
-    tally.end("changed. Repeat the command to resume")
+    let is_whole = in_each(context, out, &mut tally, &app, &AppChange::default()).await?;
+    let exit = tally.end("changed. Repeat the command to resume")?;
+    ensure!(is_whole, Exit::NotYet.because(MISSED));
+    Ok(exit)
 }
 
 /// Returns false if a ban may have missed namespaces that only trimmed entries listed.
@@ -173,11 +175,10 @@ async fn in_each(
     out: &mut Out,
     tally: &mut Tally,
     app: &App,
-    change: Option<&AppChange>,
+    change: &AppChange,
 ) -> Result<bool> {
-    let (signer, catalog, nothing_new) = (&context.signer()?, app.catalog(), AppChange::default());
-    let is_ban = change.is_some_and(AppChange::is_revocation);
-    let swept = &app.sweep(change.unwrap_or(&nothing_new)).await.map_err(unread)?;
+    let (signer, catalog, is_ban) = (&context.signer()?, app.catalog(), change.is_revocation());
+    let swept = &app.sweep(change).await.map_err(unread)?;
     let apply = |listing: Listing| async move {
         let said = Said::of(swept.apply(&listing).await, listing.ns, &listing.name, &signer.name);
         (if is_ban { said.failing_if_foreign(listing.ns) } else { said }, listing.ns)

@@ -73,6 +73,7 @@ fn a_rotation_succeeds_only_if_it_knows_every_trimmed_listing() {
     assert_eq!(owned_by(&shell, "new"), [true; 3]);
     shell.ok(r#"rm -r "${KEELWAY_HOME:?}/listings"; keelway write house notice --key new"#);
     names(&shell, "keelway ns rotate house dev --app --key new", "only trimmed entries listed");
+    shell.exits(5, "keelway ns rotate house dev --app --key new");
 }
 
 #[test]
@@ -80,7 +81,9 @@ fn a_rotation_names_a_foreign_lot_and_hands_over_the_rest() {
     let shell = house("new seller");
     let vase = shell.ok("keelway ns create vase");
     shell.ok(&format!(r#"keelway grant house seller; keelway write house '{{"ns":"{vase}"}}' --key seller"#));
+    names(&shell, "keelway app sync house", "foreign");
     names(&shell, "keelway ns rotate house new --app", "foreign");
+    shell.exits(5, "keelway ns rotate house new --app");
     assert_eq!(owned_by(&shell, "new"), [true, true, false]);
 }
 

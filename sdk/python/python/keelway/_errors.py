@@ -64,6 +64,10 @@ class NotReader(ReadError):
     """The namespace is private and the key may not read it, or the token has expired."""
 
 
+class Foreign(NotReader):
+    """No owner of the app's catalog listed the namespace. Only a reader of an app gets this."""
+
+
 class ReadTimeout(ReadError, TimeoutError):
     """No certified answer came in time."""
 
