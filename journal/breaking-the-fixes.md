@@ -13,10 +13,10 @@
 | First extension | Retries, restarts, trims, `close_by`, an admin, and 15 races with four bidders | Nothing by hand. The record found that a setting which came late dated the close before the last bid |
 | Sites | A change of sites, 60 creations at once, a new disk, and a recovery | A recovery seeded the payloads at other sites |
 | Damaged index | Six kinds of damage to each of seven tables, and three recoveries from such backups | No write was lost. Such a backup may be unable to give an export, and holds trimmed or deleted payloads that the cleaner has yet to erase. After the recovery the trim and the deletion held |
-| Apps, on the command line only | Takeovers, rotations there and back, co-owners, a writer's listings, falls, and the sellers' upgrade step on data of `09b51ef6` | A second takeover by one key exited 0 and left the private lots. A foreign listing aborted readers. A recovery key that the catalog has replaced can take each lot until `app sync` |
+| Apps, mostly on the command line | Takeovers, rotations there and back, 48 creations that raced a ban, a recovery, trimmed listings, co-owners, a writer's listings, falls, and the sellers' upgrade step on data of `09b51ef6` | A second takeover by one key exited 0 and left the private lots. A foreign listing aborted readers. A recovery key that the catalog has replaced can take each lot until `app sync`, which `ns set` now says. [A repeated rotation](bugs/repeated-rotation-hides-missed-lot.md) exits 0 after it missed a lot. `app sync` succeeds although a foreign lot lacks a ban |
 | Clients of `09b51ef6` | Its command line, Python and TypeScript against new nodes | They write and read, and TypeScript's follow was tried too. A first extension that needs a later close, and a placement that cannot be met, get `not_entitled` |
 
-The fixes for dead committees, archives, the console, the example and lost rotations of stewards were not tried. The proxy and HTTP were tried only by the record, apart from the mistyped era.
+The fixes for dead committees, the lone worker, archives, the console, the example and lost rotations of stewards were not tried. HTTP was tried only by the record, and so was the proxy, apart from its calls for apps and the mistyped era.
 
 One guess was wrong. An export that fails on a backup with a damaged index looked like lost writes, but a recovery from that backup kept them all.
 
@@ -33,6 +33,8 @@ These ran on `e0f0649e`, with a debug build and `--power-cuts`, side by side on 
 | `--seed 2121 --recoveries 2 --seconds 20` | 7,382 | 5 | 30 of 30 | 0 |
 | `--seed 12 --seconds 120 --busy 1000` | 139,416 | 22 | 60 of 60 | 0 |
 
+Four more ran with the new apps, before the lone worker's fix, and had no violation: two with three recoveries each, one of 90 s, all three with power cuts, and CI's.
+
 CI's record takes about a minute. It has no recovery, whose judge allows a survivor only half a second of doubt, and no calms, which must catch up within seconds. It ran 12 times on two cores of a crowded host. Ten runs failed until the judge dated a close by its entry, as nodes now do.
 One of those also had writes saved while a majority was frozen. The logs show a frozen node at work. The writes were answered as the shell that had started the run exited, so the likely cause is the SIGCONT that an orphaned process group gets. A run now stops if a frozen node has woken.
 
@@ -42,3 +44,5 @@ Each script and test that the fixes had changed by `e0f0649e` was compared with 
 
 - `corrected-extend-keeps-lot-open` demanded that taking back a first extension puts the close back. That went with the second entry, so the owner must now give the former time again. Only the command line says that it has moved the close.
 - TypeScript's test of a backlog for a full node allowed 3,000 requests, and now allows 2,900 and 40 a second. That is looser in any run of over 2.5 s.
+
+The new apps changed 19 scripts and retired three, mostly by having the owner create the seller's lot. The changed ones keep what they said about bans and losses. Two demand less privacy: `nested-catalog-takes-app-invitation` and `outer-guest-enters-sellers-catalog` now let an outer app's guest write and read a listed catalog, and demand only that its listing does not count.
