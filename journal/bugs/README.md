@@ -560,6 +560,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A move that was asked for again and again never began while a member was down](repeated-move-never-begins.md) |  |
 | [A repeated name let an ordered write pass an earlier one](repeated-name-breaks-order.md) | `repeated-name-breaks-order`, `named-list-repeat-times-out`, `recovered-named-writes-expire` |
 | [Repeating `node retire NAME --wait` retires the replacement of that name for ever](repeated-retire-takes-the-replacement.md) | `repeated-retire-takes-the-replacement` |
+| [A repeated rotation of an app exits 0 although it missed a lot](repeated-rotation-hides-missed-lot.md) | `repeated-rotation-hides-missed-lot` |
 | [A repeated `ns trim --id` dropped the writes of a new era](repeated-trim-command-drops-new-era.md) | `repeated-trim-command-drops-new-era` |
 | [`node backup --replace` destroyed the last copy in three more ways](replace-destroys-last-copy-again.md) | `replace-destroys-last-copy-again`, `replace-destroys-earlier-era`, `replace-destroys-rolled-back-history` |
 | [`node backup --replace` overwrites an unfinished copy that a plan could use](replace-overwrites-unfinished-copy.md) | `replace-overwrites-unfinished-copy` |
