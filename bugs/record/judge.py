@@ -429,7 +429,7 @@ class Judge:
                 self.fail("stale-not-yet", f"{attempt} was untrue at every size from {low} to {high}")
 
     def check_row(self, attempt: Attempt, low: int, high: int) -> None:
-        """No earlier row of docs/rights.md held all the while, even by the earliest time."""
+        """No earlier row of crates/log/README.md held all the while, even by the earliest time."""
         if (write := attempt.write).hash is None or attempt.outcome != "refused":
             return
         earlier = set(ROWS[: ROWS.index(attempt.reason)]) - {"predecessor_lost", "deadline_too_far"}

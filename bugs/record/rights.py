@@ -1,4 +1,4 @@
-"""The rules of docs/rights.md. It keeps its history, so it answers for the state after any entry `k`."""
+"""The rules of crates/log/README.md. It keeps its history, so it answers for the state after any entry `k`."""
 
 from bisect import bisect_right
 from collections import defaultdict

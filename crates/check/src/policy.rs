@@ -1,4 +1,4 @@
-//! The rules of `docs/rights.md`, word for word, with no thought for speed or memory.
+//! The rules of `crates/log/README.md`, word for word, with no thought for speed or memory.
 //!
 //! It keeps every grant that was ever made, and works out whether one stands each time it is asked.
 //! It knows nothing of duplicates, deadlines or order, which are not rights.

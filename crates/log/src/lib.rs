@@ -1,7 +1,7 @@
 //! Who may write what, decided from a namespace's own entries and nothing else.
 //!
 //! [`Log::judge`] is the one accept function: leaders, followers and auditors all run it.
-//! `docs/rights.md` states its rules in words. [`PolicyTrail`] runs it over policy entries alone,
+//! `crates/log/README.md` states its rules in words. [`PolicyTrail`] runs it over policy entries alone,
 //! for those who may not see the data, and [`audit`] over a file, for those who trust no node.
 
 mod accept;

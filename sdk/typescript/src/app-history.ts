@@ -1,4 +1,4 @@
-/** A namespace's policy, as far as an app's rights depend on it. `docs/rights.md` has the rules. */
+/** A namespace's policy, as far as an app's rights depend on it. `crates/log/README.md` has the rules. */
 
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Entry } from "./format/page.js";
