@@ -158,6 +158,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [A long run, start-up against size, and upgrading under load](long-run.md)
 - [The scripts of apps, once only owners list](app-scripts.md)
 - [Trying to break the fixes of 0.6.0](breaking-the-fixes.md)
+- [What the fixes of 0.6.0 cost, and what they leave](after-the-fixes.md)
 - [One suite for three clients](conformance.md)
 - [Running CI's checks side by side](ci.md)
 - [Fuzzing](fuzzing.md)
