@@ -5,7 +5,7 @@
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use keelway_format::{Claim, Hash, PublicKey, Purpose, Signature, verify_both_ways};
+use keelway_format::{Claim, Hash, PublicKey, Purpose, Signature, verify_every_way};
 use sha2::{Digest, Sha512};
 
 /// A secret, a nonce, a byte that picks small-order parts, and two that pick the damage.
@@ -16,14 +16,14 @@ pub fn verifiers(bytes: &[u8]) {
     if claims.is_empty() {
         return;
     }
-    let [reference, ifma] = verify_both_ways(&claims);
-    assert_eq!(reference, ifma, "{claims:?}");
+    let [reference, avx2, ifma] = verify_every_way(&claims);
+    assert_eq!([&reference; 2], [&avx2, &ifma], "{claims:?}");
     assert_eq!(reference.0.iter().all(|holds| *holds), reference.1, "{claims:?}");
 
     // One bad claim fails a whole batch, which would hide a wrong answer about the others.
     let good: Vec<Claim> =
         claims.iter().zip(&reference.0).filter(|(_, holds)| **holds).map(|(one, _)| *one).collect();
-    assert!(good.is_empty() || verify_both_ways(&good).iter().all(|(_, all)| *all), "{good:?}");
+    assert!(good.is_empty() || verify_every_way(&good).iter().all(|(_, all)| *all), "{good:?}");
 }
 
 fn claim(recipe: &[u8; RECIPE_BYTES]) -> Claim {

@@ -65,7 +65,7 @@ pub use rate::Rate;
 pub use seal::{Seal, SealKey};
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;
-pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_both_ways, verify_each};
+pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each, verify_every_way};
 pub use stewardship::Stewardship;
 pub use ticket::Ticket;
 pub use token::Token;

@@ -3,8 +3,11 @@
 //! ZIP-215 gives the same answer for a signature alone and in a batch, so members that batch
 //! differently still agree. What is signed is always `len(purpose) ‖ purpose ‖ digest`.
 //!
-//! There are two verifiers. `ed25519-zebra` is the reference. Processors with AVX-512 IFMA get a faster one, which
-//! its makers mark as alpha, unless `KEELWAY_NO_IFMA` is set. The tests and a fuzz target hold the two together.
+//! There are three verifiers. `ed25519-zebra` is the reference. Processors with AVX-512 IFMA get a faster one, which
+//! its makers mark as alpha, and others with AVX2 get one for batches. The tests and a fuzz target hold them together.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 
 use crate::encode;
 use crate::ids::{Domain, Hash, PublicKey};
@@ -126,7 +129,7 @@ impl Claim {
     pub fn holds(&self) -> bool {
         // Trap 1: under a small-order key, ZIP-215 accepts a signature that anybody can make.
         let usable = self.key.is_usable() || !keelway_marks::rule("usable-keys");
-        usable && (self.is_known() || if uses_ifma() { ifma::one(self) } else { reference::one(self) })
+        usable && (self.is_known() || Verifier::chosen().one(self))
     }
 
     /// Whether a simulation has seen this very signature made. It is false in a real node.
@@ -135,47 +138,81 @@ impl Claim {
     }
 }
 
-/// Below this a batch costs more than its signatures do singly.
-fn least_batch() -> usize {
-    if uses_ifma() { 8 } else { 2 }
-}
-
 /// Judges each claim, as one batch when all hold. A failed batch is retried singly, which costs
 /// less than bisecting it.
 pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
-    if claims.len() >= least_batch()
+    if claims.len() >= Verifier::chosen().least_batch()
         && claims.iter().all(|claim| claim.key.is_usable())
         && !claims.iter().all(Claim::is_known)
     {
         // The batch's weights come from a hash of the batch, so its author cannot choose them.
         let mut weights = ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
-        let all = if uses_ifma() { ifma::all } else { reference::all };
-        if all(claims, &mut weights) {
+        if Verifier::chosen().for_batch(claims.len()).all(claims, &mut weights) {
             return vec![true; claims.len()];
         }
     }
     claims.iter().map(Claim::holds).collect()
 }
 
-/// Whether each claim holds by ZIP-215 and whether all do as a batch: first by the reference, then by the other verifier.
+/// Whether each claim holds by ZIP-215 and whether all do as a batch: first by the reference, then by the others.
 #[doc(hidden)]
-pub fn verify_both_ways(claims: &[Claim]) -> [(Vec<bool>, bool); 2] {
+pub fn verify_every_way(claims: &[Claim]) -> [(Vec<bool>, bool); 3] {
     let weights = || ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
-    [
-        (claims.iter().map(reference::one).collect(), reference::all(claims, &mut weights())),
-        (claims.iter().map(ifma::one).collect(), ifma::all(claims, &mut weights())),
-    ]
+    Verifier::ALL
+        .map(|by| (claims.iter().map(|claim| by.one(claim)).collect(), by.all(claims, &mut weights())))
 }
 
 /// The arithmetic that this process uses.
 pub fn backend() -> &'static str {
-    if uses_ifma() { "eight-lane AVX-512 IFMA" } else { "AVX2 or portable" }
+    match Verifier::chosen() {
+        Verifier::Reference => "AVX2 or portable",
+        Verifier::Avx2 => "four-lane AVX2, or portable",
+        Verifier::Ifma => "eight-lane AVX-512 IFMA",
+    }
 }
 
-fn uses_ifma() -> bool {
-    static USES_IFMA: LazyLock<bool> =
-        LazyLock::new(|| has_ifma() && std::env::var_os("KEELWAY_NO_IFMA").is_none());
-    *USES_IFMA
+#[derive(Clone, Copy, PartialEq)]
+enum Verifier {
+    Reference,
+    /// It leaves single signatures to the reference, and all on a processor without AVX2.
+    Avx2,
+    Ifma,
+}
+
+impl Verifier {
+    const ALL: [Self; 3] = [Self::Reference, Self::Avx2, Self::Ifma];
+
+    fn chosen() -> Self {
+        static CHOSEN: LazyLock<Verifier> = LazyLock::new(|| match std::env::var_os("KEELWAY_NO_IFMA") {
+            Some(value) if value != "avx2" => Verifier::Reference,
+            None if has_ifma() => Verifier::Ifma,
+            _ => Verifier::Avx2,
+        });
+        *CHOSEN
+    }
+
+    /// Below this a batch costs more than its signatures do singly.
+    fn least_batch(self) -> usize {
+        if self == Self::Ifma { 8 } else { 2 }
+    }
+
+    /// The reference is quicker than four lanes for a small batch.
+    fn for_batch(self, claims: usize) -> Self {
+        if self == Self::Avx2 && claims < 10 { Self::Reference } else { self }
+    }
+
+    fn one(self, claim: &Claim) -> bool {
+        if self == Self::Ifma { ifma::one(claim) } else { reference::one(claim) }
+    }
+
+    fn all(self, claims: &[Claim], weights: &mut ChaCha20Rng) -> bool {
+        match self {
+            Self::Ifma => ifma::all(claims, weights),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 if let Some(holds) = avx2::all(claims, weights) => holds,
+            _ => reference::all(claims, weights),
+        }
+    }
 }
 
 fn has_ifma() -> bool {

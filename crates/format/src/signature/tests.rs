@@ -1,4 +1,4 @@
-//! Both back ends, singly and in batches, against ZIP-215's equation written out by hand.
+//! Every verifier, singly and in batches, against ZIP-215's equation written out by hand.
 
 use super::*;
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -123,14 +123,14 @@ fn edge_cases() -> Vec<(&'static str, Claim, bool)> {
 /// Puts `claim` at every place in batches on both sides of the eight lanes.
 fn assert_back_ends_agree(claim: &Claim, sizes: &[usize]) {
     let expected = zip215(claim);
-    assert_eq!((reference::one(claim), ifma::one(claim)), (expected, expected), "{claim:?}");
+    assert_eq!(Verifier::ALL.map(|by| by.one(claim)), [expected; 3], "{claim:?}");
     assert_eq!(claim.holds(), expected && claim.key.is_usable());
     let others: Vec<Claim> = (0..*sizes.iter().max().unwrap() as u8).map(honest).collect();
     for (size, at) in sizes.iter().flat_map(|&size| [0, size / 2, size - 1].map(|at| (size, at))) {
         let mut batch = others[..size].to_vec();
         batch[at] = *claim;
         let weights = &mut ChaCha20Rng::seed_from_u64((size * 100 + at) as u64);
-        assert_eq!((reference::all(&batch, weights), ifma::all(&batch, weights)), (expected, expected));
+        assert_eq!(Verifier::ALL.map(|by| by.all(&batch, weights)), [expected; 3]);
         assert_eq!(verify_each(&batch), (0..size).map(|i| i != at || claim.holds()).collect::<Vec<_>>());
     }
 }
@@ -160,16 +160,59 @@ fn no_second_spelling_of_a_point_is_a_usable_key() {
     assert!(second_spellings().into_iter().all(|key| !PublicKey(key).is_usable()));
 }
 
-#[test]
-fn two_forgeries_that_cancel_do_not_pass_as_a_batch() {
-    let mut batch: Vec<Claim> = (0..16).map(honest).collect();
-    for (claim, shift) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
+/// Adds these to the first two claims' s.
+fn shifted(mut batch: Vec<Claim>, shifts: [Scalar; 2]) -> Vec<Claim> {
+    for (claim, shift) in batch.iter_mut().zip(shifts) {
         let s = Scalar::from_bytes_mod_order(halves(&claim.signature)[1]) + shift;
         claim.signature.0[32..].copy_from_slice(s.as_bytes());
     }
-    let weights = &mut ChaCha20Rng::seed_from_u64(0);
-    assert!(!reference::all(&batch, weights) && !ifma::all(&batch, weights));
-    assert_eq!(verify_each(&batch), (0..16).map(|at| at >= 2).collect::<Vec<_>>());
+    batch
+}
+
+#[test]
+fn two_forgeries_that_cancel_do_not_pass_as_a_batch() {
+    for keys in [16, 1] {
+        let batch = shifted((0..16).map(|nth| honest(nth % keys)).collect(), [Scalar::ONE, -Scalar::ONE]);
+        let weights = &mut ChaCha20Rng::seed_from_u64(0);
+        assert_eq!(Verifier::ALL.map(|by| by.all(&batch, weights)), [false; 3]);
+        assert_eq!(verify_each(&batch), (0..16).map(|at| at >= 2).collect::<Vec<_>>());
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn forgeries_that_are_fitted_to_a_batchs_weights_change_them() {
+    let batch = vec![honest(0); 16];
+    let weights = || ChaCha20Rng::from_seed(Hash::of(Domain::Weights, &batch[..]).0);
+    let mut drawn = weights();
+    let [first, second] = [(); 2].map(|()| {
+        let weight: i128 = rand::RngExt::random(&mut drawn);
+        let size = Scalar::from(weight.unsigned_abs());
+        if weight < 0 { -size } else { size }
+    });
+    let forged = shifted(batch.clone(), [second, -first]);
+    assert_ne!(avx2::all(&forged, &mut weights()), Some(false), "they cancel under the old weights");
+    assert_eq!(verify_every_way(&forged).map(|(_, all)| all), [false; 3]);
+    assert_eq!(verify_each(&forged)[..3], [false, false, true]);
+}
+
+#[test]
+fn a_forgery_is_found_at_every_place_among_keys_that_repeat() {
+    let claim = |nth: u8| {
+        let (key, digest) = (SecretKey::from_seed([nth % 7; 32]), Hash([nth; 32]));
+        Claim {
+            key: key.public(),
+            purpose: Purpose::Write,
+            digest,
+            signature: key.sign(Purpose::Write, &digest),
+        }
+    };
+    let batch = Vec::from_iter((0..45).map(claim));
+    for at in 0..=batch.len() {
+        let (mut batch, weights) = (batch.clone(), &mut ChaCha20Rng::seed_from_u64(at as u64));
+        let is_sound = batch.get_mut(at).map(|claim| claim.digest.0[0] ^= 1).is_none();
+        assert_eq!(Verifier::ALL.map(|by| by.all(&batch, weights)), [is_sound; 3]);
+    }
 }
 
 #[test]
