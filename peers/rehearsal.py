@@ -108,6 +108,9 @@ class Rehearsal(unittest.TestCase):
         )
         self.assert_all_answered(plain)
         self.assert_all_answered(killed)
+        everyday = merged(by_second(plain, "everyday"))
+        self.assertGreater(everyday.total(), 0)
+        self.assertEqual(everyday[math.inf], 0)
         self.assertIn("keelway_requests_total", plain[1]["after"]["m1n0"]["/metrics"])
         self.assertIn("killed m", str([machine["events"] for machine in killed]))
 

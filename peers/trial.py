@@ -62,7 +62,8 @@ class Trial:
         if machine.index == 0:
             retry("creating the auction", lambda: call(self.duel("create", f"--members={args.members}")))
         machine.meeting.gather("creating the auction")
-        flags = {name: getattr(args, name) for name in ("steps", "drain", "bidders", "quiet", "payload")}
+        passed = ("steps", "drain", "bidders", "quiet", "everyday", "payload")
+        flags = {name: getattr(args, name) for name in passed}
         flags |= {"part": machine.index, "parts": len(machine.hosts), "warm-up": WARM_UP_S}
         flags |= {"readers": machine.share(args.readers), "connections": max(args.connections, args.nodes)}
         command = self.duel("run", *(f"--{flag}={value}" for flag, value in flags.items()))
@@ -145,6 +146,7 @@ def main() -> None:
     add("--bidders", type=int, default=200_000)
     add("--connections", type=int, default=64, help="for each machine's writers, and at least one a node")
     add("--quiet", type=int, default=0, help="idle namespaces or streams to create first")
+    add("--everyday", type=float, default=500, help="writes a second to the quiet namespaces")
     add("--operators", type=int, default=0, help="of uneven sizes; 0 makes each machine an operator")
     add("--settings", type=Path, help="TOML that each Keelway node's node.toml starts from")
     add(

@@ -130,6 +130,7 @@ def summarize(trial: Json) -> str:
     if broken := violations(machines):
         return "\n".join([*lines, "A PROMISE WAS BROKEN, so this run has no speed:", *broken[:10]])
     lines += wait_lines(machines, "read") + wait_lines(machines, "ack")
+    lines += wait_lines(machines, "everyday")[:1]
     return "\n".join(lines + load_lines(machines) + event_lines(machines))
 
 

@@ -3,6 +3,7 @@
 use crate::tally::{Screen, Tally};
 use crate::{Bid, Bidding, Committee, Load, System};
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use keelway_client::format::{Change, NsId, Role, SecretKey, Time};
 use keelway_client::{Client, Draft, Options, Read, ReadError, Start, Trust, bulk_order, network_of};
@@ -49,21 +50,23 @@ impl Keelway {
         Ok(Client::connect_with(options).await?)
     }
 
-    async fn create_quiet(&self, load: &Load, clients: &[Client]) -> Result<()> {
-        let apps: Vec<_> = (0..load.quiet.div_ceil(QUIET_PER_APP)).map(|app| self.key("app", app)).collect();
-        let named = |nth: usize| (&apps[nth / QUIET_PER_APP], format!("quiet {nth}"));
-        let quiet: Vec<_> = load.share(load.quiet).map(named).collect();
-        let ids: Vec<_> = quiet.iter().map(|(app, name)| clients[0].namespace(app.public(), name)).collect();
-        let creations = bulk_order(&ids, RUN_WRITES).into_iter().enumerate().map(|(turn, at)| {
-            let (app, name) = &quiet[at];
-            clients[turn / RUN_WRITES % clients.len()].create(app, name).1
-        });
-        let mut answers = stream::iter(creations).buffer_unordered(OPEN_CREATIONS);
-        while let Some(written) = answers.next().await {
-            written.saved().context("creating a quiet namespace")?;
-        }
-        Ok(())
+    async fn dial_all(&self, load: &Load) -> Result<Vec<Client>> {
+        try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await
     }
+}
+
+/// Sends the write that `draft` makes for each writer, which keeps to one connection.
+fn bidding(
+    clients: Vec<Client>,
+    tally: Arc<Tally>,
+    draft: impl Fn(usize, Bytes) -> Draft + Send + 'static,
+) -> Bidding {
+    Box::new(move |Bid { index, writer, payload }| {
+        let tally = tally.clone();
+        clients[writer % clients.len()].send_with(draft(writer, payload), move |written| {
+            tally.answer(index, written.saved().map_err(|outcome| outcome.to_string()));
+        });
+    })
 }
 
 impl System for Keelway {
@@ -84,19 +87,29 @@ impl System for Keelway {
     }
 
     async fn bidders(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
-        let clients = try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await?;
+        let clients = self.dial_all(load).await?;
         let auction = self.auction(&clients[0]);
         let keys: Vec<_> = load.share(load.bidders).map(|bidder| self.key("bidder", bidder)).collect();
         let public: Vec<_> = keys.iter().map(SecretKey::public).collect();
         clients[0].grant(auction, &self.owner(), Role::Writer, &public).await.saved().context("granting")?;
-        self.create_quiet(load, &clients).await?;
-        Ok(Box::new(move |Bid { index, bidder, payload }| {
-            let tally = tally.clone();
-            let draft = Draft::data(auction, &keys[bidder], payload);
-            clients[bidder % clients.len()].send_with(draft, move |written| {
-                tally.answer(index, written.saved().map_err(|outcome| outcome.to_string()));
-            });
-        }))
+        Ok(bidding(clients, tally, move |bidder, payload| Draft::data(auction, &keys[bidder], payload)))
+    }
+
+    async fn neighbours(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
+        let clients = self.dial_all(load).await?;
+        let apps: Vec<_> = (0..load.quiet.div_ceil(QUIET_PER_APP)).map(|app| self.key("app", app)).collect();
+        let named = |nth: usize| (nth / QUIET_PER_APP, format!("quiet {nth}"));
+        let quiet: Vec<_> = load.share(load.quiet).map(named).collect();
+        let id = |(app, name): &(usize, String)| clients[0].namespace(apps[*app].public(), name);
+        let ids: Vec<_> = quiet.iter().map(id).collect();
+        let creations = bulk_order(&ids, RUN_WRITES).into_iter().enumerate().map(|(turn, at)| {
+            let (app, name) = &quiet[at];
+            clients[turn / RUN_WRITES % clients.len()].create(&apps[*app], name).1
+        });
+        let answers = stream::iter(creations).buffer_unordered(OPEN_CREATIONS);
+        let saved = answers.map(|written| written.saved().map(drop));
+        saved.try_collect::<()>().await.context("creating a quiet namespace")?;
+        Ok(bidding(clients, tally, move |at, payload| Draft::data(ids[at], &apps[quiet[at].0], payload)))
     }
 
     async fn follow(&self, node: usize, screen: Screen) -> Result<()> {

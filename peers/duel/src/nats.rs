@@ -35,6 +35,33 @@ impl Nats {
         let client = self.dial(node).await?;
         Ok((client.clone(), jetstream::new(client).get_stream(AUCTION).await?))
     }
+
+    async fn publishers(
+        &self,
+        load: &Load,
+        tally: Arc<Tally>,
+        subject: impl Fn(usize) -> String + Send + 'static,
+    ) -> Result<Bidding> {
+        let mut clients = Vec::new();
+        for client in try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await? {
+            let (inbox, tally) = (client.new_inbox(), tally.clone());
+            let mut replies = client.subscribe(format!("{inbox}.*")).await?;
+            tokio::spawn(async move {
+                while let Some(reply) = replies.next().await {
+                    let index = reply.subject.rsplit('.').next().and_then(|index| index.parse().ok());
+                    tally.answer(index.expect("a reply to one of our subjects"), outcome(&reply));
+                }
+            });
+            clients.push((client, inbox));
+        }
+        Ok(Box::new(move |Bid { index, writer, payload }| {
+            let (client, inbox) = &clients[writer % clients.len()];
+            let sent = client.publish_with_reply(subject(writer), format!("{inbox}.{index}"), payload);
+            if let Err(why) = futures::executor::block_on(tokio::task::unconstrained(sent)) {
+                tally.answer(index, Err(why.to_string()));
+            }
+        }))
+    }
 }
 
 fn stream_named(name: String, num_replicas: usize) -> stream::Config {
@@ -65,30 +92,17 @@ impl System for Nats {
     }
 
     async fn bidders(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
+        self.publishers(load, tally, |_| AUCTION.into()).await
+    }
+
+    async fn neighbours(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
         let (client, auction) = self.auction(0).await?;
         let (streams, members) = (jetstream::new(client), auction.cached_info().config.num_replicas);
-        for nth in load.share(load.quiet) {
-            streams.create_stream(stream_named(format!("quiet{nth}"), members)).await?;
+        let names: Vec<_> = load.share(load.quiet).map(|nth| format!("quiet{nth}")).collect();
+        for name in &names {
+            streams.create_stream(stream_named(name.clone(), members)).await?;
         }
-        let mut clients = Vec::new();
-        for client in try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await? {
-            let (inbox, tally) = (client.new_inbox(), tally.clone());
-            let mut replies = client.subscribe(format!("{inbox}.*")).await?;
-            tokio::spawn(async move {
-                while let Some(reply) = replies.next().await {
-                    let index = reply.subject.rsplit('.').next().and_then(|index| index.parse().ok());
-                    tally.answer(index.expect("a reply to one of our subjects"), outcome(&reply));
-                }
-            });
-            clients.push((client, inbox));
-        }
-        Ok(Box::new(move |Bid { index, bidder, payload }| {
-            let (client, inbox) = &clients[bidder % clients.len()];
-            let sent = client.publish_with_reply(AUCTION, format!("{inbox}.{index}"), payload);
-            if let Err(why) = futures::executor::block_on(tokio::task::unconstrained(sent)) {
-                tally.answer(index, Err(why.to_string()));
-            }
-        }))
+        self.publishers(load, tally, move |at| names[at].clone()).await
     }
 
     async fn follow(&self, node: usize, screen: Screen) -> Result<()> {

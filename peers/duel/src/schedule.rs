@@ -10,6 +10,13 @@ pub struct Step {
     per_s: f64,
 }
 
+impl Step {
+    /// One rate for as long as all of `steps` last.
+    pub fn throughout(steps: &[Self], per_s: f64) -> Self {
+        Self { seconds: steps.iter().map(|step| step.seconds).sum(), per_s }
+    }
+}
+
 impl FromStr for Step {
     type Err = anyhow::Error;
 

@@ -25,6 +25,8 @@ type Waits = BTreeMap<u64, BTreeMap<i64, u64>>;
 pub struct Report {
     ack: Waits,
     read: Waits,
+    /// The waits for the quiet namespaces' receipts.
+    everyday: Waits,
     /// How late the generator itself sent.
     lag: Waits,
     /// Writes that were not saved and readers that gave up, by cause.
@@ -32,6 +34,14 @@ pub struct Report {
     violations: Vec<String>,
     /// For each reader, the digest of each whole block that it saw, by the block's last number.
     blocks: Vec<BTreeMap<u64, u64>>,
+}
+
+impl Report {
+    pub fn add_everyday(&mut self, quiet: Self) {
+        self.everyday = quiet.ack;
+        self.failures
+            .extend(quiet.failures.into_iter().map(|(why, count)| (format!("everyday: {why}"), count)));
+    }
 }
 
 /// When a write was acknowledged or seen, and under which number.
@@ -141,7 +151,8 @@ impl Tally {
             blocks.push(view.blocks.clone());
         }
         let failures = self.failures.lock().unwrap().clone();
-        Report { ack, read, lag, failures, violations: self.violations.lock().unwrap().clone(), blocks }
+        let violations = self.violations.lock().unwrap().clone();
+        Report { ack, read, everyday: Waits::new(), lag, failures, violations, blocks }
     }
 
     /// A reader that has passed an acknowledged number must have seen that write there.
