@@ -1,9 +1,10 @@
 //! Notices that a leader, or a member that this gateway asks, has gone silent. That costs one exchange
 //! for each pair of nodes, however many committees they share.
 //!
-//! Any message shows life, so a busy pair sends no pings. After recent traffic a short silence earns
-//! a ping, and otherwise a long one does. A ping that goes unanswered makes the peer a suspect. So do
-//! several in a row from a peer that keeps talking, since it may be deaf.
+//! Any message shows life, so a busy pair sends no pings. A short silence earns a ping only while somebody waits for the
+//! peer: it has been sent a request, or has sent a batch and not yet said that it is committed. That silence doubles
+//! with each answer. A ping that goes unanswered makes the peer a suspect. So do several in a row from a peer that keeps
+//! talking, since it may be deaf.
 //!
 //! Overload is not death. The wait for an answer stretches with this node's own stalls (`strain`), and
 //! with how late that peer's recent answers were.
@@ -13,14 +14,14 @@ use crate::host::Outbox;
 use crate::link::strain::Peak;
 use crate::messages::peer::Message;
 use foldhash::HashMap;
-use keelway_format::PublicKey;
+use keelway_format::{Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How often a driver says that a long message is still coming in.
 pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
-/// How long after traffic a peer counts as busy.
+/// For how long after a request or a batch somebody may be waiting for it.
 const BUSY_FOR: Duration = Duration::from_secs(2);
 /// Other messages put off a ping's time-out by at most this.
 const MAX_REPRIEVE: Duration = Duration::from_secs(1);
@@ -39,6 +40,11 @@ struct Peer {
     watchers: usize,
     heard_at: Duration,
     busy_until: Duration,
+    /// The committees whose last batches it has not said to be committed, and until when those count.
+    open_batches: BTreeSet<Prefix>,
+    open_until: Duration,
+    /// The pings that it has answered since the last request or batch.
+    idle_answers: u32,
     pinged_at: Option<Duration>,
     /// When the first of the unanswered pings went.
     owes_since: Duration,
@@ -63,9 +69,16 @@ impl Peer {
                 let timeout = (tuning.ping_timeout + round_trip).max(4 * round_trip);
                 self.spared_until.max(self.silent_since(pinged_at) + timeout)
             }
-            None if self.heard_at < self.busy_until => self.heard_at + tuning.ping_busy,
+            None if self.is_awaited() => {
+                let wait = tuning.ping_busy.saturating_mul(2u32.saturating_pow(self.idle_answers));
+                self.heard_at + wait.min(tuning.ping_idle)
+            }
             None => self.heard_at + tuning.ping_idle,
         })
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.heard_at < self.busy_until || (self.heard_at < self.open_until && !self.open_batches.is_empty())
     }
 
     fn silent_since(&self, pinged_at: Duration) -> Duration {
@@ -117,7 +130,28 @@ impl Liveness {
 
     /// Somebody is counting on `peer` now, so even a short silence matters.
     pub fn expect(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
-        self.change(peer, tuning, |peer| peer.busy_until = now + BUSY_FOR);
+        self.change(peer, tuning, |peer| (peer.busy_until, peer.idle_answers) = (now + BUSY_FOR, 0));
+    }
+
+    /// `leader` has sent a batch, whose writers wait for it until [`Liveness::settled`].
+    pub fn batched(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
+        self.change(leader, tuning, |peer| {
+            if peer.open_until <= now {
+                peer.open_batches.clear();
+            }
+            peer.open_batches.insert(committee);
+            (peer.open_until, peer.idle_answers) = (now + BUSY_FOR, 0);
+        });
+    }
+
+    /// `leader` says that all the committee's batches are committed. Its first watch goes on, to measure the round trip.
+    pub fn settled(&mut self, leader: PublicKey, committee: Prefix) {
+        if let Some(peer) = self.peers.get_mut(&leader)
+            && peer.round_trip.is_some()
+            && rule("core.commits_end_the_watch")
+        {
+            peer.open_batches.remove(&committee);
+        }
     }
 
     /// Somebody cannot reach `peer`. Hearing from it is no proof that it hears, so it is pinged.
@@ -159,6 +193,7 @@ impl Liveness {
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
             (peer.unanswered, peer.answered_at, peer.suspected_at) = (0, Some(now), None);
+            peer.idle_answers = peer.idle_answers.saturating_add(rule("core.pings_back_off").into());
             // One that was replaced meanwhile had failed, which says nothing of its pace.
             if peer.pinged_at.take().is_some() && peer.watchers > 0 {
                 let took = now.saturating_sub(peer.owes_since);

@@ -361,7 +361,7 @@ impl Replica {
             &mut message
             && !entries.is_empty()
         {
-            host.link.liveness.expect(from.node, now, &host.tuning);
+            host.link.liveness.batched(from.node, self.committee, now, &host.tuning);
             if host.is_nearly_full() {
                 reports::warn(from.node, host);
             }
@@ -370,6 +370,12 @@ impl Replica {
                 too_early = self.has_future_batch(entries, *term, settled, host);
                 is_unapproved = !self.may_append((*prev_index, *prev_term), entries, host);
             }
+        }
+        if let keelway_raft::Message::Append { prev_index, entries, commit, .. } = &message
+            && entries.is_empty()
+            && prev_index <= commit
+        {
+            host.link.liveness.settled(from.node, self.committee);
         }
         if too_early || is_unapproved {
             mark(if too_early { "core.leader_clock_ahead" } else { "core.change_of_voters_refused" });

@@ -49,6 +49,7 @@ mod pins;
 mod placements;
 mod private_relays;
 mod promises;
+mod quiet;
 mod readers;
 mod repair;
 mod restarts;
