@@ -23,6 +23,7 @@ mod report;
 mod run;
 mod schedule;
 mod setup;
+mod stages;
 mod tally;
 mod time;
 mod traffic;

@@ -1,6 +1,7 @@
 //! What each node sent and received under load. Unlike waits, these counts hardly change with the host's other work.
 
 use crate::cluster::Cluster;
+use crate::stages::Traced;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ pub struct Traffic {
     /// Only a proxy counts packets. They include those of distant clients.
     pub packets_sent: Option<u64>,
     pub packets_received: Option<u64>,
+    #[serde(skip)]
+    pub traced: Traced,
 }
 
 /// A node's totals with its process, since a node that restarts counts from zero.
@@ -54,6 +57,7 @@ impl Totals {
                 socket_writes: count("peer_socket_writes"),
                 packets_sent,
                 packets_received,
+                traced: Traced::read(&values),
             };
             (cluster.devnet.pid(at), traffic)
         };
@@ -77,6 +81,7 @@ impl Totals {
                 socket_writes: own(|traffic| traffic.socket_writes),
                 packets_sent: proxied(|traffic| traffic.packets_sent),
                 packets_received: proxied(|traffic| traffic.packets_received),
+                traced: if pid == *earlier_pid { now.traced.since(&then.traced) } else { now.traced.clone() },
             }
         };
         let mut nodes: Vec<_> = self.0.into_iter().zip(&earlier.0).map(rise).collect();

@@ -35,7 +35,7 @@ mod status;
 
 pub use api::{Command, Config, Input, Output};
 pub use job::{Done, Job};
-pub use keelway_flow::Rate;
+pub use keelway_flow::{Rate, Stage, Trace, Waits};
 pub use keelway_member::admission::AppStatus;
 pub use keelway_member::job::Lane;
 pub use keelway_member::link::liveness::RECEIVING_EVERY;
@@ -49,6 +49,6 @@ pub use keelway_member::{CommandError, Event, Now, Repair, Tuning, VERSION};
 pub use keelway_peer::{Packer, Session, Unpacker};
 pub use keelway_raft::Provenance;
 pub use keelway_store::{Disk, StoreError};
-pub use node::Node;
+pub use node::{Depths, Node};
 pub use restore::backup::{JournalTail, begin_backup};
 pub use status::{Charted, Children, Status};

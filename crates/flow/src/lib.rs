@@ -5,9 +5,11 @@ mod bundle;
 mod pool;
 mod room;
 mod rota;
+mod trace;
 
 pub use budget::{Budget, Rate};
 pub use bundle::Bundle;
 pub use pool::{Bounds, Pool};
 pub use room::{Room, Size};
 pub use rota::Rota;
+pub use trace::{Stage, Trace, Waits};

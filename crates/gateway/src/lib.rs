@@ -40,7 +40,7 @@ pub use credit::Stock;
 use barred::Barred;
 use fills::FILLER;
 use follows::{Follows, SCOUT};
-use keelway_flow::Budget;
+use keelway_flow::{Budget, Stage, Trace};
 use keelway_format::wire::{Judged, Reply, Verdicts};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::{mark, rule};
@@ -147,6 +147,15 @@ impl Gateway {
 
     pub fn counters(&self) -> Counters {
         self.out.counters
+    }
+
+    pub fn trace(&self) -> &Trace {
+        &self.out.trace
+    }
+
+    /// Of the requests that have no answer yet.
+    pub fn open_bytes(&self) -> usize {
+        self.sessions.bytes
     }
 
     pub fn stock(&self, ns: NsId, cx: Context<'_>) -> Stock {
@@ -590,6 +599,10 @@ impl Gateway {
             return true;
         }
         if let What::Write(write) = &open.ask.what {
+            if let Some(sent_at) = open.sent_at {
+                self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);
+                self.out.trace.ended(Stage::GatewayAsked, sent_at, cx.now);
+            }
             if route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_))) {
                 self.goodwill.earn(call.0);
             }

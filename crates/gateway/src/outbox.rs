@@ -1,7 +1,7 @@
 //! What a gateway has to say, with the requests for each member gathered into paced bundles.
 
 use crate::{Counters, Output};
-use keelway_flow::Bundle;
+use keelway_flow::{Bundle, Trace};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Prefix, PublicKey};
 use keelway_marks::rule;
@@ -14,6 +14,7 @@ pub(crate) struct Outbox {
     pub me: PublicKey,
     pub outputs: Vec<Output>,
     pub counters: Counters,
+    pub trace: Trace,
     pub random: ChaCha8Rng,
     /// By committee and member, each with its pace.
     bundles: BTreeMap<(Prefix, PublicKey), (Bundle<Forwarded>, Duration)>,
@@ -30,6 +31,7 @@ impl Outbox {
             me,
             outputs: Vec::new(),
             counters: Counters::default(),
+            trace: Trace::default(),
             random,
             bundles: BTreeMap::new(),
             last_pace: None,

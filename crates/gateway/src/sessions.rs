@@ -124,7 +124,7 @@ pub(crate) struct Sessions {
     /// By [connection](Session::connection).
     strangers: HashMap<Session, Budget>,
     passes: Passes,
-    bytes: usize,
+    pub bytes: usize,
     follows: usize,
     further_follows: usize,
     /// The sessions that have further follows, by how many they have in all.

@@ -96,6 +96,27 @@ fn thin_links() {
 }
 
 #[test]
+fn each_role_reports_the_stages_of_a_bid() {
+    let home = tempfile::tempdir().unwrap();
+    let flags = "bench auction --rate 6000 --bidders 50 --seconds 2 --nodes 8 --members 3 --gateways 2";
+    let run = report(home.path(), &flags.split_whitespace().collect::<Vec<_>>());
+    let count = |role: &str, stage: &str| {
+        let roles = run["roles"].as_array().unwrap().iter().filter(|one| one["role"] == role);
+        let mut stages = roles.flat_map(|role| role["stages"].as_array().unwrap());
+        stages.find(|one| one["stage"] == stage).map_or(0, |one| one["count"].as_u64().unwrap())
+    };
+    for (role, stage) in
+        [("gateways", "gateway_held"), ("gateways", "gateway_asked"), ("leaders", "leader_queue")]
+    {
+        assert!(2 * count(role, stage) >= run["saved"].as_u64().unwrap(), "{stage}: {}", run["roles"]);
+    }
+    let others = [("leaders", "leader_flight"), ("followers", "member_check"), ("followers", "member_flush")];
+    for (role, stage) in others.into_iter().chain([("gateways", "node_link"), ("gateways", "node_reply")]) {
+        assert!(count(role, stage) > 0, "{stage}: {}", run["roles"]);
+    }
+}
+
+#[test]
 fn misbehaving() {
     let report = small("misbehaving");
     let count = |stream, outcome| named(&report["streams"], stream)[outcome].as_u64().unwrap();

@@ -3,6 +3,7 @@
 use crate::job::Work;
 use crate::messages::peer::{Envelope, MemberMessage, Message};
 use crate::{Effect, Event, Output, PeerMessage};
+use keelway_flow::Trace;
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Prefix, PublicKey};
 use keelway_peer::{Asker, Session, ToGateway};
@@ -44,6 +45,7 @@ pub struct Outbox {
     /// Replies to the session through which the node follows the roster.
     pub own_replies: Vec<(Session, Reply)>,
     pub(crate) notices: BTreeSet<(PublicKey, Notice)>,
+    pub trace: Trace,
     tokens: u64,
 }
 
@@ -57,6 +59,7 @@ impl Outbox {
             loopback: VecDeque::new(),
             own_replies: Vec::new(),
             notices: BTreeSet::new(),
+            trace: Trace::default(),
             tokens: first_token,
         }
     }

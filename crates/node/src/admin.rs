@@ -177,7 +177,6 @@ async fn refuse_other_hosts(request: Request, next: Next) -> Response {
 }
 
 async fn metrics(State(driver): Node) -> impl IntoResponse {
-    let text =
-        driver.metrics.encode(&driver.status(), driver.peers.link_count(), driver.sessions.budget.bytes());
+    let text = driver.metrics.encode(&driver);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }

@@ -39,10 +39,10 @@ impl Alarm {
     }
 
     /// Replaces the deadline, which counts from the origin.
-    pub fn set(&self, deadline: Option<Duration>) {
+    pub fn set(&self, deadline: Option<Duration>, now: Duration) {
         let mut times = self.times.lock();
-        times.deadline = deadline;
-        if deadline.is_some_and(|deadline| times.rings_at.is_none_or(|at| deadline < at)) {
+        times.deadline = deadline.map(|deadline| deadline.max(now));
+        if times.deadline.is_some_and(|deadline| times.rings_at.is_none_or(|at| deadline < at)) {
             self.arm(&mut times);
         }
     }
@@ -60,15 +60,16 @@ impl Alarm {
             .expect("the timer and the time are valid");
     }
 
-    /// Waits until a deadline has come, and forgets it.
-    pub async fn rung(&self) {
+    /// Waits until a deadline has come, and forgets it. Returns how long ago it came.
+    pub async fn rung(&self) -> Duration {
         loop {
             self.timer.readable().await.expect("the runtime never ends").clear_ready();
             let mut times = self.times.lock();
-            let has_come = times.deadline.take_if(|at| *at <= self.origin.elapsed()).is_some();
+            let now = self.origin.elapsed();
+            let come = times.deadline.take_if(|at| *at <= now);
             self.arm(&mut times);
-            if has_come {
-                return;
+            if let Some(at) = come {
+                return now - at;
             }
         }
     }

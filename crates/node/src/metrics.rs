@@ -1,13 +1,34 @@
 //! Prometheus metrics. None is labelled by namespace, so their number never grows with use.
 
+use crate::driver::Driver;
 use crate::http::Certificate;
-use keelway_core::{Lane, ReplicaStatus, Status};
+use keelway_core::{Depths, Lane, ReplicaStatus, Stage, Status, Trace, Waits};
+use parking_lot::Mutex;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
+
+/// The stages that lie outside the core, which any thread may time.
+#[derive(Default)]
+pub struct Stages(Mutex<Trace>);
+
+impl Stages {
+    /// The wait is left out if another thread is noting one, so that none waits for the trace.
+    pub fn note(&self, stage: Stage, wait: Duration) {
+        if let Some(mut trace) = self.0.try_lock() {
+            trace.note(stage, wait);
+        }
+    }
+
+    pub fn add_to(&self, trace: &mut Trace) {
+        trace.add(&self.0.lock());
+    }
+}
 
 pub struct Metrics {
     /// Since the Unix epoch.
@@ -66,12 +87,15 @@ impl Metrics {
     }
 
     /// Everything, in Prometheus's text format.
-    pub fn encode(&self, status: &Status, links: usize, client_bytes: usize) -> String {
+    pub fn encode(&self, driver: &Driver) -> String {
+        let (status, links, client_bytes) =
+            (&driver.status(), driver.peers.link_count(), driver.sessions.budget.bytes());
         let (mut registry, mut text) = (Registry::with_prefix("keelway"), String::new());
         self.register(&mut registry);
         let help = "Memory that replies and pages hold on their way to clients";
         registry.register("client_memory_bytes", help, ConstGauge::new(client_bytes as u64));
         register_status(status, links, &mut registry);
+        register_trace(driver, &mut registry);
         prometheus_client::encoding::prometheus_text::encode(&mut text, &registry)
             .expect("a string takes any text");
         text
@@ -112,6 +136,62 @@ impl Metrics {
             registry.register(name, help, counter.clone());
         }
     }
+}
+
+#[derive(Debug)]
+struct ByStage(Trace);
+
+impl EncodeMetric for ByStage {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        for (stage, waits) in self.0.stages() {
+            let bound = |bucket| Waits::bound(bucket).map_or(f64::INFINITY, |bound| bound.as_secs_f64());
+            let buckets = Vec::from_iter((0..).map(bound).zip(waits.counts));
+            let (labels, sum) = ([("stage", stage.name())], waits.sum.as_secs_f64());
+            encoder.encode_family(&labels)?.encode_histogram::<NoLabelSet>(
+                sum,
+                waits.count(),
+                &buckets,
+                None,
+            )?;
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
+}
+
+#[derive(Debug)]
+struct ByQueue<const N: usize>([(&'static str, usize); N]);
+
+impl<const N: usize> EncodeMetric for ByQueue<N> {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        (self.0.iter()).try_for_each(|(queue, depth)| {
+            encoder.encode_family(&[("queue", *queue)])?.encode_gauge(&(*depth as i64))
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
+fn register_trace(driver: &Driver, registry: &mut Registry) {
+    let Depths { bytes, batches } = driver.depths();
+    registry.register(
+        "stage_seconds",
+        "Waits at each stage of the way through this node",
+        ByStage(driver.trace()),
+    );
+    registry.register("queue_bytes", "Requests that wait now", ByQueue(bytes));
+    registry.register("queue_batches", "Batches that wait now", ByQueue(batches));
+    let worked = ConstCounter::new(driver.threads.socket_thread_worked().as_secs_f64());
+    registry.register(
+        "socket_thread_seconds",
+        "Processor time of the thread that watches all sockets",
+        worked,
+    );
 }
 
 /// A newcomer has no leader at first, and is gated for as long as it copies, so it is left out.

@@ -7,13 +7,14 @@ use crate::outbox::{End, Message, Outbox, Writer};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use foldhash::HashMap;
-use keelway_core::{Input, Session};
+use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Decline, DecodeError, NotYet, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 use tokio_websockets::CloseCode;
 
 /// A message is fed in parts, since 8 MiB of one-byte requests would take gigabytes once decoded.
@@ -48,6 +49,7 @@ pub struct Queued {
     pub reply: Reply,
     len: usize,
     charge: (Hold, Option<Arc<Live>>),
+    queued_at: Instant,
 }
 
 /// A live page that waits for some readers. They share it, and its encoding.
@@ -164,7 +166,7 @@ impl Sessions {
             Some(_) => outlet.account.hold_shared(SLOT_BYTES, len),
             None => outlet.account.hold(SLOT_BYTES + len),
         };
-        outlet.outbox.push(Queued { reply, len, charge: (hold, live) })
+        outlet.outbox.push(Queued { reply, len, charge: (hold, live), queued_at: Instant::now() })
     }
 
     fn share(&self, page: &Arc<Page>) -> Arc<Live> {
@@ -270,7 +272,11 @@ impl OpenSession {
 
     /// Waits for replies, and takes one or about a share's worth, with their encoded lengths.
     pub async fn next_replies(&self) -> Vec<(Queued, usize)> {
-        self.outlet.outbox.take_up_to(|| self.driver.sessions.budget.share()).await
+        let replies = self.outlet.outbox.take_up_to(|| self.driver.sessions.budget.share()).await;
+        if let Some((first, _)) = replies.first() {
+            self.driver.threads.stages.note(Stage::NodeReply, first.queued_at.elapsed());
+        }
+        replies
     }
 
     /// Waits for replies, and encodes them. Each message stays charged for as long as it is kept.

@@ -4,6 +4,7 @@
 //! threads costs a wake-up. When it falls behind, the node goes **wide** for a while: each connection moves to a pool of
 //! helpers at its next event, and the core's turns and jobs leave the socket thread too.
 
+use crate::metrics::Stages;
 use crate::tick::Tick;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -63,8 +64,10 @@ pub struct Threads {
     pub sockets: Handle,
     pub helpers: Handle,
     pub tick: Arc<Tick>,
+    pub stages: Arc<Stages>,
     origin: Instant,
     wide_until_ns: AtomicU64,
+    worked_ns: AtomicU64,
 }
 
 /// What [`Threads`] runs on. It must outlive them.
@@ -93,16 +96,21 @@ impl Wake for Forward {
 impl Threads {
     pub fn new(helpers: usize) -> io::Result<(Arc<Self>, Runtimes)> {
         let tick = Arc::new(Tick::new()?);
-        let resting = tick.clone();
-        let sockets =
-            Builder::new_current_thread().on_thread_park(move || resting.rest()).enable_all().build()?;
+        let stages = Arc::<Stages>::default();
+        let (resting, rests) = (tick.clone(), stages.clone());
+        let sockets = Builder::new_current_thread()
+            .on_thread_park(move || resting.rest(&rests))
+            .enable_all()
+            .build()?;
         let helpers = Builder::new_multi_thread().worker_threads(helpers).thread_name("helper").build()?;
         let threads = Self {
             sockets: sockets.handle().clone(),
             helpers: helpers.handle().clone(),
             tick,
+            stages,
             origin: Instant::now(),
             wide_until_ns: AtomicU64::new(0),
+            worked_ns: AtomicU64::new(0),
         };
         Ok((Arc::new(threads), Runtimes { sockets, _helpers: helpers }))
     }
@@ -111,12 +119,18 @@ impl Threads {
         LOAD.get().is_some()
     }
 
+    /// Its processor time, when it last looked.
+    pub fn socket_thread_worked(&self) -> Duration {
+        Duration::from_nanos(self.worked_ns.load(Relaxed))
+    }
+
     /// On the socket thread, this also looks whether that has fallen behind.
     pub fn is_wide(&self) -> bool {
         let now = self.origin.elapsed();
         if let Some(mut load) = LOAD.get().filter(|load| load.looked_at + LOOK_EVERY <= now) {
             load.look(worked(), now);
             self.wide_until_ns.store(load.wide_until.as_nanos() as u64, Relaxed);
+            self.worked_ns.store(load.worked.as_nanos() as u64, Relaxed);
             LOAD.set(Some(load));
         }
         now < Duration::from_nanos(self.wide_until_ns.load(Relaxed))

@@ -10,6 +10,7 @@ use crate::Ending;
 use crate::faults::Event;
 use crate::leaders::Changes;
 use crate::setup::Step;
+use crate::stages::Roles;
 use crate::tally::{Outcomes, Tally, Verdict};
 use crate::time::{Moment, Window};
 use crate::traffic::Traffic;
@@ -84,6 +85,8 @@ pub struct Report {
     /// From the start of the warm-up to the last answer, which took `traffic_s`.
     pub traffic: Vec<Traffic>,
     pub traffic_s: f64,
+    /// Over the same time.
+    pub roles: Roles,
 }
 
 #[derive(Debug, Serialize)]
@@ -176,6 +179,10 @@ impl Report {
             idle: observed.idle,
             checked: tally.verdict,
             replica_entries: observed.replica_entries,
+            roles: Roles::of(
+                &Vec::from_iter(observed.traffic.iter().map(|node| &node.traced)),
+                observed.traffic_s,
+            ),
             traffic: observed.traffic,
             traffic_s: observed.traffic_s,
             kept_in: observed.kept_in,

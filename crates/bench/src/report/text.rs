@@ -56,6 +56,7 @@ impl Display for Report {
             writeln!(f, "\nnodes: {}\n{changes}", self.usage)?;
         }
         self.write_traffic(f)?;
+        write!(f, "{}", self.roles)?;
         if let Some(idle) = &self.idle {
             writeln!(f, "at rest: {}; grown by {:.0} bytes a replica", idle.usage, idle.bytes_per_replica)?;
         }

@@ -23,7 +23,7 @@ pub(crate) struct Waiting {
     pub tag: Tag,
     pub write: Write,
     pub bytes: usize,
-    came_at: Duration,
+    pub came_at: Duration,
     /// Its place among its connection's writes.
     number: u64,
 }

@@ -160,9 +160,9 @@ impl Edge {
         while coming(&mut self.deferred)
             .is_some_and(|coming| coming < ample_bytes || self.intake.queue.is_idle())
         {
-            self.deferred.serve(ns, cx.now, |session, Waiting { tag, write, .. }| {
+            self.deferred.serve(ns, cx.now, |session, Waiting { tag, write, came_at, .. }| {
                 let asker = Asker::direct(cx.out.me, session);
-                self.intake.take_in(Unchecked::new(asker, None, Request::Write { tag, write }, cx.now), cx);
+                self.intake.take_in(Unchecked::new(asker, None, Request::Write { tag, write }, came_at), cx);
             });
         }
     }

@@ -46,6 +46,10 @@ impl Queue {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_idle(&self) -> bool {
         self.bytes == 0
     }

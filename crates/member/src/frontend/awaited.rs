@@ -8,6 +8,7 @@ use crate::messages::manifest::{Answer, Routed};
 use crate::messages::peer::Message;
 use crate::reads::{Range, Reading, Reason};
 use keelway_feed::{Feed, Publication};
+use keelway_flow::Stage;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
@@ -20,6 +21,7 @@ use keelway_store::Growth;
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub struct Awaited {
     pub statement: Statement,
@@ -28,6 +30,7 @@ pub struct Awaited {
     pub tree: Arc<ItemTree>,
     pub batch: Batch,
     pub(super) due: SignaturesDue,
+    pub(super) checked_at: Duration,
     /// See [`super::Manifest::latest`].
     pub(super) latest: Option<Time>,
     pub(super) answers: Vec<Routed>,
@@ -120,6 +123,7 @@ impl Awaited {
         (feed, locator): (&mut Feed, &mut Locator),
         host: &mut Host,
     ) {
+        host.out.trace.ended(Stage::MemberCertify, self.checked_at, host.now.elapsed);
         let heads = self.publish(certificate, outlook, feed, host);
         let mut answers = std::mem::take(&mut self.answers);
         answers.sort_by_key(|routed| (routed.gateway, routed.session));

@@ -13,6 +13,7 @@ mod fills;
 mod forwarder;
 mod lag;
 mod locate;
+mod samples;
 mod timed;
 
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
@@ -70,6 +71,7 @@ pub struct Frontend {
     /// Whether a gateway has asked for anything since the last batch.
     is_wanted: bool,
     forwarder: Forwarder,
+    samples: samples::Samples,
     /// The answers for batches that are not checked yet, each with when it came.
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
     awaited: VecDeque<Awaited>,
@@ -124,6 +126,7 @@ impl Frontend {
             askers: BTreeSet::new(),
             is_wanted: false,
             forwarder: Forwarder::default(),
+            samples: Default::default(),
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
             feed: Feed::default(),
@@ -218,6 +221,7 @@ impl Frontend {
             Request::Ticket(_) => (request.session, None),
             _ => return,
         };
+        tag.inspect(|tag| self.samples.came(gateway, session, *tag, host.now.elapsed));
         match (self.forwarder.push(gateway, request, host.tuning.forward_bytes), tag) {
             (Ok(true), _) => self.send_bundle(host),
             (Err(why), Some(tag)) => {
@@ -270,6 +274,7 @@ impl Frontend {
         (self.throttle, self.challenge) = (throttle, challenge.or(self.challenge));
         host.link.tick.hear_pace(throttle.pace(), host.now.elapsed);
         self.latest = latest.map(|latest| (index, latest)).or(self.latest);
+        self.samples.batched(&answers, &mut host.out.trace, host.now.elapsed);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;
         match self.manifests.back_mut() {
             _ if answers.is_empty() => {}
@@ -310,6 +315,7 @@ impl Frontend {
             tree,
             batch,
             due,
+            checked_at: host.now.elapsed,
             latest: self.latest.filter(|(last, _)| statement.index <= *last).map(|(_, latest)| latest),
             answers,
             heads,

@@ -16,6 +16,7 @@ use crate::messages::peer::MemberMessage;
 use crate::reads::arrears;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
+use keelway_flow::{Stage, Waits};
 use keelway_format::wire::Query;
 use keelway_format::{
     Decline, Era, Hash, Hashed, Item, ItemTree, Member, NotYet, NsId, Placement, Prefix, Receipt, Retention,
@@ -50,6 +51,7 @@ struct Draft {
     waited_byte_us: u64,
     /// How long some of them waited for the members' clocks, which is no queue.
     rechecked_for: Duration,
+    waits: Waits,
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
     answers: Answers,
@@ -238,6 +240,7 @@ impl Lead {
             host.counters.writes_accepted += u64::from(growth.extent.count);
         }
         host.counters.batches += 1;
+        host.out.trace.of(Stage::LeaderQueue).add(&draft.waits);
         self.pacing.proposed(&batch, replica.raft.config().members().count(), host);
         if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
             let (wait, service) =
@@ -282,6 +285,7 @@ impl Lead {
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
             let mut waited = now.saturating_sub(ask.came_at);
+            draft.waits.note(waited);
             if draft.stamp.is_timed(&ask, growing.tip.log.policy()) {
                 (waited, draft.rechecked_for) = (waited.saturating_sub(self.recheck.took), self.recheck.took);
             }

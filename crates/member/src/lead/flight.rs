@@ -132,6 +132,7 @@ impl Lead {
         self.give_up(|flight| flight.index < index);
         let Some(flight) = self.flights.pop_front_if(|flight| flight.index == index) else { return };
         let (took, sections) = (now - flight.proposed_at, &awaited.batch.header.sections);
+        host.out.trace.note(keelway_flow::Stage::LeaderFlight, took);
         self.pacing.landed(flight.proposed_at, host);
         self.care.certified(sections, took, flight.gateway, host);
         self.unsent.extend(flight.assemblers.into_iter().map(|envelope| (envelope, certificate.clone())));

@@ -38,7 +38,7 @@ use crate::steering::Care;
 use crate::steering::heirs::is_fit_to_lead;
 use distances::Distances;
 use flight::Flight;
-use keelway_flow::{Budget, Pool};
+use keelway_flow::{Budget, Pool, Stage};
 use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
 use keelway_marks::{mark, rule};
 use keelway_peer::Ask;
@@ -138,6 +138,7 @@ impl Lead {
 
     /// Queues a request for a namespace that the committee covers.
     pub fn ask(&mut self, ask: Ask, host: &mut Host) {
+        host.out.trace.ended(Stage::LeaderCheck, ask.came_at, host.now.elapsed);
         if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
             self.enqueue(ask, host);
         }
@@ -197,6 +198,14 @@ impl Lead {
 
     pub fn is_busy(&self, now: Duration) -> bool {
         self.pacing.is_busy(now)
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queues.bytes
+    }
+
+    pub fn batches_in_flight(&self) -> usize {
+        self.flights.len()
     }
 
     pub(crate) fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {

@@ -189,7 +189,7 @@ pub(super) struct Queues {
     next: Vec<(PublicKey, NsId)>,
     /// The queues of bulk that wait for room in flight, in the order of their turns.
     aside: VecDeque<NsId>,
-    bytes: usize,
+    pub bytes: usize,
     restated_heads: Budget,
     /// The time of the latest round's batch, and when that was.
     stamped: Option<(Time, Duration)>,

@@ -10,6 +10,7 @@ use crate::clocks::ASK_AGAIN;
 use crate::host::Host;
 use crate::messages::batch::Op;
 use crate::replica::Replica;
+use keelway_flow::Stage;
 use keelway_format::NsId;
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
@@ -101,7 +102,10 @@ impl Lead {
             }
             self.queues.unblock(one.ns);
         }
-        released.into_iter().for_each(|ask| self.enqueue(ask, host));
+        for ask in released {
+            host.out.trace.ended(Stage::LeaderClocks, ask.came_at, now);
+            self.enqueue(ask, host);
+        }
     }
 
     /// Proposes the end of the log's doubt about the time, once fresh readings leave none, or its narrowing.

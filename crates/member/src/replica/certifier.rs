@@ -14,11 +14,13 @@ use crate::frontend::Awaited;
 use crate::heads::Heads;
 use crate::host::Host;
 use crate::messages::peer::{Envelope, MemberMessage};
+use keelway_flow::Stage;
 use keelway_format::{Certificate, Claim, Member, NsId, Purpose, Signature, Statement, verify_each};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Raft, Standing, Term};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A member that cannot sign yet keeps this many batches to sign later.
 const MAX_UNSIGNED: usize = 64;
@@ -36,8 +38,8 @@ struct Vote {
 #[derive(Default)]
 pub(super) struct Certifier {
     term: Term,
-    /// What to sign for each checked batch once it is flushed, perhaps signed already.
-    unsigned: VecDeque<(Statement, Option<Signature>)>,
+    /// What to sign for each checked batch once it is flushed, perhaps signed already, and when it was checked.
+    unsigned: VecDeque<(Statement, Option<Signature>, Duration)>,
     /// The numbers of the followers that want each batch's signatures.
     assemblers: BTreeMap<Index, Vec<u32>>,
     /// For the batches after `settled`.
@@ -58,12 +60,12 @@ impl Certifier {
         }
     }
 
-    pub fn checked(&mut self, statement: Statement, raft: &Raft<Member>) {
+    pub fn checked(&mut self, statement: Statement, raft: &Raft<Member>, now: Duration) {
         self.enter(raft.term());
         if statement.term == self.term
-            && self.unsigned.back().is_none_or(|(last, _)| last.index < statement.index)
+            && self.unsigned.back().is_none_or(|(last, ..)| last.index < statement.index)
         {
-            self.unsigned.push_back((statement, None));
+            self.unsigned.push_back((statement, None, now));
         }
         if self.unsigned.len() > MAX_UNSIGNED {
             self.unsigned.pop_front();
@@ -71,7 +73,7 @@ impl Certifier {
     }
 
     pub fn cut(&mut self, from: Index) {
-        self.unsigned.retain(|(statement, _)| statement.index < from);
+        self.unsigned.retain(|(statement, ..)| statement.index < from);
         self.settled = self.settled.min(from - 1);
     }
 
@@ -93,7 +95,8 @@ impl Certifier {
             .map(|first| first.remove())
             .is_some()
         {}
-        let needed = self.unsigned.front().map_or(index + 1, |(statement, _)| statement.index.min(index + 1));
+        let needed =
+            self.unsigned.front().map_or(index + 1, |(statement, ..)| statement.index.min(index + 1));
         while self
             .assemblers
             .first_entry()
@@ -111,7 +114,7 @@ impl Certifier {
         let Some(leader) = raft.leader().filter(|_| counts && host.view.may_sign) else {
             return;
         };
-        while let Some((statement, signature)) = self.unsigned.front_mut() {
+        while let Some((statement, signature, checked_at)) = self.unsigned.front_mut() {
             let (Statement { committee, index, .. }, config) = (*statement, raft.config_at(statement.index));
             if !config.is_voter(me) {
                 self.unsigned.pop_front();
@@ -123,6 +126,7 @@ impl Certifier {
             if index > raft.acked() && rule("core.signatures_wait_for_the_flush") {
                 return;
             }
+            host.out.trace.ended(Stage::MemberFlush, *checked_at, host.now.elapsed);
             self.unsigned.pop_front();
             let named = self.assemblers.remove(&index).unwrap_or_default();
             let followers =

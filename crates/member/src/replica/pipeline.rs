@@ -30,12 +30,22 @@ pub(super) struct Slot {
     heads: Option<Stated>,
     /// When this node made the batch, if it did.
     made_at: Option<Duration>,
+    /// When Raft took it, unless that was before the node started.
+    came_at: Option<Duration>,
 }
 
 impl Slot {
     pub fn new(entry: &Entry<Member>, placed: Placed) -> Self {
         let candidate = Candidate::new(Batch::bytes_of(entry));
-        Self { term: entry.term, placed, candidate, growths: Vec::new(), heads: None, made_at: None }
+        Self {
+            term: entry.term,
+            placed,
+            candidate,
+            growths: Vec::new(),
+            heads: None,
+            made_at: None,
+            came_at: None,
+        }
     }
 
     /// None for Raft's own entries.
@@ -55,6 +65,10 @@ impl Replica {
     pub(crate) fn may_propose(&self) -> bool {
         let has_all = self.applied + self.slots.len() as Index == self.raft.last_index();
         self.is_checked() && has_all && self.raft.can_propose()
+    }
+
+    pub fn unchecked_batches(&self) -> usize {
+        self.slots.len() - self.checked
     }
 
     /// The first record that is not applied yet.
@@ -123,7 +137,7 @@ impl Replica {
     pub(super) fn push(&mut self, index: Index, slot: Slot, host: &mut Host) {
         self.cut(index, host);
         assert_eq!(index, self.applied + self.slots.len() as Index + 1, "Raft's log has no gaps");
-        self.slots.push_back(slot);
+        self.slots.push_back(Slot { came_at: Some(host.now.elapsed), ..slot });
         if self.import.take_if(|import| import.late_since.is_none()).is_some() {
             mark("core.log_overtakes_import");
         }
@@ -290,12 +304,15 @@ impl Replica {
         let (term, index) = (slot.term, self.applied + self.checked as Index);
         self.raft.checked(host.now.elapsed, index);
         let Some(time) = slot.time() else { return };
+        if let Some(came_at) = slot.came_at.filter(|_| slot.made_at.is_none()) {
+            host.out.trace.ended(keelway_flow::Stage::MemberCheck, came_at, host.now.elapsed);
+        }
         self.clock.set(time, host.now.elapsed);
         let Some(items) = items.map(Arc::new) else { return self.frontend.reset(host) };
         let config = self.raft.config_at(index);
         let generation = config.generation;
         let statement = Statement { committee: self.committee, generation, term, index, root: items.root() };
-        self.certifier.checked(statement, &self.raft);
+        self.certifier.checked(statement, &self.raft, host.now.elapsed);
         let signers = || charter(self.committee, config);
         slot.heads = self.certifier.heads.state((statement, signers), &items, &slot.candidate.batch, host);
         self.frontend.accept((statement, config), items, &slot.candidate.batch, &slot.growths, host);

@@ -5,10 +5,12 @@ use crate::outbox::{Message, Outbox};
 use keelway_core::PeerMessage;
 use keelway_format::{NsId, Seq};
 use std::sync::Arc;
+use std::time::Instant;
 
 pub struct Letter<M = PeerMessage> {
     pub message: M,
     pub charge: Option<Common>,
+    pub queued_at: Instant,
 }
 
 impl Message for PeerMessage {
@@ -33,14 +35,14 @@ impl<M: Message> Message for Letter<M> {
 
 impl<M: Message> Letter<M> {
     pub fn free(message: M) -> Self {
-        Self { message, charge: None }
+        Self { message, charge: None, queued_at: Instant::now() }
     }
 
     /// A query's answer, or `busy` if the node has no room for it.
     pub fn answer(message: M, busy: M, outbox: &Outbox<Self>, budget: &Arc<Budget>) -> Self {
         match budget.for_peer(message.encoded_len(), outbox.is_behind()) {
             None => Self::free(busy),
-            charge => Self { message, charge },
+            charge => Self { charge, ..Self::free(message) },
         }
     }
 }

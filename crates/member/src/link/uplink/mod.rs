@@ -77,6 +77,7 @@ pub struct Uplink {
     gauge: Gauge,
     flight: Flight,
     waiting: Waiting,
+    pub waits: keelway_flow::Waits,
 }
 
 impl Uplink {
@@ -204,6 +205,7 @@ impl Uplink {
         // A node with no fellow members has no batch or signature to send.
         let bytes = if self.fellows.all(cx).next().is_some() { parcel.bytes } else { 0 };
         self.fellows.last_gateway = Some(parcel.to);
+        self.waits.note(cx.now.saturating_sub(parcel.since));
         let is_first = (self.out_bytes()..=self.out_bytes() + bytes).contains(&LEAST_WINDOW_BYTES);
         let is_doubted = self.pinched_since.is_some_and(|since| since + DRAINS_IN <= cx.now);
         if is_first && self.gauge.renews(self.fellows.awaited(cx).into_iter(), is_doubted, cx.now) {
