@@ -9,3 +9,9 @@ The packages are unpacked and tied together with `[patch]`, after the source is 
 
 A package does not carry the workspace's profiles. So an install from a registry would build without thin LTO and without the single codegen unit for signature arithmetic,
 and may be slower than one from git. That was not measured. The script passes the profiles in, only so that it can reuse compiled dependencies.
+
+## The three packages
+
+`deploy/packages` builds the stripped binary, the wheel and the tarball. The wheel's manylinux tag follows the machine that builds it. An older tag would need a cross linker or a container, and neither was tried.
+
+npm can install from a git URL because the package compiles itself in `prepare`, which such an install runs. I expected `#path:sdk/typescript` to do the rest. npm 11.19 reads the manifest there, but drops the folder when it pins the commit, and then looks for one at the root. So there is a second manifest at the root, which `deploy/check` compares with the first.
