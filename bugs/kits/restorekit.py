@@ -169,3 +169,13 @@ def interrupt_recovery(net: Network) -> Saved:
     apply.kill()
     apply.wait() or setup_failed("`apply` ended before it was killed")
     return saved
+
+
+def recover_from(net: Network, backups: Sequence[Path], *resumed: str) -> None:
+    """Loses every disk, recovers from the backups, and runs `ns resume` with these arguments."""
+    cut_power(net.nodes)
+    power_on(net.nodes, on_new_disks=net.nodes)
+    net.ok("recover", "plan", *backups, "--out", "plan", "--timeout", "4s")
+    net.ok("sign", "plan", "--key", "steward")
+    net.ok("recover", "apply", "plan")
+    net.ok("ns", "resume", *resumed)

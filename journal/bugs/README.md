@@ -84,8 +84,11 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
 | [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
+| [An archiver gives up on a slow bucket, and never on expired credentials](archive-gives-up-before-timeout.md) | `archive-gives-up-before-timeout`, `archive-stumbles-on-s3` |
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
 | [A namespace that was recovered from an archive had no limit](archive-lacks-tickets.md) | `archive-lacks-tickets` |
+| [After a recovery, an archive gives the lost entries again](archive-repeats-lost-entries.md) | `archive-repeats-lost-entries` |
+| [After a recovery, `archive --keep` trims entries that it has not archived](archive-trims-recovered-entries.md) | `archive-trims-recovered-entries` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -632,6 +635,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The scrubber began again at every restart](scrubber-loses-its-place.md) |  |
 | [An SDK's cursor for an app forgets that a read from `next` has begun](sdk-app-cursor-forgets-its-start.md) | `sdk-app-cursor-forgets-its-start` |
 | [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
+| [The slower of two archivers stops, and reports a loss that is none](second-archiver-reports-false-loss.md) | `second-archiver-reports-false-loss` |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
 | [A second plan forgets the members that `ns move` chose](second-plan-loses-the-pin.md) | `second-plan-loses-the-pin` |
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
@@ -735,6 +739,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
 | [After a trim of its catalog, a reader takes another app's entries](trimmed-catalog-takes-other-apps-places.md) | `trimmed-catalog-takes-other-apps-places` |
 | [A lone worker drops every batch that PostgreSQL turns down](turned-down-batches-count-as-done.md) | `turned-down-batches-count-as-done` |
+| [One of two archivers calls a part damaged](two-archivers-one-name.md) |  |
 | [Two decrees could share an era](two-decrees-share-an-era.md) |  |
 | [An operator seizes a committee in two moves, while fair repairs are refused](two-moves-take-every-seat.md) | `two-moves-take-every-seat`, `operator-takes-half-the-seats`, `two-spares-bar-repair`, `majority-operator-cannot-refill-seat`, `five-members-stay-three` |
 | [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |

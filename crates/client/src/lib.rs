@@ -68,8 +68,8 @@ pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
 pub use keelway_log::{ClosingState, MayWrite, PolicyTrail, audit};
 pub use keelway_protocol::{
-    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Outcome, ParseCursorError, Point, PointError,
-    Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
+    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Lineage, Outcome, ParseCursorError, Point,
+    PointError, Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
 pub use names::{NameError, check_name};

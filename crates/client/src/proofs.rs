@@ -1,11 +1,13 @@
 //! Files for a dispute: receipts that show their time, and exports. [`audit::verify`] checks them offline.
 
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Directory, Hash, NsId, Retention, Seq, next_policy_hash};
+use keelway_format::{
+    Certified, Directory, Era, Hash, Head, NsId, Page, PolicyPage, Retention, Seq, next_policy_hash,
+};
 use keelway_log::Log;
 use keelway_log::audit::{self, Dating, ExportWriter};
 use keelway_protocol::{Access, Answer, Question, Read, ReadError, Start, Written};
-use std::io;
+use std::{io, sync::Arc};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
@@ -30,6 +32,8 @@ impl From<io::Error> for ExportError {
 pub struct Export {
     pub first: Seq,
     pub last: Seq,
+    /// The era in which they are read.
+    pub era: Era,
     /// How many entries the parts so far hold.
     pub done: u64,
     client: Client,
@@ -108,22 +112,11 @@ impl Client {
             Some(from) => Some(self.read(read.from(from)).await?),
             None => self.open_at_floor(read).await?,
         };
-        let mut policy = self.policy(ns, access).await?;
-        if let Some(reader) = &reader {
-            if reader.head().certificate.statement.era() != policy.head.certificate.statement.era() {
-                return Err(ExportError::Unsettled(audit::RECOVERED_MEANWHILE.into()));
-            }
-            policy.head = reader.head().clone();
-            policy.entries.retain(|entry| entry.seq <= policy.head.item.size);
-        }
+        let policy = self.policy_at(ns, access, reader.as_ref().map(Reader::head)).await?;
         let (head, size, directory) = (&policy.head, policy.head.item.size, self.directory());
         let first = reader.as_mut().map_or(size, |reader| reader.cursor().seq.min(size)) + 1;
         let last = to.unwrap_or(size).min(size);
-        let hash =
-            policy.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
-        let writer = if hash != head.item.policy_hash {
-            return Err(ExportError::TwoPolicies);
-        } else if from.is_none() && to.is_none() {
+        let writer = if from.is_none() && to.is_none() {
             let log = Log::restore(self.network(), ns, Default::default(), policy.entries.clone());
             if !log.policy().ok_or(ReadError::NotFound)?.may_start_at(first) {
                 return Err(ExportError::Unsettled(
@@ -138,7 +131,51 @@ impl Client {
         } else {
             return Err(ExportError::Empty { size });
         };
-        Ok(Export { first, last, done: 0, client: self.clone(), directory, reader, writer: Some(writer) })
+        let era = head.certificate.statement.era();
+        Ok(Export {
+            first,
+            last,
+            era,
+            done: 0,
+            client: self.clone(),
+            directory,
+            reader,
+            writer: Some(writer),
+        })
+    }
+
+    /// Exports consecutive pages that reads have yielded. Returns the file, and how many of its bytes are policy.
+    pub async fn export_pages(
+        &self,
+        access: Access,
+        pages: &[Arc<Page>],
+    ) -> Result<(Vec<u8>, usize), ExportError> {
+        let (first, last) = pages.first().zip(pages.last()).ok_or(ExportError::Empty { size: 0 })?;
+        let policy = self.policy_at(last.head.item.ns, access, Some(&last.head)).await?.entries;
+        let (directory, range) = (self.directory(), first.first()..=last.last());
+        let mut writer = ExportWriter::of_range(Vec::new(), &directory, &last.head, range, &policy)?;
+        pages.iter().try_for_each(|page| writer.page(page, &directory))?;
+        Ok((writer.finish()?, policy.iter().map(|entry| entry.write.encoded_len()).sum()))
+    }
+
+    /// The policy as of a head that this client has seen, or else as of now.
+    async fn policy_at(
+        &self,
+        ns: NsId,
+        access: Access,
+        head: Option<&Certified<Head>>,
+    ) -> Result<PolicyPage, ExportError> {
+        let mut policy = self.policy(ns, access).await?;
+        if let Some(head) = head {
+            if head.certificate.statement.era() != policy.head.certificate.statement.era() {
+                return Err(ExportError::Unsettled(audit::RECOVERED_MEANWHILE.into()));
+            }
+            policy.head = head.clone();
+            policy.entries.retain(|entry| entry.seq <= head.item.size);
+        }
+        let hash =
+            policy.entries.iter().fold(Hash::default(), |hash, entry| next_policy_hash(&hash, &entry.leaf()));
+        if hash == policy.head.item.policy_hash { Ok(policy) } else { Err(ExportError::TwoPolicies) }
     }
 
     /// A read of all that is kept, or none if the namespace is deleted. `Start::Earliest` would keep the head from

@@ -68,12 +68,9 @@ impl Exit {
                 GroupError::Usage(_) | GroupError::Place { .. } => Self::Usage,
             }
         } else if let Some(error) = error.downcast_ref::<ExportError>() {
-            match error {
-                ExportError::Read(error) => error.into(),
-                ExportError::Empty { .. } => Self::NotYet,
-                ExportError::TwoPolicies => Self::Broken,
-                ExportError::Unsettled(_) => Self::Unknown,
-            }
+            error.into()
+        } else if let Some(error) = error.downcast_ref::<keelway_archive::Error>() {
+            error.into()
         } else if let Some(error) = error.downcast_ref::<ConnectError>() {
             error.into()
         } else if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
@@ -118,6 +115,32 @@ impl From<&ReadError> for Exit {
             | Frozen { .. } => Self::NotYet,
             Timeout(_) | Stopped => Self::Unknown,
             Fork(_) | BadPolicy(_) | Diverged { .. } | Behind { .. } => Self::Broken,
+        }
+    }
+}
+
+impl From<&ExportError> for Exit {
+    fn from(error: &ExportError) -> Self {
+        match error {
+            ExportError::Read(error) => error.into(),
+            ExportError::Empty { .. } => Self::NotYet,
+            ExportError::TwoPolicies => Self::Broken,
+            ExportError::Unsettled(_) => Self::Unknown,
+        }
+    }
+}
+
+impl From<&keelway_archive::Error> for Exit {
+    fn from(error: &keelway_archive::Error) -> Self {
+        use keelway_archive::Error::*;
+        match error {
+            Usage(_) => Self::Usage,
+            Store(_) | Refused { .. } => Self::Local,
+            Recovered => Self::Unknown,
+            NoArchive => Self::NotYet,
+            Missing { .. } | Overtaken { .. } | OtherHistory { .. } | Damaged { .. } => Self::Broken,
+            Trim(outcome) => (*outcome).into(),
+            Live(error) => error.into(),
         }
     }
 }

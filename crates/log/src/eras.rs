@@ -46,6 +46,10 @@ impl Eras {
 }
 
 impl Policy {
+    pub fn eras(&self) -> &Eras {
+        &self.eras
+    }
+
     /// Whether a number in a write now stands for another entry than in the era that it was signed for.
     ///
     /// Only a leader asks this. Logs of 0.5.0 hold such writes, and followers and auditors must go on taking them.

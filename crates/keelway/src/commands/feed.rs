@@ -2,6 +2,7 @@
 
 use crate::{exit::Exit, files, print};
 use anyhow::{Context as _, Result, ensure};
+use keelway_archive::{Joined, Store};
 use keelway_client::{
     AppBatch, AppReader, Batch, Claim, Client, Cursor, ParseCursorError, Read, Reader, Start, Turn, Worker,
 };
@@ -65,6 +66,7 @@ pub fn as_app_batch(Batch { entries, page, lineage }: Batch) -> AppBatch {
 
 enum Origin {
     One(Box<Reader>),
+    Archived(Box<Joined>),
     App(Box<AppReader>),
     Group(Worker),
 }
@@ -78,7 +80,13 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub async fn open(client: &Client, mut read: Read, is_app: bool, path: Option<PathBuf>) -> Result<Self> {
+    pub async fn open(
+        client: &Client,
+        mut read: Read,
+        is_app: bool,
+        archive: Option<Store>,
+        path: Option<PathBuf>,
+    ) -> Result<Self> {
         let text = path.as_deref().map(files::read_text_if_there).transpose()?.flatten().unwrap_or_default();
         let shown = path.as_deref().unwrap_or(Path::new("")).display();
         let origin = if is_app {
@@ -99,11 +107,20 @@ impl Feed {
                 read.from = Start::After(cursor);
             }
             let from_earliest = read.from == Start::Earliest;
-            let mut reader = client.read(read).await?;
-            if from_earliest && let trimmed @ 1.. = reader.cursor().seq {
+            let (cursor, origin) = match archive {
+                Some(store) => {
+                    let mut reader = Joined::open(client, store, read).await?;
+                    (reader.cursor(), Origin::Archived(reader.into()))
+                }
+                None => {
+                    let mut reader = client.read(read).await?;
+                    (reader.cursor(), Origin::One(reader.into()))
+                }
+            };
+            if from_earliest && let trimmed @ 1.. = cursor.seq {
                 print::note(format_args!("Entries 1 to {trimmed} have been trimmed."));
             }
-            Origin::One(reader.into())
+            origin
         };
         let file = path.map(|path| PlaceFile { path, spare_lines: 0 });
         Ok(Self { origin, file, moved: Vec::new(), failures: HashMap::new() })
@@ -133,6 +150,7 @@ impl Feed {
                 let batch = reader.next_batch().await.transpose()?;
                 batch.map(|batch| Turn::Entries(as_app_batch(batch)))
             }
+            Origin::Archived(reader) => reader.next_batch().await?.map(as_app_batch).map(Turn::Entries),
             Origin::App(reader) => reader.next().await.transpose()?,
             Origin::Group(worker) => worker.next().await.transpose()?,
         };
@@ -161,6 +179,7 @@ impl Feed {
     fn save(&mut self) -> Result<()> {
         match (&mut self.file, &mut self.origin) {
             (Some(file), Origin::One(reader)) => file.replace(std::iter::once(reader.cursor())),
+            (Some(file), Origin::Archived(reader)) => file.replace(std::iter::once(reader.cursor())),
             (Some(file), Origin::App(reader)) => match file.spare_lines {
                 1.. => file.append(self.moved.drain(..)),
                 0 => file.replace(reader.cursors()),
@@ -182,6 +201,9 @@ impl Feed {
     pub async fn finish(self) -> Result<Exit> {
         match (self.file, self.origin) {
             (Some(mut file), Origin::One(mut reader)) => file.replace(std::iter::once(reader.cursor()))?,
+            (Some(mut file), Origin::Archived(mut reader)) => {
+                file.replace(std::iter::once(reader.cursor()))?
+            }
             (Some(mut file), Origin::App(reader)) => file.replace(reader.cursors())?,
             (_, Origin::Group(worker)) => worker.finish().await?,
             (None, _) => {}

@@ -1,6 +1,7 @@
 //! The commands of those who use a network, as against those who run one.
 
 mod app;
+mod archive;
 mod catalog;
 mod change;
 mod closing;
@@ -69,6 +70,8 @@ pub enum UserCommand {
     Submit(proposal::Submit),
     /// Save a namespace, or a range of it, with its proofs
     Export(export::Args),
+    /// Keep a namespace's history in a folder or in S3, and trim the live log behind it
+    Archive(archive::Args),
     /// Check an export, a receipt, a backup or evidence of a fork, offline
     Verify(proof::Verify),
     /// Say whether a key may write at a number, from the policy entries alone
@@ -109,6 +112,7 @@ impl UserCommand {
             Self::Sign(args) => args.run(context, out),
             Self::Submit(args) => args.run(context, out).await,
             Self::Export(args) => args.run(context, out).await,
+            Self::Archive(args) => args.run(context, out).await,
             Self::Verify(args) => args.run(context, out),
             Self::MayWrite(args) => args.run(context, out).await,
             Self::Fate(args) => args.run(context, out).await,

@@ -4,6 +4,7 @@ use super::feed::{Feed, Line, with_eras};
 use crate::print::{self, Escaped, Out};
 use crate::{context::Context, exit::Exit, signals, values};
 use anyhow::{Context as _, Result, ensure};
+use keelway_archive::Store;
 use keelway_client::{Access, Cursor, Point, Read, Start};
 use keelway_format::{Entry, Era, NsId, Seq};
 use std::io::IsTerminal;
@@ -34,6 +35,9 @@ pub struct Source {
     /// Read with what `keelway token` printed, or a file that holds it, in place of a key
     #[arg(long, env = "KEELWAY_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// Begin with what `keelway archive` keeps in this folder, or at s3://BUCKET/PATH
+    #[arg(long, value_name = "URL", requires = "ns", conflicts_with = "app")]
+    archive: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -45,7 +49,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     to: Option<Point>,
     /// In place of NS: a file that `keelway export` saved. It is checked first, and no node is asked
-    #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor"])]
+    #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor", "archive"])]
     export: Option<PathBuf>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
@@ -115,7 +119,9 @@ impl Source {
         let ns = self.ns(context)?;
         let from = self.from.start(context, ns, self.app.is_some()).await?;
         let read = Read { access, from, to, follow: self.follow, ..Read::new(ns) };
-        Feed::open(context.client()?, read, self.app.is_some(), self.cursor.clone()).await
+        let store = |url| anyhow::Ok(Store::open(url, context.network()?, ns, context.global.timeout)?);
+        let archive = self.archive.as_deref().map(store).transpose()?;
+        Feed::open(context.client()?, read, self.app.is_some(), archive, self.cursor.clone()).await
     }
 }
 

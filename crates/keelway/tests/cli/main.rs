@@ -3,6 +3,7 @@
 mod app_owners;
 mod app_rights;
 mod apps;
+mod archives;
 mod auction_house;
 mod basics;
 mod exports;

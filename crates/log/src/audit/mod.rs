@@ -15,4 +15,6 @@ pub use copy::{CopyAudit, CopyError, Mark, Signed};
 pub use export::{Dating, ExportWriter, RECOVERED_MEANWHILE, dated_receipt_file, receipt_file};
 pub use file::{MAGIC, Record, VERSION};
 pub use fork::{Conflict, Evidence, Fork, History};
-pub use verify::{AuditError, Checked, Chunk, Progress, Report, Stamp, Summary, pages, verify};
+pub use verify::{
+    AuditError, Checked, Chunk, Progress, Report, Stamp, Summary, pages, unopened_pages, verify,
+};

@@ -15,6 +15,7 @@ use keelway_format::{
     Verdict, Write, decode,
 };
 use std::io::{self, Read};
+use std::sync::Arc;
 
 /// How much of the file is handed out at once.
 const WINDOW_BYTES: usize = 128 << 20;
@@ -196,15 +197,24 @@ pub fn verify(
 /// The entries of a file that [`verify`] has passed, a page at a time.
 pub fn pages(
     network: NsId,
-    mut file: impl Read,
+    file: impl Read,
 ) -> Result<impl Iterator<Item = Result<Vec<Entry>, AuditError>>, AuditError> {
+    Ok(unopened_pages(network, file)?.map(|page| Ok(page?.open()?.0)))
+}
+
+/// As [`pages`], with their proofs.
+pub fn unopened_pages(
+    network: NsId,
+    mut file: impl Read,
+) -> Result<impl Iterator<Item = Result<Arc<Page>, AuditError>>, AuditError> {
     read_start(network, &mut file)?;
-    let open = |record: io::Result<Vec<u8>>| match decode(&record?) {
-        Ok(Record::Page(page)) => Ok(page.open()?.0),
-        Ok(_) => Ok(Vec::new()),
+    let page = |record: io::Result<Vec<u8>>| match decode(&record?) {
+        Ok(Record::Page(page)) => Ok(Some(page)),
+        Ok(_) => Ok(None),
         Err(_) => Err(AuditError::Damaged { next: None }),
     };
-    Ok(std::iter::from_fn(move || read_record(&mut file).transpose()).map(open))
+    let records = std::iter::from_fn(move || read_record(&mut file).transpose());
+    Ok(records.filter_map(move |record| page(record).transpose()))
 }
 
 fn read_start(network: NsId, file: &mut impl Read) -> Result<Directory, AuditError> {

@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", default_value = "keelway_entries", requires = "to")]
     table: String,
     /// Share the namespaces with this group's other workers, and keep the places there
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from", "archive"])]
     group: Option<String>,
     /// How long the others wait before they take over from this worker, if it goes silent
     #[arg(long, default_value = "10s", value_parser = keelway_node::duration::parse, requires = "group")]

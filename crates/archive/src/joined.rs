@@ -1,0 +1,145 @@
+//! Reads an archive and then the live log, as one history.
+
+use crate::{Error, Store, walk::Walk};
+use keelway_client::format::{Era, Seq};
+use keelway_client::{Batch, Client, Cursor, Read, ReadError, Reader, Start};
+
+/// Yields consecutive verified entries, as a [`Reader`] does. It asks no node for what the archive holds, and goes back
+/// to the archive if a trim overtakes it. Once it is past a recovery, it leaves out the archived entries that were lost.
+#[derive(Debug)]
+pub struct Joined {
+    client: Client,
+    read: Read,
+    store: Store,
+    walk: Walk,
+    /// The last entry that `walk` may give.
+    walk_to: Seq,
+    /// Whether a later era's row goes on from there.
+    has_later_row: bool,
+    live: Option<Reader>,
+    /// The live log's floor, once that has overtaken the reader.
+    overtaken: Option<Seq>,
+}
+
+impl Joined {
+    /// The read starts at a number, after a cursor, or at the archive's earliest entry.
+    pub async fn open(client: &Client, store: Store, mut read: Read) -> Result<Self, Error> {
+        let first = store.starts().await?.earliest().ok_or(Error::NoArchive)?;
+        if read.from == Start::Earliest {
+            read.from = Start::At(first);
+        }
+        let cursor = match read.from {
+            Start::At(seq) => Walk::before(&store, seq),
+            Start::After(cursor) => cursor,
+            _ => return Err(Error::Usage("an archive is read from a number, a cursor or `earliest`".into())),
+        };
+        if matches!(read.from, Start::After(Cursor { root: None, seq: 1.., .. })) {
+            // With no root, only the live log can say whether a recovery has lost the entries before it.
+            compare(client, &read, cursor).await?;
+        }
+        let (client, walk) = (client.clone(), Walk::new(&store, cursor, Vec::new()));
+        let mut joined =
+            Self { client, read, store, walk, walk_to: 0, has_later_row: false, live: None, overtaken: None };
+        joined.enter_archive().await?;
+        Ok(joined)
+    }
+
+    /// The place after the last entry yielded.
+    pub fn cursor(&mut self) -> Cursor {
+        self.live.as_mut().map_or(self.walk.cursor, Reader::cursor)
+    }
+
+    /// No entry is lost if the future is dropped.
+    pub async fn next_batch(&mut self) -> Result<Option<Batch>, Error> {
+        let to = self.read.to.unwrap_or(Seq::MAX);
+        loop {
+            if let Some(floor) = self.overtaken {
+                self.enter_archive().await?;
+                self.overtaken = None;
+                if self.walk_to <= self.walk.cursor.seq {
+                    return Err(Error::Missing {
+                        first: self.walk.cursor.seq + 1,
+                        last: floor.saturating_sub(1),
+                    });
+                }
+            }
+            let archived = match self.walk.next(to.min(self.walk_to)).await {
+                // Only the live log can say how far back the reader must go.
+                Err(diverged) if diverged.is_divergence() => {
+                    compare(&self.client, &self.read, self.walk.cursor).await?;
+                    return Err(diverged);
+                }
+                archived => archived?,
+            };
+            if archived.is_some() || self.walk.cursor.seq >= to {
+                return Ok(archived);
+            } else if self.has_later_row {
+                self.enter_archive().await?;
+                continue;
+            }
+            match self.next_live().await {
+                Err(ReadError::Trimmed { floor }) => self.overtaken = Some(floor),
+                Err(ReadError::Deleted { at }) if self.has_more().await? => self.overtaken = Some(at),
+                batch => return Ok(batch?),
+            }
+        }
+    }
+
+    async fn has_more(&mut self) -> Result<bool, Error> {
+        self.enter_archive().await?;
+        Ok(self.walk_to > self.walk.cursor.seq)
+    }
+
+    async fn enter_archive(&mut self) -> Result<(), Error> {
+        let (cursor, starts) = (self.cursor(), self.store.starts().await?);
+        let next = cursor.seq.saturating_add(1);
+        let (era, row_end) = starts.row_of(next).unwrap_or_default();
+        let parts = self.store.parts_from(era, next).await?;
+        let mut walk_to = parts.last().map_or(0, |part| part.last).min(row_end);
+        if let Some(latest) = starts.latest_era().filter(|latest| *latest < cursor.era && walk_to >= next) {
+            walk_to = walk_to.min(self.last_kept(latest, starts.of(latest).unwrap_or(1)).await?);
+        }
+        (self.walk_to, self.has_later_row) = (walk_to, walk_to == row_end && row_end >= next);
+        (self.walk, self.live) = (Walk::new(&self.store, cursor, parts), None);
+        Ok(())
+    }
+
+    /// The last archived entry that is still in the log, if that has been recovered since the row of `era`.
+    async fn last_kept(&self, era: Era, first: Seq) -> Result<Seq, Error> {
+        let end = match self.store.parts_from(era, first).await?.pop() {
+            Some(part) => Walk::after(&self.store, part.last, vec![part]).await?,
+            None => Cursor::bare(self.store.ns, first - 1, era),
+        };
+        // The policy shows a loss though the entries are trimmed. Only the root shows a namespace that was created again.
+        for root in [None, end.root] {
+            match compare(&self.client, &self.read, Cursor { root, ..end }).await {
+                Err(ReadError::Diverged { recovery: Some(recovery), .. }) => return Ok(recovery.cursor.seq),
+                compared => compared?,
+            }
+        }
+        Ok(end.seq)
+    }
+
+    async fn next_live(&mut self) -> Result<Option<Batch>, ReadError> {
+        let live = match &mut self.live {
+            Some(live) => live,
+            none => {
+                let cursor = self.walk.cursor;
+                let from = cursor.root.map_or(self.read.from, |_| Start::After(cursor));
+                none.insert(self.client.read(self.read.clone().start(from)).await?)
+            }
+        };
+        live.next_batch().await.transpose()
+    }
+}
+
+/// Fails as diverged if the live log shows that it does not go on from `cursor`.
+async fn compare(client: &Client, read: &Read, cursor: Cursor) -> Result<(), ReadError> {
+    let read = Read { follow: false, to: Some(cursor.seq.saturating_add(1)), ..read.clone() };
+    // A root is compared only with the first page.
+    let first = async { client.read(read.start(Start::After(cursor))).await?.next_batch().await.transpose() };
+    match first.await {
+        Ok(_) | Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => Ok(()),
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,188 @@
+//! One namespace's place in a folder or a bucket.
+//!
+//! Each era has its own row of parts, `era-E/to-…`. An empty object `starts/era-E-from-N` says where that row begins,
+//! so that the loss of its first parts shows. No object ever gets another meaning, so archivers need no lock.
+
+use crate::{Error, Part, part::Checked, s3};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream::BoxStream};
+use keelway_client::format::{Era, NsId, Seq};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
+use std::os::unix::fs::DirBuilderExt;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const STARTS: &str = "starts";
+/// A transfer gets the time that it would take at this rate, on top of the user's.
+const SLOWEST_BYTES_PER_S: u64 = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Store {
+    objects: Arc<dyn ObjectStore>,
+    place: Path,
+    patience: Duration,
+    network: NsId,
+    pub(crate) ns: NsId,
+}
+
+/// Each era's first entry. From there on, its row takes the place of all earlier ones.
+#[derive(Debug)]
+pub(crate) struct Starts(BTreeMap<Era, Seq>);
+
+impl Starts {
+    pub fn of(&self, era: Era) -> Option<Seq> {
+        self.0.get(&era).copied()
+    }
+
+    pub fn earliest(&self) -> Option<Seq> {
+        self.0.values().copied().min()
+    }
+
+    pub fn latest_era(&self) -> Option<Era> {
+        self.0.keys().next_back().copied()
+    }
+
+    /// The era whose row is to hold entry `seq`, and the last entry for which that is so.
+    pub fn row_of(&self, seq: Seq) -> Option<(Era, Seq)> {
+        let (era, _) = self.0.iter().rfind(|(_, first)| **first <= seq)?;
+        let later = self.0.range(era..).skip(1).map(|(_, first)| first - 1);
+        Some((*era, later.min().unwrap_or(Seq::MAX)))
+    }
+}
+
+/// A slash too few must not turn a bucket into a folder.
+fn scheme_of(url: &str) -> Option<(&str, &str)> {
+    url.split_once("://").or(url.starts_with("s3:").then_some(("s3", "")))
+}
+
+impl Store {
+    /// `url` is a folder, or `s3://BUCKET/PATH` with the usual `AWS_` variables. A request that fails is repeated
+    /// for as long as `patience`.
+    pub fn open(url: &str, network: NsId, ns: NsId, patience: Duration) -> Result<Self, Error> {
+        let (objects, prefix): (Arc<dyn ObjectStore>, _) = match scheme_of(url) {
+            None if !std::path::Path::new(url).is_dir() => return Err(Error::NoArchive),
+            None => (Arc::new(LocalFileSystem::new_with_prefix(url)?.with_fsync(true)), ""),
+            Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                (Arc::new(s3::connect(bucket, patience)?), prefix)
+            }
+            Some(_) => return Err(Error::Usage("an archive is a folder, or s3://BUCKET/PATH".into())),
+        };
+        let prefix = Path::parse(prefix).map_err(|why| Error::Usage(why.to_string()))?;
+        Ok(Self { objects, place: prefix.join(ns.to_string()), patience, network, ns })
+    }
+
+    /// As [`Store::open`], but makes the folders that are missing, for their owner alone.
+    pub fn create(url: &str, network: NsId, ns: NsId, patience: Duration) -> Result<Self, Error> {
+        if scheme_of(url).is_none() {
+            let make = || {
+                let folder = std::path::absolute(url)?.join(ns.to_string());
+                let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
+                std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+                let mut parents = folder.ancestors().skip(1).take(missing);
+                parents.try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
+            };
+            make().map_err(|why| Error::Store(format!("cannot make a folder in {url}: {why}")))?;
+        }
+        Self::open(url, network, ns, patience)
+    }
+
+    /// The parts of `era` that reach entry `seq` or lie after it, in order. Two archivers' parts may overlap.
+    pub(crate) async fn parts_from(&self, era: Era, seq: Seq) -> Result<Vec<Part>, Error> {
+        let (row, offset) = (self.path(Part::row(era)), self.path(Part::prefix(era, seq)));
+        let listed = self.objects.list_with_offset(Some(&row), &offset);
+        self.names(listed, |name| Part::named(era, name)).await
+    }
+
+    /// Returns once the store gives the part back.
+    pub(crate) async fn put(&self, part: Part, file: Bytes) -> Result<(), Error> {
+        let path = self.path(part);
+        self.within(file.len() as u64, self.objects.put(&path, file.clone().into())).await?;
+        match self.get(part).await? {
+            kept if kept == file => Ok(()),
+            // Another archiver has cut the same entries, under another certificate.
+            kept => self.check(part, kept).await.map(drop),
+        }
+    }
+
+    pub(crate) async fn fetch(&self, part: Part) -> Result<Checked, Error> {
+        self.check(part, self.get(part).await?).await
+    }
+
+    pub(crate) async fn starts(&self) -> Result<Starts, Error> {
+        let parse = |name: &str| {
+            let (era, first) = name.strip_prefix("era-")?.split_once("-from-")?;
+            Some((era.parse().ok()?, first.parse().ok().filter(|first: &Seq| *first > 0)?))
+        };
+        let named = self.names(self.objects.list(Some(&self.path(STARTS))), parse).await?;
+        // Of two archivers that began a row, the one that began lower counts.
+        Ok(Starts(named.into_iter().rev().collect()))
+    }
+
+    pub(crate) async fn put_start(&self, era: Era, first: Seq) -> Result<(), Error> {
+        let path = self.path(format!("{STARTS}/{}-from-{first}", Part::row(era)));
+        self.within(0, self.objects.put(&path, Bytes::new().into())).await.map(drop)
+    }
+
+    async fn check(&self, part: Part, file: Bytes) -> Result<Checked, Error> {
+        let (network, ns) = (self.network, self.ns);
+        tokio::task::spawn_blocking(move || part.check(network, ns, &file))
+            .await
+            .expect("a check does not panic")
+    }
+
+    async fn get(&self, part: Part) -> Result<Bytes, Error> {
+        let path = self.path(part);
+        let get = async {
+            match self.objects.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        let found =
+            self.within(0, get).await?.ok_or(Error::Missing { first: part.first, last: part.last })?;
+        self.within(found.meta.size, found.bytes()).await
+    }
+
+    /// Those that parse, in order.
+    async fn names<T: Ord>(
+        &self,
+        mut listed: BoxStream<'static, object_store::Result<ObjectMeta>>,
+        parse: impl Fn(&str) -> Option<T>,
+    ) -> Result<Vec<T>, Error> {
+        let mut names = Vec::new();
+        while let Some(object) = self.within(0, listed.try_next()).await? {
+            names.extend(object.location.filename().and_then(&parse));
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// The last try of a request may begin when `patience` ends, and gets as long again.
+    async fn within<T>(
+        &self,
+        bytes: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, Error> {
+        let limit =
+            self.patience.saturating_mul(2).saturating_add(Duration::from_secs(bytes / SLOWEST_BYTES_PER_S));
+        let late =
+            |_| Error::Store(format!("a request took over {limit:?}: on a slow link, raise the time-out"));
+        Ok(tokio::time::timeout(limit, request).await.map_err(late)??)
+    }
+
+    fn path(&self, name: impl ToString) -> Path {
+        name.to_string().split('/').fold(self.place.clone(), Path::join)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_row_takes_over_from_its_start_even_if_that_is_lower() {
+        let starts = Starts([(0, 5), (1, 30), (3, 20)].into());
+        let rows = [4, 5, 19, 20, 30].map(|seq| starts.row_of(seq));
+        assert_eq!(rows, [None, Some((0, 19)), Some((0, 19)), Some((3, Seq::MAX)), Some((3, Seq::MAX))]);
+    }
+}
