@@ -18,7 +18,7 @@ A backlog should wait where it costs least, and be touched twice.
 
 | Stage | Holds | How |
 |---|---|---|
-| The gateway's checked stock | Twice the credit, and at most 4 MiB | As before, but it also counts writes that have no member to go to. An outage used to check the whole backlog |
+| The gateway's checked stock | The credit, and at most 4 MiB | As before, but it also counts writes that have no member to go to. An outage used to check the whole backlog |
 | The edge | Up to the limits on open requests | Unchecked, in a plain queue for each namespace and connection. The gateway names the namespaces that run low, so there is no scan and no limit of 64 |
 | The client | The rest | A refusal puts a brake on the namespace. Each answer then lets out one write and an eighth, and that surplus doubles in each round trip without a refusal |
 
@@ -54,11 +54,21 @@ I guessed that it was proofs. A client dropped a whole proof if one write in it 
 In later runs the herd's longest wait went from 10.3, 7.8 and 7.4 s to 8.3, 7.4 and 7.0. Each pair is better, but the gain is within the noise, so that was not the main cause.
 The same herd on open connections, with no retries, takes 4.9, 4.6 and 4.3 s at one request a write.
 
+## Two faults that tests had let through
+
+**A doomed write no longer went last.** The change above served a hasty connection's line from its end, but left it its turns. So a write that was about to be given up passed a patient connection's later writes,
+and the test's expected order had been changed to fit. A line of doomed writes now waits for all others, and the test expects its first order again.
+Unlike in 0.4.0, a write that outlives twice its connection's patience gets its turns back. Otherwise one hasty caller could starve the others on its connection for as long as a flood lasts.
+
+**A new herd was checked seven times as fast as it was saved.** The trap `a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it` failed on seeds 4 and 8.
+Until a leader has seen a standing queue, each saved write adds two to the credit, and the stock was twice the credit. In seed 4 the eighth receipt took the gateway past the trap's limit.
+The stock is now one credit, since no more can leave at once. The trap is unchanged.
+
 ## After an outage
 
 All 15 nodes were killed for 10 s at 40,000 bids a second from 2,000 connections, and the load went on for 5 s after they were started. Every bid was saved, and the nodes got 1.01 requests for each.
 The bids of the last second still had a p99 of 1.6, 1.8 and 1.9 s, so waits are not normal within 5 s. A longer load was not run.
-The longest wait was 14.3 s in all three runs, and also in one run of the older build at half the rate. That points to a timer, perhaps in the clients' dials, and is the next thing to trace.
+The longest wait was 14.3 s in all three runs, and also in one run of the older build at half the rate. That pointed to a timer, and there was none.
 
 ## Failover
 

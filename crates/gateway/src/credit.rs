@@ -153,9 +153,9 @@ impl Credit {
         None
     }
 
-    /// The namespaces that take turns share a stock of twice the credit.
+    /// The namespaces that take turns share a stock as large as the credit, which is all that can leave at once.
     pub fn stock(&self, ns: NsId, limits: &Limits) -> Stock {
-        let all_bytes = MOST_STOCK_BYTES.min(2 * self.bytes(limits));
+        let all_bytes = MOST_STOCK_BYTES.min(self.bytes(limits));
         Stock {
             bytes: self.lines.get(&ns).map_or(0, |line| line.held_bytes),
             ample_bytes: all_bytes.div_ceil(self.turns.len().max(1)),

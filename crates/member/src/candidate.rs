@@ -85,7 +85,7 @@ impl Candidate {
     /// The checks are split at most `ways` ways, since a signature costs less in a larger job.
     pub fn start(&mut self, committee: Prefix, ways: usize, host: &mut Host) -> usize {
         if matches!(self.stage, Stage::Fresh) {
-            let of = self.batch.write_count().div_ceil(host.tuning.signatures_per_job).min(ways);
+            let of = host.tuning.jobs_for(self.batch.write_count()).min(ways);
             let token = host.out.token();
             for number in 0..of {
                 let (batch, part) = (self.batch.clone(), Part { token, number, of });

@@ -116,6 +116,11 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// How many jobs should share so many signatures. Each costs less in a larger job, so the jobs grow with their number.
+    pub fn jobs_for(&self, signatures: usize) -> usize {
+        signatures.div_ceil(self.signatures_per_job).checked_sub(1).map_or(0, |more| more.isqrt() + 1)
+    }
+
     /// All gateways together get no more than a leader can take in, or a follower forward.
     pub fn credit(&self) -> keelway_flow::Bounds {
         keelway_flow::Bounds { first_bytes: self.first_credit_bytes, most_bytes: self.intake_bytes / 2 }
@@ -153,7 +158,7 @@ impl Default for Tuning {
             listen: Duration::from_secs(3),
             workers: 4,
             signatures_per_job: 64,
-            requests_per_job: 256,
+            requests_per_job: 512,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
@@ -172,8 +177,8 @@ impl Default for Tuning {
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,
             busy_writes: Rate::new(2000, 256),
-            senders_pace: Duration::from_millis(3),
-            longest_beat: Duration::from_millis(6),
+            senders_pace: Duration::from_millis(2),
+            longest_beat: Duration::from_millis(4),
             batch_bytes: 1 << 20,
             batches_in_flight: 16,
             pace: Duration::from_millis(4),

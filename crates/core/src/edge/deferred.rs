@@ -6,7 +6,8 @@
 //! whole line.
 //!
 //! If a client gives up and sends again, its oldest write is always about to be given up, and no answer would come in
-//! time. So a line is served from its end while its first write has waited half as long as the last cancelled one did.
+//! time. So a write is **doomed** while it has waited about as long as its connection's last cancelled one did. A line
+//! is served from its end while only its start is doomed, and a line of doomed writes waits for all other lines.
 
 use foldhash::HashMap;
 use keelway_flow::Rota;
@@ -50,15 +51,28 @@ impl Sender {
         waited.is_none()
     }
 
+    fn is_doomed(&self, write: &Waiting, now: Duration) -> bool {
+        let waited = now.saturating_sub(write.came_at);
+        self.patience.is_some_and(|patience| patience / 2 < waited && waited < 2 * patience)
+            && self.cancelled_at(write).is_none()
+    }
+
+    fn is_all_doomed(&self, line: &Line, now: Duration) -> bool {
+        [line.front(), line.back()].iter().all(|end| end.is_some_and(|write| self.is_doomed(write, now)))
+    }
+
     fn cancelled_at(&self, write: &Waiting) -> Option<Duration> {
         self.cancelled.get(&write.tag).filter(|(_, count)| write.number <= *count).map(|(at, _)| *at)
     }
 }
 
-/// One namespace's backlog.
+type Line = VecDeque<Waiting>;
+
+/// One namespace's backlog. A connection has writes in only one of the two rotas.
 #[derive(Default)]
 struct Herd {
-    lines: Rota<Session, VecDeque<Waiting>>,
+    lines: Rota<Session, Line>,
+    doomed: Rota<Session, Line>,
     /// About what has left for its check, and has not reached the gateway yet.
     checking_bytes: usize,
 }
@@ -82,10 +96,12 @@ impl Deferred {
 
     pub fn push(&mut self, (session, tag): (Session, Tag), write: Write, bytes: usize, came_at: Duration) {
         let (ns, sender) = (write.body.ns, self.senders.entry(session).or_default());
-        let line = self.herds.entry(ns).or_default().lines.join(session);
+        let Herd { lines, doomed, .. } = self.herds.entry(ns).or_default();
+        let line = lines.join(session);
         if line.is_empty() {
+            *line = doomed.get_mut(&session).map(std::mem::take).unwrap_or_default();
             sender.namespaces.insert(ns);
-            line.reserve_exact(1);
+            line.reserve_exact(usize::from(line.is_empty()));
         }
         (sender.bytes, sender.count, sender.numbered) =
             (sender.bytes + bytes, sender.count + 1, sender.numbered + 1);
@@ -110,7 +126,9 @@ impl Deferred {
         let Some(sender) = self.senders.get_mut(&session) else { return };
         self.bytes -= sender.bytes;
         for ns in std::mem::take(&mut sender.namespaces) {
-            let line = self.herds.get_mut(&ns).and_then(|herd| herd.lines.get_mut(&session));
+            let line = self.herds.get_mut(&ns).and_then(|Herd { lines, doomed, .. }| {
+                lines.get_mut(&session).or_else(|| doomed.get_mut(&session))
+            });
             let line = line.expect("a line stays while it has writes");
             line.retain(|write| is_dead(sender, write).then(|| sender.release(write)).is_none());
             line.shrink_to_fit();
@@ -121,6 +139,9 @@ impl Deferred {
         if sender.count == 0 {
             self.senders.remove(&session);
         }
+        if self.senders.is_empty() {
+            *self = Self::default();
+        }
     }
 
     /// None unless the namespace has a backlog.
@@ -130,15 +151,25 @@ impl Deferred {
 
     /// Hands the writes of a namespace's next turn to `take`.
     pub fn serve(&mut self, ns: NsId, now: Duration, mut take: impl FnMut(Session, Waiting)) {
-        let Some(Herd { lines, checking_bytes }) = self.herds.get_mut(&ns) else { return };
-        let has_more = lines.serve(|session, line| {
+        let Some(Herd { lines, doomed, checking_bytes }) = self.herds.get_mut(&ns) else { return };
+        let has_others = !lines.is_empty();
+        let gives_way = |sender: &Sender, line: &Line| has_others && sender.is_all_doomed(line, now);
+        doomed.serve(|session, line| {
+            let stays = self.senders.get(&session).is_some_and(|sender| gives_way(sender, line));
+            if !(stays || line.is_empty()) {
+                *lines.join(session) = std::mem::take(line);
+            }
+            stays
+        });
+        lines.serve(|session, line| {
             let Some(sender) = self.senders.get_mut(&session) else { return false };
-            let until = *checking_bytes + TURN_BYTES;
-            while let Some(first) = line.front().filter(|_| *checking_bytes < until) {
-                let is_doomed = sender.patience.is_some_and(|patience| first.came_at + patience / 2 < now)
-                    && sender.cancelled_at(first).is_none()
-                    && line.back().is_some_and(|last| last.write.body.order == Order::Free);
-                let write = if is_doomed { line.pop_back() } else { line.pop_front() };
+            let until = self.bytes.saturating_sub(TURN_BYTES);
+            while let Some(first) = line.front().filter(|_| self.bytes > until && !gives_way(sender, line)) {
+                let from_end = sender.is_doomed(first, now)
+                    && line.back().is_some_and(|last| {
+                        last.write.body.order == Order::Free && !sender.is_doomed(last, now)
+                    });
+                let write = if from_end { line.pop_back() } else { line.pop_front() };
                 let write = write.expect("it has a first");
                 self.bytes -= write.bytes;
                 if sender.release(&write) {
@@ -150,12 +181,14 @@ impl Deferred {
                 self.senders.remove(&session);
             } else if line.is_empty() {
                 sender.namespaces.remove(&ns);
+            } else if gives_way(sender, line) {
+                *doomed.join(session) = std::mem::take(line);
             } else if line.len() < line.capacity() / 4 {
                 line.shrink_to(2 * line.len());
             }
             !line.is_empty()
         });
-        if !has_more {
+        if lines.is_empty() && doomed.is_empty() {
             self.herds.remove(&ns);
         }
         if self.herds.is_empty() {
@@ -183,10 +216,10 @@ mod tests {
             .for_each(|tag| deferred.push((Session(session), *tag), write.clone(), TURN_BYTES, ms(*tag)));
     }
 
-    fn drain(deferred: &mut Deferred) -> Vec<Tag> {
+    fn take(deferred: &mut Deferred, most: usize, now: Duration) -> Vec<Tag> {
         let mut tags = Vec::new();
-        while deferred.has(NS) {
-            deferred.serve(NS, ms(1000), |_, write| tags.push(write.tag));
+        while deferred.has(NS) && tags.len() < most {
+            deferred.serve(NS, now, |_, write| tags.push(write.tag));
         }
         tags
     }
@@ -194,10 +227,31 @@ mod tests {
     #[test]
     fn a_write_that_will_soon_be_given_up_goes_last_and_a_patient_one_keeps_its_place() {
         let mut deferred = Deferred::default();
-        push(&mut deferred, 1, &[0, 100, 900]);
-        push(&mut deferred, 2, &[200, 950]);
+        push(&mut deferred, 1, &[0, 100]);
+        push(&mut deferred, 2, &[200]);
+        push(&mut deferred, 1, &[300, 900]);
         deferred.cancel(Session(1), 0, ms(1000));
-        assert_eq!(drain(&mut deferred), [900, 200, 100, 950]);
+        assert_eq!(take(&mut deferred, 3, ms(1000)), [200, 900, 100]);
+        deferred.cancel(Session(1), 300, ms(1000));
+        assert_eq!(deferred.bytes(Session(1)), (0, 0));
+        assert!(!deferred.has(NS));
+    }
+
+    #[test]
+    fn a_doomed_write_waits_for_every_other_connections_until_it_outlives_its_doom() {
+        let backlog = || {
+            let mut deferred = Deferred::default();
+            push(&mut deferred, 1, &[0, 100, 900]);
+            push(&mut deferred, 2, &[200, 950, 960, 970, 980, 990]);
+            deferred.cancel(Session(1), 0, ms(1000));
+            assert_eq!(take(&mut deferred, 4, ms(1000)), [200, 900, 950, 960]);
+            deferred
+        };
+        assert_eq!(take(&mut backlog(), 9, ms(1000)), [970, 980, 990, 100]);
+        assert_eq!(take(&mut backlog(), 9, ms(3000)), [970, 100, 980, 990]);
+        let mut deferred = backlog();
+        push(&mut deferred, 1, &[999]);
+        assert_eq!(take(&mut deferred, 9, ms(1000)), [970, 999, 980, 990, 100]);
     }
 
     #[test]
@@ -211,7 +265,7 @@ mod tests {
         assert_eq!(deferred.bytes(Session(1)), (TURN_BYTES, 3 * TURN_BYTES));
         deferred.cancel(Session(3), 5, ms(9000));
         push(&mut deferred, 3, &[5]);
-        assert_eq!(drain(&mut deferred), [3, 6, 5]);
+        assert_eq!(take(&mut deferred, 9, ms(1000)), [3, 6, 5]);
         assert_eq!(deferred.bytes(Session(3)), (0, 0));
     }
 }

@@ -1,7 +1,7 @@
 //! Checks the signatures of requests on workers, and hands the requests on in the order of their jobs.
 //!
-//! While half of the workers are free, a request is checked at once, alone. The others start only for a
-//! whole batch, so the cost of each request falls as the load rises.
+//! While fewer than two jobs run, a request is checked at once, alone. Each further job waits for more
+//! requests than the last, so the cost of each request falls as the load rises.
 //! Up to a job's worth wait in order of arrival. Any more wait in [`Lines`], and take turns.
 
 use super::Work;
@@ -70,6 +70,10 @@ impl Queue {
         }
     }
 
+    fn waiting(&self) -> usize {
+        self.next.len() + self.lines.len()
+    }
+
     fn is_next_full(&self, tuning: &Tuning) -> bool {
         self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
     }
@@ -81,14 +85,15 @@ impl Queue {
         mut prepare: impl FnMut(&mut Unchecked),
     ) -> Vec<Work> {
         let mut started = Vec::new();
-        while self.running < tuning.workers {
-            let waiting = self.next.len() + self.lines.len();
-            let is_free = self.running < tuning.workers.div_ceil(2);
-            if waiting < if is_free { 1 } else { tuning.signatures_per_job.div_ceil(2) } {
-                break;
-            }
-            let jobs = waiting.div_ceil(tuning.signatures_per_job).min(tuning.workers - self.running);
-            let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
+        let (waiting, least) =
+            (self.waiting(), self.running.saturating_sub(1) * tuning.signatures_per_job.div_ceil(2));
+        let jobs = tuning.jobs_for(waiting).min(tuning.workers - self.running);
+        if jobs == 0 || (waiting < least && self.next_bytes < JOB_BYTES / 4) {
+            return started;
+        }
+        let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
+        while self.running < tuning.workers && self.waiting() > 0 {
+            let share = share.min(self.waiting());
             while self.next.len() < share && !self.is_next_full(tuning) {
                 self.lines.serve(|request| {
                     self.next_bytes += request.bytes;

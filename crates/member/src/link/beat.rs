@@ -1,20 +1,24 @@
 //! The beat on which a node's leaders make their batches, and the tick on which it may read requests.
 //!
 //! Whatever it holds, a batch costs each member a flush and a signature, and each gateway a message. So after a round of
-//! batches, the leaders here wait for as long as that round takes of one processor. Then all of them go in one turn, and
-//! share its flush and its packets. Leaders that have few writes between them never wait.
+//! batches, the leaders here wait for as long as one more round would take of one processor. Then all of them go in one
+//! turn, and share its flush and its packets. Leaders that have few writes between them never wait.
 
 use crate::Tuning;
+use foldhash::HashMap;
 use keelway_flow::Budget;
 use keelway_format::PublicKey;
 use std::time::Duration;
 
-/// What a batch costs for each member, and a round for each gateway that it answers.
+/// What a batch costs for each member, and a round for each gateway that has several requests in it. A gateway with
+/// only one would be sent its message in any case, so waiting saves it nothing.
 const MEMBER_COST: Duration = Duration::from_micros(300);
 const GATEWAY_COST: Duration = Duration::from_micros(150);
 /// After a round with no more writes than this, the wait ends with its first certificate. So writers that each wait for
 /// a receipt before they go on are not slowed down.
 const FEW_WRITES: usize = 3;
+/// A tick is worth its wait only if it gathers more requests than this.
+const FEW_REQUESTS: u32 = 2;
 /// A leader's pace holds for this many times its length.
 const PACES_HELD: u32 = 8;
 
@@ -44,8 +48,8 @@ pub struct Beat {
     round: Round,
     /// Of the last whole round.
     length: Duration,
-    /// A bit for each gateway that has asked since the last batch. Those that share a bit count once.
-    gateways: u128,
+    /// The gateways that have asked since the last batch, and whether each has done so more than once.
+    gateways: HashMap<PublicKey, bool>,
 }
 
 /// The batches of one turn.
@@ -58,7 +62,7 @@ struct Round {
 
 impl Beat {
     pub fn asked(&mut self, gateway: PublicKey) {
-        self.gateways |= 1 << (gateway.0[0] % 128);
+        self.gateways.entry(gateway).and_modify(|has_several| *has_several = true).or_default();
     }
 
     pub(crate) fn proposed(&mut self, writes: usize, members: usize, tuning: &Tuning, now: Duration) {
@@ -66,8 +70,8 @@ impl Beat {
         if self.round.at != now {
             self.length = std::mem::replace(&mut self.round, Round { at: now, ..Round::default() }).cost;
         }
-        let cost =
-            MEMBER_COST * members as u32 + GATEWAY_COST * std::mem::take(&mut self.gateways).count_ones();
+        let gateways = self.gateways.drain().filter(|(_, has_several)| *has_several).count();
+        let cost = MEMBER_COST * members as u32 + GATEWAY_COST * gateways as u32;
         self.round.cost = tuning.longest_beat.min(self.round.cost + cost);
         self.round.writes += writes;
     }
@@ -113,14 +117,16 @@ impl Tick {
         self.gap = Duration::from_nanos((15 * self.gap.as_nanos() as u64 + gap.as_nanos() as u64) / 16);
     }
 
-    /// Zero unless a leader has lately called its committee busy, and a tick would gather more than one request.
+    /// Zero unless a leader has lately called its committee busy, and a tick would gather several requests.
     /// `sent` is the pace at which the gateway here last sent to a busy committee, and when.
     pub fn length(&self, sent: Option<(Duration, Duration)>, now: Duration) -> Duration {
         let fresh = |(pace, at)| (now < at + PACES_HELD * pace).then_some(pace);
         // A beat is two paces. A gateway's tick is a little longer, so that the next receipts end it.
         let length = self.pace.and_then(fresh).or(sent.and_then(fresh).map(|pace: Duration| pace * 5 / 2));
         length
-            .filter(|length| self.gap < *length && now < self.last_request_at + PACES_HELD * *length)
+            .filter(|length| {
+                FEW_REQUESTS * self.gap < *length && now < self.last_request_at + PACES_HELD * *length
+            })
             .unwrap_or_default()
     }
 }
@@ -136,7 +142,7 @@ mod tests {
         let wait_after = |earlier_writes, committees: usize, gateways: u8| {
             let mut beat = Beat::default();
             beat.load.add(earlier_writes, &Tuning::default(), MS);
-            (0..gateways).for_each(|gateway| beat.asked(PublicKey([gateway; 32])));
+            (0..gateways).chain(0..200).for_each(|gateway| beat.asked(PublicKey([gateway; 32])));
             for _ in 0..committees {
                 assert_eq!(beat.next_at(MS), MS);
                 beat.proposed(gateways.into(), 3, &Tuning::default(), MS);
