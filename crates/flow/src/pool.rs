@@ -4,16 +4,21 @@
 //! senders together should have outstanding, and grants every sender the share of it that the heaviest one has of the
 //! traffic. Light senders never reach that, and heavy ones split the rest evenly.
 //!
-//! The pool shrinks only for a standing queue, which is one that no batch of a whole round has found short. So a pause
-//! or a burst holds nobody back, and neither does distance.
+//! The pool shrinks only for a standing queue, which is work that the receiver had no room for at every batch of a whole
+//! round. Less credit shortens no other wait, so a pause, a burst, distance, a slow disk or a late thread holds nobody
+//! back. A cut that goes too deep empties the queue, and so ends the cutting.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// How long work may wait at the receiver. That much keeps it busy between the senders' bursts.
+/// How long work may queue at the receiver. That much keeps it busy between the senders' bursts.
 const TARGET_WAIT: Duration = Duration::from_millis(10);
-/// What each sender has sent counts half as much after this.
+/// What each sender has sent counts half as much after this, or after two answers if they take longer.
 const HALF_LIFE: Duration = Duration::from_millis(250);
+/// No cut leaves a sender less than the first credit over this.
+const FLOOR_DIVISOR: usize = 4;
+/// After this many calm rounds in a row, the pool grows twice as much in each as in the last.
+const STEADY_ROUNDS: u32 = 2;
 
 /// The bounds of a [`Pool`].
 #[derive(Clone, Copy, Debug)]
@@ -31,9 +36,13 @@ pub struct Pool<Sender> {
     recent: BTreeMap<Sender, usize>,
     heaviest: usize,
     total: usize,
+    /// What is left of the last receiver's grant, which stands for the traffic that this one has not seen.
+    inherited: usize,
     faded_at: Duration,
+    /// About how long a batch takes to be answered.
+    service: Duration,
     round: Round,
-    /// The rounds in a row with hardly any queue. The pool grows twice as much after each.
+    /// The rounds in a row with hardly any queue.
     calm_rounds: u32,
 }
 
@@ -41,72 +50,92 @@ pub struct Pool<Sender> {
 struct Round {
     began: Duration,
     bytes: usize,
-    shortest_wait: Option<Duration>,
+    shortest_queue: Option<Duration>,
 }
 
-impl<Sender> Default for Pool<Sender> {
-    fn default() -> Self {
+impl<Sender: Ord> Pool<Sender> {
+    /// The pool of a receiver that takes over from one that granted `credit`.
+    pub fn new(credit: usize, now: Duration) -> Self {
         Self {
             bytes: None,
             recent: BTreeMap::new(),
             heaviest: 0,
             total: 0,
-            faded_at: Duration::ZERO,
-            round: Round::default(),
+            inherited: credit,
+            faded_at: now,
+            service: Duration::ZERO,
+            round: Round { began: now, ..Round::default() },
             calm_rounds: 0,
         }
     }
-}
 
-impl<Sender: Ord> Pool<Sender> {
-    /// The receiver has taken this much of a sender's work into a batch.
-    pub fn took(&mut self, sender: Sender, bytes: usize, now: Duration) {
-        let halvings = (now.saturating_sub(self.faded_at).as_millis() / HALF_LIFE.as_millis()).min(31) as u32;
+    /// A batch begins, which will be answered after about `service`.
+    pub fn begin(&mut self, service: Duration, now: Duration) {
+        self.service = service;
+        let half_lives =
+            now.saturating_sub(self.faded_at).as_millis() / HALF_LIFE.max(2 * service).as_millis();
+        let halvings = half_lives.min(31) as u32;
         if halvings > 0 {
             self.recent.retain(|_, bytes| {
                 *bytes >>= halvings;
                 *bytes > 0
             });
-            (self.heaviest, self.total) = (self.heaviest >> halvings, self.total >> halvings);
+            for bytes in [&mut self.heaviest, &mut self.total, &mut self.inherited] {
+                *bytes >>= halvings;
+            }
             self.faded_at = now;
         }
+    }
+
+    /// The batch takes this much of a sender's work.
+    pub fn took(&mut self, sender: Sender, bytes: usize) {
         let recent = self.recent.entry(sender).or_default();
         *recent += bytes;
         (self.heaviest, self.total) = (self.heaviest.max(*recent), self.total + bytes);
         self.round.bytes += bytes;
     }
 
-    /// A batch is made. Its work had waited for `wait` on average, and batches are answered after about `service`.
-    pub fn batched(&mut self, wait: Duration, service: Duration, bounds: Bounds, now: Duration) {
-        let shortest =
-            *self.round.shortest_wait.insert(self.round.shortest_wait.map_or(wait, |known| known.min(wait)));
-        let span = now.saturating_sub(self.round.began);
+    /// The batch is made. Its work had waited for `wait` on average, which was a queue only if the receiver `is_full`.
+    pub fn end(&mut self, wait: Duration, is_full: bool, bounds: Bounds, now: Duration) {
+        let queue = if is_full { wait } else { Duration::ZERO };
+        let queue = *self
+            .round
+            .shortest_queue
+            .insert(self.round.shortest_queue.map_or(queue, |known| known.min(queue)));
+        let (span, service) = (now.saturating_sub(self.round.began), self.service);
         // A round lasts until the senders have heard of the last one, and what they sent then has got through the queue.
-        if span < 2 * service + shortest + TARGET_WAIT {
+        if span < 2 * service + queue + TARGET_WAIT {
             return;
         }
         let taken = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() }).bytes;
         let taken_in = |time: Duration| (taken as f64 * time.div_duration_f64(span)) as usize;
-        self.bytes = match (shortest.checked_sub(TARGET_WAIT), self.bytes) {
-            (Some(excess), known) => {
-                self.calm_rounds = 0;
-                let outstanding = known.unwrap_or(bounds.most_bytes).min(taken_in(shortest + 2 * service));
-                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(service + TARGET_WAIT)))
-            }
-            (None, Some(known)) => {
-                self.calm_rounds = if shortest < TARGET_WAIT / 2 { self.calm_rounds + 1 } else { 0 };
-                let step = taken_in(TARGET_WAIT - shortest) << self.calm_rounds.saturating_sub(1).min(16);
-                Some(known + step + 1).filter(|grown| *grown < bounds.most_bytes && *grown < 2 * self.total)
-            }
-            (None, None) => None,
-        };
+        let (known, largest) = (self.in_use(bounds), bounds.most_bytes.min(2 * self.total));
+        if let Some(excess) = queue.checked_sub(TARGET_WAIT) {
+            // The first cut guesses what is outstanding. Later ones take only the queue away, since the guess leaves
+            // out the senders' own distance.
+            let outstanding =
+                if self.bytes.is_some() { known } else { known.min(taken_in(queue + 2 * service)) };
+            self.bytes =
+                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(service + TARGET_WAIT)));
+            (self.calm_rounds, self.inherited) = (0, 0);
+        } else if self.bytes.is_some() {
+            let step =
+                taken_in(TARGET_WAIT - queue) << self.calm_rounds.saturating_sub(STEADY_ROUNDS).min(16);
+            self.bytes = Some(known + step + 1).filter(|grown| *grown < largest);
+            self.calm_rounds = if queue < TARGET_WAIT / 2 { self.calm_rounds + 1 } else { 0 };
+        }
+    }
+
+    fn in_use(&self, bounds: Bounds) -> usize {
+        self.bytes.unwrap_or(bounds.most_bytes).min(2 * self.total)
     }
 
     /// What each sender may have outstanding. One that uses it all gets about three times as much a round trip later.
     pub fn credit(&self, bounds: Bounds) -> usize {
-        let pool = self.bytes.unwrap_or(bounds.most_bytes).min(2 * self.total);
-        let share = (pool as u128 * self.heaviest as u128 / self.total.max(1) as u128) as usize;
-        if self.bytes.is_some() { share } else { share.max(bounds.first_bytes) }
+        let share = self.in_use(bounds) as u128 * self.heaviest as u128 / self.total.max(1) as u128;
+        let floor =
+            if self.bytes.is_some() { bounds.first_bytes / FLOOR_DIVISOR } else { bounds.first_bytes };
+        (share as usize).max(floor).max(self.inherited)
     }
 }
 
@@ -115,50 +144,119 @@ mod tests {
     use super::*;
     use std::collections::VecDeque;
 
-    /// A receiver that takes 100 units a millisecond, from senders that each offer so many, over `trip_ms` there and
-    /// back. Returns the units taken from each in the second second, and the longest wait at the receiver in it.
-    fn run(offered: &[usize], trip_ms: u64) -> (Vec<usize>, u64) {
-        let (bounds, ms) = (Bounds { first_bytes: 128, most_bytes: 30_000 }, Duration::from_millis);
+    /// With a bid as the unit, these are about the default bounds.
+    const BOUNDS: Bounds = Bounds { first_bytes: 128, most_bytes: 30_000 };
+
+    /// A receiver and its senders, by the millisecond.
+    #[derive(Clone, Copy)]
+    struct Scene {
+        /// The most that a batch takes, and how often one is made.
+        batch: usize,
+        every_ms: u64,
+        /// From a unit's sending until it is ready for a batch, however little is sent.
+        step_ms: u64,
+        /// From a batch to its answer at the receiver, and at the sender.
+        service_ms: u64,
+        trip_ms: u64,
+    }
+
+    const NEAR: Scene = Scene { batch: 100, every_ms: 1, step_ms: 0, service_ms: 1, trip_ms: 2 };
+
+    /// What happened in the second half of a run.
+    #[derive(Debug)]
+    struct Tally {
+        taken: Vec<usize>,
+        longest_wait_ms: u64,
+        most_held: usize,
+    }
+
+    /// Each sender offers `offered(sender, now)` units in each millisecond.
+    fn run(scene: Scene, senders: usize, ms_in_all: u64, offered: impl Fn(usize, u64) -> usize) -> Tally {
+        let ms = Duration::from_millis;
         let (mut pool, mut queue, mut answers) =
-            (Pool::default(), VecDeque::new(), VecDeque::<(u64, usize, usize)>::new());
-        let (mut held, mut out, mut taken) = [(); 3].map(|()| vec![0; offered.len()]).into();
-        let (mut credit, mut longest) = (bounds.first_bytes, 0);
-        for now in 0..2000 {
+            (Pool::new(0, ms(0)), VecDeque::new(), VecDeque::<(u64, usize, usize)>::new());
+        let (mut held, mut out, taken) = [(); 3].map(|()| vec![0; senders]).into();
+        let (mut credit, mut tally) =
+            (vec![BOUNDS.first_bytes; senders], Tally { taken, longest_wait_ms: 0, most_held: 0 });
+        for now in 0..ms_in_all {
+            let counts = now >= ms_in_all / 2;
             while let Some((_, sender, granted)) = answers.pop_front_if(|(at, ..)| *at <= now) {
-                (out[sender], credit) = (out[sender] - 1, granted);
+                (out[sender], credit[sender]) = (out[sender] - 1, granted);
             }
-            for (sender, count) in offered.iter().enumerate() {
-                held[sender] += count;
-                while held[sender] > 0 && out[sender] < credit.max(1) {
+            for sender in 0..senders {
+                held[sender] += offered(sender, now);
+                while held[sender] > 0 && out[sender] < credit[sender] {
                     (held[sender], out[sender]) = (held[sender] - 1, out[sender] + 1);
                     queue.push_back((now, sender));
                 }
+                tally.most_held = tally.most_held.max(if counts { held[sender] } else { 0 });
             }
-            let batch: Vec<(u64, usize)> = queue.drain(..queue.len().min(100)).collect();
-            let Some((came, _)) = batch.first() else { continue };
-            batch.iter().for_each(|(_, sender)| pool.took(*sender, 1, ms(now)));
-            pool.batched(ms(now - came), ms(trip_ms / 2), bounds, ms(now));
-            answers.extend(batch.iter().map(|(_, sender)| (now + trip_ms, *sender, pool.credit(bounds))));
-            if now >= 1000 {
-                batch.iter().for_each(|(_, sender)| taken[*sender] += 1);
-                longest = longest.max(now - came);
+            let ready = queue.partition_point(|(sent, _)| sent + scene.step_ms <= now);
+            if ready == 0 || now % scene.every_ms != 0 {
+                continue;
+            }
+            let batch: Vec<(u64, usize)> = queue.drain(..ready.min(scene.batch)).collect();
+            pool.begin(ms(scene.service_ms), ms(now));
+            batch.iter().for_each(|(_, sender)| pool.took(*sender, 1));
+            pool.end(ms(now - batch[0].0), ready > scene.batch, BOUNDS, ms(now));
+            answers
+                .extend(batch.iter().map(|(_, sender)| (now + scene.trip_ms, *sender, pool.credit(BOUNDS))));
+            if counts {
+                batch.iter().for_each(|(_, sender)| tally.taken[*sender] += 1);
+                tally.longest_wait_ms = tally.longest_wait_ms.max(now - batch[0].0);
             }
         }
-        (taken, longest)
+        tally
     }
 
     #[test]
     fn ten_times_the_capacity_keeps_the_receiver_busy_and_its_queue_short() {
         for trip_ms in [2, 50] {
-            let (taken, longest_ms) = run(&[[50; 20].as_slice(), &[1]].concat(), trip_ms);
-            assert!(taken.iter().sum::<usize>() >= 95_000 && longest_ms <= 40, "{taken:?}, {longest_ms} ms");
-            assert!(taken[20] >= 950, "the light sender is not held back: {taken:?}");
+            let scene = Scene { service_ms: trip_ms / 2, trip_ms, ..NEAR };
+            let tally = run(scene, 21, 2000, |sender, _| if sender < 20 { 50 } else { 1 });
+            assert!(tally.taken.iter().sum::<usize>() >= 95_000 && tally.longest_wait_ms <= 40, "{tally:?}");
+            assert!(tally.taken[20] >= 950, "the light sender is not held back: {tally:?}");
+        }
+    }
+
+    #[test]
+    fn a_full_receiver_stays_busy_with_slow_steps() {
+        for (step_ms, service_ms, trip_ms) in [(30, 1, 2), (20, 30, 70)] {
+            let tally = run(Scene { step_ms, service_ms, trip_ms, ..NEAR }, 20, 6000, |_, _| 50);
+            assert!(tally.taken.iter().sum::<usize>() >= 300_000 * 85 / 100, "{step_ms}: {tally:?}");
         }
     }
 
     #[test]
     fn one_heavy_sender_among_many_light_ones_gets_what_it_offers() {
-        let (taken, longest_ms) = run(&[[60].as_slice(), &[1; 30]].concat(), 100);
-        assert!(taken[0] >= 60_000 && longest_ms <= 100, "{taken:?}, {longest_ms} ms");
+        let scene = Scene { service_ms: 50, trip_ms: 100, ..NEAR };
+        let tally = run(scene, 31, 2000, |sender, _| if sender == 0 { 60 } else { 1 });
+        assert!(tally.taken[0] >= 60_000 && tally.longest_wait_ms <= 100, "{tally:?}");
+    }
+
+    #[test]
+    fn a_crowd_that_doubles_its_rate_never_waits_however_slow_the_steps_are() {
+        for step_ms in [0, 30, 300] {
+            let scene = Scene { batch: 1800, every_ms: 4, step_ms, service_ms: 30, trip_ms: 100 };
+            let offered = |sender: usize, now: u64| {
+                usize::from((now + sender as u64).is_multiple_of(if now < 2000 { 30 } else { 15 }))
+            };
+            assert_eq!(run(scene, 1200, 4000, offered).most_held, 0);
+        }
+    }
+
+    #[test]
+    fn slow_answers_hold_no_steady_sender_back() {
+        let scene = Scene { batch: 1800, every_ms: 75, step_ms: 0, service_ms: 900, trip_ms: 1200 };
+        assert_eq!(run(scene, 2, 20_000, |_, _| 1).most_held, 0);
+    }
+
+    #[test]
+    fn a_new_receiver_grants_what_the_last_did_until_it_knows_better() {
+        let (mut pool, ms) = (Pool::<()>::new(5000, Duration::ZERO), Duration::from_millis);
+        pool.begin(ms(30), ms(100));
+        assert_eq!(pool.credit(BOUNDS), 5000);
+        pool.begin(ms(30), ms(5000));
+        assert_eq!(pool.credit(BOUNDS), BOUNDS.first_bytes);
     }
 }

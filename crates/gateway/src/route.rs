@@ -372,7 +372,6 @@ impl Route {
         self.leader.take_if(|leader| *leader == node);
         if self.holds(node) {
             self.void.get_or_insert_default().push(node);
-            self.credit.granted_bytes = None;
         }
         if self.member.take_if(|member| *member == node).is_some() && self.open > 0 {
             self.seek(out, cx);

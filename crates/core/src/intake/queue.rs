@@ -30,6 +30,8 @@ pub(crate) struct Queue {
     jobs: VecDeque<(usize, Option<Vec<Checked>>)>,
     first_ticket: u64,
     running: usize,
+    /// Whether the last dispatch left requests waiting for their turns, with every worker busy.
+    pub is_full: bool,
 }
 
 impl Queue {
@@ -79,6 +81,17 @@ impl Queue {
     }
 
     pub fn dispatch(
+        &mut self,
+        side: Side,
+        tuning: &Tuning,
+        prepare: impl FnMut(&mut Unchecked),
+    ) -> Vec<Work> {
+        let started = self.start_jobs(side, tuning, prepare);
+        self.is_full = self.running == tuning.workers && self.lines.len() > 0;
+        started
+    }
+
+    fn start_jobs(
         &mut self,
         side: Side,
         tuning: &Tuning,

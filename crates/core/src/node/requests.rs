@@ -110,10 +110,7 @@ impl Node {
             Some(_) if !committee.covers(ask.ns()) => {
                 host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
             }
-            Some(lead) => {
-                host.link.beat.asked(ask.asker.gateway);
-                lead.ask(ask, host)
-            }
+            Some(lead) => lead.ask(ask, self.intake.queue.is_full, host),
             // The follower that forwarded it will learn that the term is over, and tell its gateways.
             None if ask.asker.via.is_some() => {}
             None => {

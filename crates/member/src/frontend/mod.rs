@@ -57,7 +57,7 @@ pub struct Frontend {
     serving: Option<(Term, Member)>,
     /// The same, if this member has given that leader up, and whether it has asked since if the leader hears it.
     doubted: Option<((Term, Member), bool)>,
-    throttle: Throttle,
+    pub(crate) throttle: Throttle,
     /// The last batch whose stamp may be early, and the latest that the time may then have been.
     latest: Option<(Index, Time)>,
     /// What readers last had to sign in place of an expiry. It outlasts a term.

@@ -49,8 +49,6 @@ struct Draft {
     bytes: usize,
     /// Their waits at this node, each times its bytes.
     waited_byte_us: u64,
-    /// How long some of them waited for the members' clocks, which is no queue.
-    rechecked_for: Duration,
     waits: Waits,
     leaves: Vec<Hash>,
     growths: Vec<Growth>,
@@ -243,9 +241,7 @@ impl Lead {
         host.out.trace.of(Stage::LeaderQueue).add(&draft.waits);
         self.pacing.proposed(&batch, replica.raft.config().members().count(), host);
         if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
-            let (wait, service) =
-                (Duration::from_micros(wait_us), self.pacing.flight_time + draft.rechecked_for);
-            self.pool.batched(wait, service, host.tuning.credit(), host.now.elapsed);
+            self.weigh_queue(Duration::from_micros(wait_us), host);
         }
         self.announce(draft.answers, draft.stamp.doubt(), replica, host);
         replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked may_propose");
@@ -284,13 +280,10 @@ impl Lead {
             let ask = queue.pop_write().expect("there is a next write");
             let What::Write(write) = &ask.what else { unreachable!("queries have their own list") };
             draft.bytes += ask.bytes;
-            let mut waited = now.saturating_sub(ask.came_at);
+            let waited = now.saturating_sub(ask.came_at);
             draft.waits.note(waited);
-            if draft.stamp.is_timed(&ask, growing.tip.log.policy()) {
-                (waited, draft.rechecked_for) = (waited.saturating_sub(self.recheck.took), self.recheck.took);
-            }
             draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
-            self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes, now);
+            self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {

@@ -41,7 +41,7 @@ use flight::Flight;
 use keelway_flow::{Budget, Pool, Stage};
 use keelway_format::{Certificate, Decline, Member, NsId, Prefix, PublicKey, Retention, Seq};
 use keelway_marks::{mark, rule};
-use keelway_peer::Ask;
+use keelway_peer::{Ask, Throttle, What};
 use keelway_raft::{Index, Term};
 use keelway_roster::Site;
 use pacing::Pacing;
@@ -70,6 +70,8 @@ pub struct Lead {
     pacing: Pacing,
     /// The credit that it grants to gateways.
     pool: Pool<ShortKey>,
+    /// Whether the latest request left others waiting for the node's workers.
+    workers_are_full: bool,
     distances: Distances,
     /// When it may next measure its own round trips between surveys.
     echo_at: Duration,
@@ -102,7 +104,8 @@ pub struct Lead {
 }
 
 impl Lead {
-    pub fn new(committee: Prefix, term: Term, now: Duration) -> Self {
+    /// It goes on from the last leader's `throttle`, so that gateways keep their credit, their members and their pace.
+    pub fn new(committee: Prefix, term: Term, throttle: Throttle, now: Duration) -> Self {
         Self {
             committee,
             term,
@@ -113,8 +116,9 @@ impl Lead {
             ops: Vec::new(),
             polls: Default::default(),
             flights: VecDeque::new(),
-            pacing: Pacing::default(),
-            pool: Pool::default(),
+            pacing: Pacing::new(throttle.pace(), now),
+            pool: Pool::new(throttle.credit_bytes as usize, now),
+            workers_are_full: false,
             distances: Distances::default(),
             echo_at: now,
             unsent: Vec::new(),
@@ -137,7 +141,12 @@ impl Lead {
     }
 
     /// Queues a request for a namespace that the committee covers.
-    pub fn ask(&mut self, ask: Ask, host: &mut Host) {
+    pub fn ask(&mut self, ask: Ask, workers_are_full: bool, host: &mut Host) {
+        self.workers_are_full = workers_are_full;
+        host.link.beat.asked(ask.asker.gateway);
+        if matches!(ask.what, What::Write(_)) {
+            self.pacing.offered(host);
+        }
         host.out.trace.ended(Stage::LeaderCheck, ask.came_at, host.now.elapsed);
         if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
             self.enqueue(ask, host);
@@ -301,9 +310,16 @@ impl Lead {
                 replica.wake_by(now + HELD_UP_WAIT);
                 break;
             };
+            self.pool.begin(self.pacing.service(self.flights.front().map(|one| now - one.proposed_at)), now);
             self.cut(time, replica, host);
         }
         self.parked.release(replica.committee, host);
+    }
+
+    /// A batch has been cut, whose writes had waited here for `wait` on average.
+    fn weigh_queue(&mut self, wait: Duration, host: &Host) {
+        let is_full = self.workers_are_full || self.queues.has_ready() || self.queues.has_aside();
+        self.pool.end(wait, is_full, host.tuning.credit(), host.now.elapsed);
     }
 
     /// The members' frontends tell the gateways of all that is unanswered.

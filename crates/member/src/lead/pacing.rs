@@ -21,22 +21,41 @@ pub(super) struct Pacing {
     was_large: bool,
     /// A running mean of the time from a batch to its certificate.
     pub flight_time: Duration,
+    last_flight: Duration,
     load: Load,
+    /// The last leader's pace, which holds until this one has timed a batch.
+    inherited: Duration,
 }
 
 impl Pacing {
+    pub fn new(pace: Option<Duration>, now: Duration) -> Self {
+        let load = pace.map_or_else(Load::default, |_| Load::busy(now));
+        Self { load, inherited: pace.unwrap_or_default(), ..Self::default() }
+    }
+
+    /// A write has come.
+    pub fn offered(&mut self, host: &mut Host) {
+        for load in [&mut self.load, &mut host.link.beat.load] {
+            load.add_write(&host.tuning, host.now.elapsed);
+        }
+    }
+
     pub fn proposed(&mut self, batch: &Batch, members: usize, host: &mut Host) {
         let (writes, tuning, now) = (batch.write_count(), &host.tuning, host.now.elapsed);
         host.link.beat.proposed(writes, members, tuning, now);
         self.was_large = batch.data.len() >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
-        self.load.add(writes, tuning, now);
         self.last_batch_at = now;
     }
 
     pub fn landed(&mut self, proposed_at: Duration, host: &mut Host) {
         host.link.beat.certified(proposed_at);
         let took = host.now.elapsed - proposed_at;
-        self.flight_time = (7 * self.flight_time + took) / 8;
+        (self.flight_time, self.last_flight) = ((7 * self.flight_time + took) / 8, took);
+    }
+
+    /// About how long the next batch will wait for its certificate, if the oldest in flight has waited so long.
+    pub fn service(&self, oldest: Option<Duration>) -> Duration {
+        self.flight_time.max(self.last_flight).max(oldest.unwrap_or_default())
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
@@ -55,9 +74,9 @@ impl Pacing {
 
     /// See [`keelway_peer::Throttle::pace_us`].
     pub fn senders_pace_us(&self, quickest: Option<Duration>, host: &Host) -> Option<u16> {
-        let (for_distance, now) = (quickest.unwrap_or_default() / SENDS_PER_FLIGHT, host.now.elapsed);
+        let for_distance = quickest.map_or(self.inherited, |quickest| quickest / SENDS_PER_FLIGHT);
         let pace = for_distance.max(host.link.beat.length() / 2).min(host.tuning.senders_pace);
         let pace = if pace < LEAST_PACE { Duration::ZERO } else { pace };
-        self.is_busy(now).then(|| u16::try_from(pace.as_micros()).unwrap_or(u16::MAX))
+        self.is_busy(host.now.elapsed).then(|| u16::try_from(pace.as_micros()).unwrap_or(u16::MAX))
     }
 }

@@ -26,8 +26,6 @@ pub(super) struct Recheck {
     wanted: Option<Duration>,
     waiting: Vec<Waiting>,
     lobby: Lobby,
-    /// How long the last write waited for the clocks.
-    pub took: Duration,
     /// Since when the log's doubt has seemed to be over, and when to look again.
     seems_sure_since: Option<Duration>,
     review_at: Duration,
@@ -85,21 +83,14 @@ impl Lead {
             return;
         }
         let (now, stamp) = (host.now.elapsed, self.stamp(replica, host));
-        let (Recheck { wanted, waiting, lobby, took, .. }, checked_at) =
-            (&mut self.recheck, stamp.checked_at);
+        let (Recheck { wanted, waiting, lobby, .. }, checked_at) = (&mut self.recheck, stamp.checked_at);
         let released = lobby.release(|ask| {
-            if ask.came_at <= checked_at {
-                *took = now.saturating_sub(checked_at);
-            }
             stamp.is_checked_for(ask)
                 || ask.came_at + ASK_AGAIN <= now
                 || !stamp.is_timed(ask, host.spaces.policy(ask.ns()))
         });
         wanted.take_if(|wanted| *wanted <= checked_at);
         for one in waiting.extract_if(.., |one| one.came_at <= checked_at || one.until <= now) {
-            if one.came_at <= checked_at {
-                *took = now.saturating_sub(checked_at);
-            }
             self.queues.unblock(one.ns);
         }
         for ask in released {

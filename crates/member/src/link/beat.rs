@@ -19,32 +19,39 @@ const GATEWAY_COST: Duration = Duration::from_micros(150);
 const FEW_WRITES: usize = 3;
 /// A tick is worth its wait only if it gathers more requests than this.
 const FEW_REQUESTS: u32 = 2;
-/// A leader's pace holds for this many times its length.
-const PACES_HELD: u32 = 8;
+/// Requests are dense only until none has come for this many ticks.
+const EMPTY_TICKS: u32 = 8;
+/// A high load, and a leader's word of it, count for this long. A stall on the writes' way makes them seem few, and
+/// gathering is never needed more than just after one.
+const BUSY_FOR: Duration = Duration::from_secs(1);
 
-/// Whether there are more writes than [`Tuning::busy_writes`].
+/// Whether more writes than [`Tuning::busy_writes`] have lately been offered, however many have been served.
 #[derive(Default)]
 pub(crate) struct Load {
-    /// It is busy from when this is spent until it is whole again.
     writes: Budget,
-    is_busy: bool,
+    busy_until: Duration,
 }
 
 impl Load {
-    pub fn add(&mut self, writes: usize, tuning: &Tuning, now: Duration) {
-        let was_busy = self.is_busy(now);
-        self.writes.spend_many(u32::try_from(writes).unwrap_or(u32::MAX), tuning.busy_writes, now);
-        self.is_busy = was_busy || self.writes.is_spent(tuning.busy_writes, now);
+    pub fn busy(now: Duration) -> Self {
+        Self { writes: Budget::default(), busy_until: now + BUSY_FOR }
+    }
+
+    pub fn add_write(&mut self, tuning: &Tuning, now: Duration) {
+        self.writes.spend(tuning.busy_writes, now);
+        if self.writes.is_spent(tuning.busy_writes, now) {
+            self.busy_until = now + BUSY_FOR;
+        }
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.is_busy && !self.writes.is_whole(now)
+        now < self.busy_until
     }
 }
 
 #[derive(Default)]
 pub struct Beat {
-    load: Load,
+    pub(crate) load: Load,
     round: Round,
     /// Of the last whole round.
     length: Duration,
@@ -61,12 +68,11 @@ struct Round {
 }
 
 impl Beat {
-    pub fn asked(&mut self, gateway: PublicKey) {
+    pub(crate) fn asked(&mut self, gateway: PublicKey) {
         self.gateways.entry(gateway).and_modify(|has_several| *has_several = true).or_default();
     }
 
     pub(crate) fn proposed(&mut self, writes: usize, members: usize, tuning: &Tuning, now: Duration) {
-        self.load.add(writes, tuning, now);
         if self.round.at != now {
             self.length = std::mem::replace(&mut self.round, Round { at: now, ..Round::default() }).cost;
         }
@@ -120,12 +126,12 @@ impl Tick {
     /// Zero unless a leader has lately called its committee busy, and a tick would gather several requests.
     /// `sent` is the pace at which the gateway here last sent to a busy committee, and when.
     pub fn length(&self, sent: Option<(Duration, Duration)>, now: Duration) -> Duration {
-        let fresh = |(pace, at)| (now < at + PACES_HELD * pace).then_some(pace);
+        let fresh = |(pace, at)| (now < at + BUSY_FOR).then_some(pace);
         // A beat is two paces. A gateway's tick is a little longer, so that the next receipts end it.
         let length = self.pace.and_then(fresh).or(sent.and_then(fresh).map(|pace: Duration| pace * 5 / 2));
         length
             .filter(|length| {
-                FEW_REQUESTS * self.gap < *length && now < self.last_request_at + PACES_HELD * *length
+                FEW_REQUESTS * self.gap < *length && now < self.last_request_at + EMPTY_TICKS * *length
             })
             .unwrap_or_default()
     }
@@ -141,7 +147,7 @@ mod tests {
     fn the_wait_follows_what_a_round_costs_and_a_lone_writer_has_none() {
         let wait_after = |earlier_writes, committees: usize, gateways: u8| {
             let mut beat = Beat::default();
-            beat.load.add(earlier_writes, &Tuning::default(), MS);
+            (0..earlier_writes).for_each(|_| beat.load.add_write(&Tuning::default(), MS));
             (0..gateways).chain(0..200).for_each(|gateway| beat.asked(PublicKey([gateway; 32])));
             for _ in 0..committees {
                 assert_eq!(beat.next_at(MS), MS);
@@ -154,6 +160,16 @@ mod tests {
         assert!(wait(1, 1).is_zero() && wait_after(0, 4, 4).is_zero());
         assert!(!wait(1, 4).is_zero() && wait(1, 4) < wait(1, 20) && wait(1, 4) < wait(4, 4));
         assert_eq!(wait(100, 100), Tuning::default().longest_beat - MS / 2);
+    }
+
+    #[test]
+    fn gathering_outlasts_a_stall() {
+        let (mut load, mut tick) = (Load::default(), Tick::default());
+        (0..1000).for_each(|_| load.add_write(&Tuning::default(), MS));
+        tick.hear_pace(Some(2 * MS), MS);
+        (0..=5000).for_each(|at| tick.request(at * MS / 10));
+        assert!(load.is_busy(500 * MS) && tick.length(None, 500 * MS) == 2 * MS);
+        assert!(!load.is_busy(2000 * MS));
     }
 
     #[test]

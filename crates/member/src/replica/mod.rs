@@ -488,7 +488,7 @@ impl Replica {
         let mut lead = self.lead.take().unwrap_or_else(|| {
             host.began_to_lead(self.committee, term, self.raft.vacancy());
             host.out.effect(crate::Effect::News);
-            Box::new(Lead::new(self.committee, term, host.now.elapsed))
+            Box::new(Lead::new(self.committee, term, self.frontend.throttle, host.now.elapsed))
         });
         let steered = lead.prepare(self, host);
         self.lead = Some(lead);
