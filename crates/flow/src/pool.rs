@@ -95,9 +95,8 @@ impl<Sender: Ord> Pool<Sender> {
         self.round.bytes += bytes;
     }
 
-    /// The batch is made. Its work had waited for `wait` on average, which was a queue only if the receiver `is_full`.
-    pub fn end(&mut self, wait: Duration, is_full: bool, bounds: Bounds, now: Duration) {
-        let queue = if is_full { wait } else { Duration::ZERO };
+    /// The batch is made. Its work had waited for `queue` on average because there was no room for it.
+    pub fn end(&mut self, queue: Duration, bounds: Bounds, now: Duration) {
         let queue = *self
             .round
             .shortest_queue
@@ -198,7 +197,7 @@ mod tests {
             let batch: Vec<(u64, usize)> = queue.drain(..ready.min(scene.batch)).collect();
             pool.begin(ms(scene.service_ms), ms(now));
             batch.iter().for_each(|(_, sender)| pool.took(*sender, 1));
-            pool.end(ms(now - batch[0].0), ready > scene.batch, BOUNDS, ms(now));
+            pool.end(ms(if ready > scene.batch { now - batch[0].0 } else { 0 }), BOUNDS, ms(now));
             answers
                 .extend(batch.iter().map(|(_, sender)| (now + scene.trip_ms, *sender, pool.credit(BOUNDS))));
             if counts {

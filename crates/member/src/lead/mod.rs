@@ -11,6 +11,7 @@ mod distances;
 mod flight;
 mod floors;
 mod heads;
+mod links;
 mod lobby;
 mod pacing;
 mod paused;
@@ -72,6 +73,7 @@ pub struct Lead {
     pool: Pool<ShortKey>,
     /// Whether the latest request left others waiting for the node's workers.
     workers_are_full: bool,
+    links: links::Links,
     distances: Distances,
     /// When it may next measure its own round trips between surveys.
     echo_at: Duration,
@@ -119,6 +121,7 @@ impl Lead {
             pacing: Pacing::new(throttle.pace(), now),
             pool: Pool::new(throttle.credit_bytes as usize, now),
             workers_are_full: false,
+            links: Default::default(),
             distances: Distances::default(),
             echo_at: now,
             unsent: Vec::new(),
@@ -221,12 +224,17 @@ impl Lead {
         self.distances.measured(one, other, round_trip);
     }
 
-    /// A strained leader's round trips mostly pass a queue, so it takes many to find the shortest. With only the surveys'
-    /// few it would seem far from all, and hand over to an equal.
+    pub(crate) fn echoed(&mut self, follower: Member, took_us: u64) {
+        self.links.echoed(follower, Duration::from_micros(took_us));
+    }
+
+    /// A strained leader must know whether its links are full. Its round trips then mostly pass a queue, so it also takes
+    /// many to find the shortest. With only the surveys' few it would seem far from all, and hand over to an equal.
     fn measure_own_distances(&mut self, replica: &Replica, host: &mut Host) {
         let now = host.now.elapsed;
-        let is_surveyed = host.tuning.repair.balance && self.pacing.is_busy(now);
-        if is_surveyed && self.echo_at <= now && self.is_strained(&host.tuning) {
+        if !self.is_strained(&host.tuning) {
+            self.links = Default::default();
+        } else if self.echo_at <= now && (self.pacing.is_busy(now) || self.flights.len() > 1) {
             self.echo_at = now + ECHO_EVERY;
             for voter in replica.raft.config().all_voters().filter(|voter| *voter != replica.seat.member) {
                 host.out.post(replica.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
@@ -310,16 +318,23 @@ impl Lead {
                 replica.wake_by(now + HELD_UP_WAIT);
                 break;
             };
-            self.pool.begin(self.pacing.service(self.flights.front().map(|one| now - one.proposed_at)), now);
+            let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
+            self.pool.begin(service.saturating_sub(self.link_queue(replica)), now);
             self.cut(time, replica, host);
         }
         self.parked.release(replica.committee, host);
     }
 
-    /// A batch has been cut, whose writes had waited here for `wait` on average.
-    fn weigh_queue(&mut self, wait: Duration, host: &Host) {
+    fn link_queue(&self, replica: &Replica) -> Duration {
+        self.links.queue(replica.raft.config().voters.len(), self.care.quickest.unwrap_or_default())
+    }
+
+    /// A batch has been cut, whose writes had waited here for `wait` on average. That was a queue only if the workers
+    /// or the batch had no room for more.
+    fn weigh_queue(&mut self, wait: Duration, replica: &Replica, host: &Host) {
         let is_full = self.workers_are_full || self.queues.has_ready() || self.queues.has_aside();
-        self.pool.end(wait, is_full, host.tuning.credit(), host.now.elapsed);
+        let queue = self.link_queue(replica) + if is_full { wait } else { Duration::ZERO };
+        self.pool.end(queue, host.tuning.credit(), host.now.elapsed);
     }
 
     /// The members' frontends tell the gateways of all that is unanswered.

@@ -99,6 +99,7 @@ impl Replica {
     pub(super) fn on_echoed(&mut self, from: Member, sent_us: u64, host: &mut Host) {
         let took_us = (host.now.elapsed.as_micros() as u64).checked_sub(sent_us);
         if let Some((leader, took_us)) = self.raft.leader().zip(took_us) {
+            self.lead.iter_mut().for_each(|lead| lead.echoed(from, took_us));
             // A round trip to a busy leader passes its full queue, so whoever leads would seem far from all.
             let took_us = if leader == from || self.raft.is_leader() {
                 let recalled = self.trips.recall(from, host.now.elapsed);

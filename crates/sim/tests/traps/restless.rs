@@ -200,7 +200,7 @@ fn members_that_are_far_apart_elect_though_dials_to_the_dead_keep_failing() {
 
 #[test]
 fn a_full_link_is_not_taken_for_distance() {
-    needs("core.leaders_recall_their_distances", CHURN, the_lead_changes_hands_on_a_full_link);
+    holds(the_lead_changes_hands_on_a_full_link);
 }
 
 #[test]
