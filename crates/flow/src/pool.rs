@@ -8,7 +8,8 @@
 //! round. Less credit shortens no other wait, so a pause, a burst, distance, a slow disk or a late thread holds nobody
 //! back. A cut that goes too deep empties the queue, and so ends the cutting.
 
-use std::collections::BTreeMap;
+use foldhash::HashMap;
+use std::hash::Hash;
 use std::time::Duration;
 
 /// How long work may queue at the receiver. That much keeps it busy between the senders' bursts.
@@ -33,7 +34,7 @@ pub struct Pool<Sender> {
     /// None while there has been no standing queue for some time.
     bytes: Option<usize>,
     /// What has lately been taken from each sender, from the heaviest, and from all.
-    recent: BTreeMap<Sender, usize>,
+    recent: HashMap<Sender, usize>,
     heaviest: usize,
     total: usize,
     /// What is left of the last receiver's grant, which stands for the traffic that this one has not seen.
@@ -53,12 +54,12 @@ struct Round {
     shortest_queue: Option<Duration>,
 }
 
-impl<Sender: Ord> Pool<Sender> {
+impl<Sender: Eq + Hash> Pool<Sender> {
     /// The pool of a receiver that takes over from one that granted `credit`.
     pub fn new(credit: usize, now: Duration) -> Self {
         Self {
             bytes: None,
-            recent: BTreeMap::new(),
+            recent: HashMap::default(),
             heaviest: 0,
             total: 0,
             inherited: credit,

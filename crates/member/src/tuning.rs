@@ -24,7 +24,7 @@ pub struct Tuning {
     pub workers: usize,
     /// A batch with more signatures than this is shared among workers.
     pub signatures_per_job: usize,
-    /// The most requests that one job checks. More would save little for each, and hold up all behind them.
+    /// The most requests that one job checks. More would hold up all behind them, and with fewer, late threads would cap the rate.
     pub requests_per_job: usize,
     /// Requests that wait for a signature check. As much again of a herd's writes may be deferred.
     pub intake_bytes: usize,
@@ -158,7 +158,7 @@ impl Default for Tuning {
             listen: Duration::from_secs(3),
             workers: 4,
             signatures_per_job: 64,
-            requests_per_job: 512,
+            requests_per_job: 2048,
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,

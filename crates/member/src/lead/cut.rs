@@ -9,7 +9,7 @@ use super::sites::{Map, Whereabouts};
 use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
-use crate::frontend::{Answer, ShortKey};
+use crate::frontend::Answer;
 use crate::host::{BUSY_RETRY_MS, Host};
 use crate::messages::batch::{Batch, Header, Op, Section, Writes};
 use crate::messages::peer::MemberMessage;
@@ -283,7 +283,7 @@ impl Lead {
             let waited = now.saturating_sub(ask.came_at);
             draft.waits.note(waited);
             draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
-            self.pool.took(ShortKey::of(ask.asker.gateway), ask.bytes);
+            self.pool.took(ask.asker.gateway, ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {

@@ -28,7 +28,6 @@ pub(crate) use time::ends;
 pub use steer::Steered;
 
 use crate::Tuning;
-use crate::frontend::ShortKey;
 use crate::host::{BUSY_RETRY_MS, Host};
 use crate::messages::batch::Op;
 use crate::messages::peer::{Envelope, MemberMessage};
@@ -70,7 +69,7 @@ pub struct Lead {
     flights: VecDeque<Flight>,
     pacing: Pacing,
     /// The credit that it grants to gateways.
-    pool: Pool<ShortKey>,
+    pool: Pool<PublicKey>,
     /// Whether the latest request left others waiting for the node's workers.
     workers_are_full: bool,
     links: links::Links,
