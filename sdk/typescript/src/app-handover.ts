@@ -11,6 +11,12 @@ import type { Written } from "./outcome.js";
 /** A rotation reads the catalog again if that has grown meanwhile, up to this often. */
 const ROUNDS = 16;
 
+/**
+ * The entry that ends a whole rotation is named by its number, so a repeat finds it only while it is the catalog's last.
+ * After that the app may have come back, and got further namespaces.
+ */
+const endingAt = (seq: number): string => `at-${seq}`;
+
 export class Handover {
   private readonly seen = new Set<string>();
   private foreign: string | undefined;
@@ -33,15 +39,15 @@ export class Handover {
     for (let round = 0; round < ROUNDS; round++) {
       const catalog = await app.historyIfAny(app.catalog);
       // This is the repeat of a rotation that has reached its end, or else it is refused.
-      if (!catalog) return this.catalogGoes(undefined);
+      if (!catalog) return this.catalogGoes(undefined, endingAt(await app.client.size(app.catalog, app.as)));
       const isDue = !same(catalog.owners, change.owners);
       if (isDue && catalog.rank(app.as.key.public) < RANK.owner) savedIn(app.catalog, NOT_ENTITLED);
       const { lastSeq } = await app.client.head(app.catalog, app.as);
       const trimmed = await this.lotsGo(catalog);
       // A repeat must not take it for a whole rotation, if it is none.
-      const since = trimmed || this.foreign ? undefined : 0;
+      const occasion = trimmed || this.foreign ? undefined : endingAt(lastSeq + 1);
       // A namespace that is listed meanwhile must not stay behind.
-      const written = await this.send(app.catalog, catalog, since, lastSeq + 1);
+      const written = await this.send(app.catalog, catalog, occasion, lastSeq + 1);
       if (written?.outcome === "refused" && written.reason === "seq_passed") continue;
       if (written) savedIn(app.catalog, written);
       return this.end(trimmed);
@@ -55,8 +61,8 @@ export class Handover {
     if (trimmed) throw trimmed;
   }
 
-  private async catalogGoes(catalog: History | undefined): Promise<void> {
-    const written = await this.send(this.app.catalog, catalog, 0);
+  private async catalogGoes(catalog: History | undefined, occasion?: string): Promise<void> {
+    const written = await this.send(this.app.catalog, catalog, occasion);
     if (written) savedIn(this.app.catalog, written);
   }
 
@@ -80,27 +86,30 @@ export class Handover {
         savedIn(ns, await app.client.change(ns, end, app.as));
     };
     if (this.change.kind === "set_owners") await endOversight(lot);
-    const written = await this.send(ns, lot, catalog.ownedSince);
+    const written = await this.send(ns, lot, String(catalog.ownedSince));
     if (written && !(written.outcome === "refused" && written.reason === "deleted")) savedIn(ns, written);
     if (this.change.kind === "recover") await endOversight(await app.historyIfAny(ns));
   }
 
   /**
    * A rotation has a name, so a former owner that may no longer read the namespace still learns that it is saved.
-   * `since` keeps that name apart from those of the app's earlier rotations. Whoever has taken over may read.
+   * `occasion` keeps that name apart from those of the app's earlier rotations. Whoever has taken over may read.
    */
   private async send(
     ns: string,
     lot: History | undefined,
-    since: number | undefined,
+    occasion: string | undefined,
     expectSeq?: number,
   ): Promise<Written | undefined> {
     const [{ client, as }, { change }] = [this.app, this];
     if (lot && same(lot.owners, change.owners)) return undefined;
     const options = expectSeq ? { ...as, expectSeq, era: client.knownEra(ns) } : as;
-    if (change.kind === "recover" || since === undefined) return client.change(ns, change, options);
+    if (change.kind === "recover" || occasion === undefined) return client.change(ns, change, options);
     const commitment = toHex(hashing(Domain.Recovery).put(Owners, change.owners).digest());
-    const written = await client.change(ns, change, { ...options, id: `app/owners/${since}/${commitment}` });
+    const written = await client.change(ns, change, {
+      ...options,
+      id: `app/owners/${occasion}/${commitment}`,
+    });
     // The policy shows that it has come back since, or data has taken the name.
     const isUsedUp =
       written.outcome === "saved"

@@ -12,6 +12,8 @@ export interface Asked {
   keys: Set<string>;
   roles?: Role[];
   grantsFall?: boolean;
+  /** Whether it asks for all that the catalog has taken away: its bans, and the end of its former recovery commitments. */
+  isSync?: boolean;
 }
 
 export const NOTHING_NEW: Asked = { keys: new Set() };
@@ -77,7 +79,9 @@ export class Rights {
     const [{ catalog }, rank, banned] = [this, lot.rank(me), this.banned(asked)];
     const mayBan = ([key]: Ban) =>
       rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
-    const bans = this.missingBans(lot, banned).filter((ban) => mayBan(ban) || banned.has(ban[0]));
+    const bans = this.missingBans(lot, banned).filter(
+      (ban) => mayBan(ban) || asked.isSync || banned.has(ban[0]),
+    );
     const allowed = new Map(bans.filter(mayBan));
 
     const copies = rank === RANK.owner || (rank >= RANK.admin && catalog.isOwner(me));
@@ -99,6 +103,9 @@ export class Rights {
     const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
     const app = catalog.entries[0]!.ns;
     const setting: Change = { kind: "set", settings: [{ kind: "app", value: app }] };
+    const isStale =
+      lot.recovery && lot.recovery !== catalog.recovery && catalog.commitments.has(lot.recovery);
+    const recovery: Change = { kind: "set_recovery", commitment: catalog.recovery };
     const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
     return [
       ...revocations(lot, [...allowed]),
@@ -109,6 +116,7 @@ export class Rights {
         lot,
         bans.filter((ban) => !mayBan(ban)),
       ),
+      ...(asked.isSync && rank < RANK.owner && isStale ? [recovery] : []),
     ];
   }
 

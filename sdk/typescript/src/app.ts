@@ -93,10 +93,11 @@ export class App {
 
   /**
    * Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks.
-   * As a ban does, it throws for a foreign namespace or a trimmed listing.
+   * As a ban does, it throws for a foreign namespace or a trimmed listing, and where this key may not take away
+   * what the catalog has.
    */
   async sync(): Promise<void> {
-    const trimmed = await this.inEach(NOTHING_NEW);
+    const trimmed = await this.inEach({ ...NOTHING_NEW, isSync: true });
     if (trimmed) throw trimmed;
   }
 

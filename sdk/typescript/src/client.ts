@@ -30,7 +30,7 @@ import { ReadError, saved, type Written } from "./outcome.js";
 import { type ChangeAt, type GrantsAt, type Head, type Numbers } from "./points.js";
 import { plainChange, plainGrants, plainNumbers } from "./points.js";
 import { fetchPolicy, type Policy } from "./policy.js";
-import type { Access } from "./queries.js";
+import { type Access, TIME } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
 import { datedReceipt } from "./receipt.js";
 import { recover, type Recovered } from "./recovery.js";
@@ -255,6 +255,11 @@ export class Client {
   /** @internal The era that a namespace is in, by the decrees that are known now. */
   knownEra(ns: string): number {
     return this.session.link.directory.era(ns);
+  }
+
+  /** @internal A namespace's last number, which needs no right to read. */
+  async size(ns: string, options: AccessOptions): Promise<number> {
+    return (await this.session.queries.ask(ns, TIME, {}, this.timeout(options))).head.item.size;
   }
 
   /** @internal As `write`, or as `submit` of an `earlier` try, but past the outbox. */

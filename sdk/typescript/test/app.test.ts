@@ -103,6 +103,26 @@ test("a rotation fails if it may have missed a lot", async (t) => {
   saved(await bus.write(split.catalog, "still its owner's"));
 });
 
+test("neither a sync nor a repeated rotation passes over a lot that lacks what it was to give", async (t) => {
+  const [bus, buyer, cheat] = [await client(t), await Key.generate(), await Key.generate()];
+  const app = bus.app(await bus.create(t.name));
+  const house = (await bus.policy(app.catalog))[0]!.signer;
+  const toBuyer = { kind: "set_owners" as const, owners: { threshold: 1, keys: [buyer.public] } };
+  for (let times = 2; times > 0; times--) await app.rotate(buyer.public);
+  await bus.app(app.catalog, { key: buyer }).rotate(house);
+
+  const sold = await app.create("sold");
+  saved(await bus.grant(sold, house, { role: "reader" }));
+  saved(await bus.change(sold, toBuyer));
+  await app.sync();
+  saved(await bus.revoke(app.catalog, cheat.public));
+  await assert.rejects(app.sync(), new RegExp(sold));
+
+  await app.create("kept");
+  saved(await bus.change(app.catalog, toBuyer));
+  await assert.rejects(app.rotate(buyer.public), { name: "WriteError" });
+});
+
 test("a takeover reaches the lots that have the catalog's commitment", async (t) => {
   const [bus, spare] = [await client(t), await Key.generate()];
   const app = bus.app(await bus.create(t.name));

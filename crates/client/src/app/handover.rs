@@ -7,7 +7,7 @@ use super::{History, Rank};
 use crate::Changes;
 use futures::{StreamExt, stream};
 use keelway_format::{Change, NsId, Owners, Refusal, Seq};
-use keelway_protocol::{Doubt, Outcome, ReadError, Written};
+use keelway_protocol::{Access, Answer, Doubt, Outcome, Question, ReadError, Written};
 use std::collections::HashSet;
 
 /// A rotation reads the catalog again if that has grown meanwhile, up to this often.
@@ -34,6 +34,12 @@ impl Handover {
             Self::Takeover(owners) => Change::Recover(owners.clone()),
         }
     }
+}
+
+/// The entry that ends a whole rotation is named by its number, so a repeat finds it only while it is the catalog's last.
+/// After that the app may have come back, and got further namespaces.
+fn ending_at(seq: Seq) -> String {
+    format!("at-{seq}")
 }
 
 impl App {
@@ -72,7 +78,8 @@ impl App {
                 }
                 // A rotation by a key that may not read is the repeat of one that has reached its end, or is refused.
                 None | Some(Err(AppError::Read(_, ReadError::NotReader))) => {
-                    let swept = self.hand_over_one(handover, self.catalog, Some(0), None, |_| false).await;
+                    let occasion = if is_takeover { None } else { Some(ending_at(self.size().await?)) };
+                    let swept = self.hand_over_one(handover, self.catalog, occasion, None, |_| false).await;
                     report(self.catalog, None, &swept);
                     swept?.saved(self.catalog)?;
                     if !is_takeover {
@@ -98,10 +105,10 @@ impl App {
             failure.map_or(Ok(()), Err)?;
             if !is_takeover {
                 // A repeat must not take it for a whole rotation, if it is none.
-                let since = (missed.is_none() && trimmed.is_none()).then_some(0);
+                let occasion = (missed.is_none() && trimmed.is_none()).then(|| ending_at(size + 1));
                 // A namespace that is listed meanwhile must not stay behind.
                 let swept =
-                    self.hand_over_one(handover, self.catalog, since, Some(size + 1), |_| false).await;
+                    self.hand_over_one(handover, self.catalog, occasion, Some(size + 1), |_| false).await;
                 if matches!(&swept, Ok(Swept::Written(one)) if matches!(one.outcome, Outcome::Refused(Refusal::SeqPassed { .. })))
                 {
                     continue;
@@ -114,15 +121,24 @@ impl App {
         Err(AppError::Write(self.catalog, Written::bare(Outcome::Unknown(Doubt::Busy)).into()))
     }
 
+    /// The catalog's last number, which needs no right to read.
+    async fn size(&self) -> Result<Seq, AppError> {
+        let answer = self.client.ask(self.catalog, Access::Public, Question::AnyHead).await;
+        let Answer::Head(head) = answer.map_err(|error| AppError::Read(self.catalog, error))? else {
+            unreachable!("a head was asked for")
+        };
+        Ok(head.item.size)
+    }
+
     /// A rotation has a name, so a former owner that may no longer read the namespace still learns that it is saved.
-    /// `since` keeps that name apart from those of the app's earlier rotations, and None gives it no name.
+    /// `occasion` keeps that name apart from those of the app's earlier rotations, and None gives it no name.
     /// Whoever has taken over may read.
     /// `is_foreign` gets its policy, if this key may read that.
     async fn hand_over_one(
         &self,
         handover: &Handover,
         ns: NsId,
-        since: Option<Seq>,
+        occasion: Option<String>,
         expect_seq: Option<Seq>,
         is_foreign: impl Fn(Option<&History>) -> bool,
     ) -> Result<Swept, AppError> {
@@ -146,7 +162,8 @@ impl App {
             let era = expect_seq.map(|_| self.client.trust().era(ns));
             self.client.change_all(ns, &self.key, &changes.in_era(era)).await
         };
-        let name = since.map(|since| format!("app/owners/{since}/{}", handover.owners().commitment()));
+        let name =
+            occasion.map(|occasion| format!("app/owners/{occasion}/{}", handover.owners().commitment()));
         let written = send(name.filter(|_| matches!(handover, Handover::Rotation(_)))).await;
         // The policy shows that it has come back since, or that data has taken the name.
         Ok(match (written.outcome, read) {
@@ -177,8 +194,8 @@ impl Sweep<'_> {
         if !is_takeover {
             end_oversight().await?;
         }
-        let swept =
-            app.hand_over_one(handover, ns, Some(self.rights.catalog.owned_since), None, is_foreign).await?;
+        let occasion = Some(self.rights.catalog.owned_since.to_string());
+        let swept = app.hand_over_one(handover, ns, occasion, None, is_foreign).await?;
         if is_takeover {
             end_oversight().await?;
         }

@@ -15,9 +15,15 @@ pub struct AppChange {
     /// None for a ban.
     pub(super) roles: Option<BTreeSet<Role>>,
     pub(super) grants_fall: bool,
+    pub(super) is_sync: bool,
 }
 
 impl AppChange {
+    /// Asks for all that the catalog has taken away: its bans, and the end of its former recovery commitments.
+    pub fn sync() -> Self {
+        Self { is_sync: true, ..Self::default() }
+    }
+
     pub fn grant(keys: &[PublicKey], roles: &[Role]) -> Self {
         Self { roles: Some(roles.iter().copied().collect()), ..Self::revoke(keys, false) }
     }
@@ -25,7 +31,7 @@ impl AppChange {
     /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
     /// A key whose role in the app falls with them is banned too, unless another owner has given it that role.
     pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall }
+        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall, is_sync: false }
     }
 
     pub fn is_revocation(&self) -> bool {
@@ -182,7 +188,7 @@ impl Rights {
         };
         let banned = self.banned(asked);
         let mut bans = self.missing_bans(lot, &banned);
-        bans.retain(|key, _| may_ban(key) || banned.contains_key(key));
+        bans.retain(|key, _| may_ban(key) || asked.is_sync || banned.contains_key(key));
         let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));
 
@@ -217,7 +223,16 @@ impl Rights {
         changes.extend(takes_guests.then(|| Change::set([Setting::App(Some(self.catalog.ns()))])));
         changes.extend(self.missing_ownership(lot, me).filter(|_| rank == Rank::Owner));
         changes.extend(revocations(lot, beyond.into_iter()));
+        if asked.is_sync && rank < Rank::Owner && self.has_former_commitment(lot) {
+            changes.push(Change::SetRecovery(self.catalog.policy.recovery()));
+        }
         changes
+    }
+
+    /// Whether keys that the catalog has replaced can still take a namespace over.
+    pub fn has_former_commitment(&self, lot: &History) -> bool {
+        let held = lot.policy.recovery().filter(|held| self.catalog.commitments.contains(held));
+        held.is_some() && held != self.catalog.policy.recovery()
     }
 
     /// The end of an oversight, the catalog's recovery commitment, and its other owners if each of them signs alone.

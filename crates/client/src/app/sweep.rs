@@ -79,9 +79,9 @@ impl App {
     }
 
     /// Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks. As a ban does, it
-    /// fails for a foreign namespace or a trimmed listing.
+    /// fails for a foreign namespace or a trimmed listing, and where this key may not take away what the catalog has.
     pub async fn sync(&self) -> Result<(), AppError> {
-        self.in_each(&AppChange::default()).await
+        self.in_each(&AppChange::sync()).await
     }
 
     /// Bars keys from the catalog and all the app's namespaces, later ones too. If listings may have been trimmed, it
@@ -307,7 +307,10 @@ impl Sweep<'_> {
         }
         let mut changes = rights.missing(&lot, &me, asked);
         if listing.is_some_and(|listing| listing.is_trimmed) {
-            changes.retain(|change| matches!(change, Change::Revoke { .. }));
+            changes.retain(|change| match change {
+                Change::SetRecovery(_) => rights.has_former_commitment(&lot),
+                other => matches!(other, Change::Revoke { .. }),
+            });
         }
         let is_in_vain = !asked.is_revocation() && asked.keys.iter().all(|key| lot.revoked.contains_key(key));
         let otherwise = match asked.made_at(&lot).filter(|_| changes.is_empty()) {

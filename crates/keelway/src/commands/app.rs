@@ -163,7 +163,7 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
 async fn sync(context: &Context, out: &mut Out, name: &str) -> Result<Exit> {
     let (app, mut tally) =
         (context.client()?.app(context.ns(name)?, &context.signer()?.key), Tally::default());
-    let is_whole = in_each(context, out, &mut tally, &app, &AppChange::default()).await?;
+    let is_whole = in_each(context, out, &mut tally, &app, &AppChange::sync()).await?;
     let exit = tally.end("changed. Repeat the command to resume")?;
     ensure!(is_whole, Exit::NotYet.because(MISSED));
     Ok(exit)

@@ -139,3 +139,35 @@ fn an_earlier_handover_to_the_same_key_does_not_pass_for_this_one() {
     shell.ok("keelway ns rotate vase dev --key spare");
     names(&shell, "keelway ns rotate house thief --app --key spare", "left as it was");
 }
+
+#[test]
+fn a_rotation_from_before_an_app_came_back_does_not_pass_for_a_repeat() {
+    let (shell, rotate) = (house("new"), "keelway ns rotate house new --app");
+    shell.ok(&format!("{rotate}; keelway ns rotate house dev --app --key new"));
+    shell.ok("keelway ns create vase --app house; keelway ns rotate house new");
+    shell.exits(5, rotate);
+}
+
+#[test]
+fn a_sync_names_each_lot_that_keeps_a_banned_key_or_a_former_recovery_key() {
+    let shell = house("buyer cheat manager leaked fresh");
+    shell.ok("keelway grant house manager --role admin; keelway app grant house manager --role admin");
+    shell.ok("keelway ns set house --recovery leaked; keelway app sync house");
+    shell.ok("keelway ns set house --recovery fresh");
+    names(&shell, "keelway app sync house --key manager", "1 of the namespaces");
+    shell.ok("keelway app sync house; keelway app sync house --key manager");
+
+    shell.ok("keelway ns set lot --public; keelway ns rotate lot buyer; keelway app sync house");
+    shell.ok("keelway revoke house cheat --ungranted");
+    names(&shell, "keelway app sync house", "1 of the namespaces");
+}
+
+#[test]
+fn a_sync_ends_a_former_recovery_key_in_a_lot_whose_listing_is_trimmed() {
+    let shell = house("leaked fresh");
+    shell.ok("keelway ns set house --recovery leaked; keelway app sync house");
+    shell.ok("keelway ns trim house --below 1000; keelway ns set house --recovery fresh");
+    shell.ok("keelway app sync house");
+    assert_ne!(shell.run("keelway ns recover lot leaked --key leaked").code, 0);
+    shell.ok("keelway ns recover lot fresh --key fresh");
+}
