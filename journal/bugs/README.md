@@ -10,7 +10,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A plan finds nothing to recover, though a moved committee has lost all its members](plan-misses-moved-committees-loss.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
@@ -199,6 +198,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) | `dropped-plan-loses-saved-writes` |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
+| [A repeated `ns rotate --app` succeeds on the word of an earlier rotation](earlier-rotation-hides-missed-lot.md) | `earlier-rotation-hides-missed-lot` |
 | [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
 | [A term was led twice when the restored members held nothing of the committee](empty-copies-make-no-leap.md) |  |
 | [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
@@ -487,6 +487,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A recovery ignored silent nodes that only the steward knew](plan-ignores-silent-later-nodes.md) | `plan-ignores-silent-later-nodes` |
 | [A plan replaces a committee whose newcomers are only down, and names neither](plan-ignores-silent-newcomers.md) | `plan-ignores-silent-newcomers` |
+| [A plan finds nothing to recover, though a kept committee has lost all its members](plan-misses-moved-committees-loss.md) |  |
 | [A plan saw nothing to recover in a committee that had stalled in a move](plan-misses-uncertified-move.md) |  |
 | [The manual's steps leave out a damaged survivor's sound writes, and say nothing](plan-passes-over-set-aside-survivor.md) | `plan-passes-over-set-aside-survivor` |
 | [A recovery gave private payloads to a removed operator](plan-seats-removed-operator.md) | `plan-seats-removed-operator` |
@@ -713,6 +714,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
 | [TypeScript's `submit` said `not_yet` of a name that was saved](submit-denies-saved-name.md) | `submit-denies-saved-name` |
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
+| [`app sync` succeeds while a banned key bids, or a replaced recovery key can take a lot](sync-hides-what-it-cannot-give.md) | `sync-hides-what-it-cannot-give`, `sync-leaves-trimmed-lots-recovery-key` |
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A large posted write gave up after 5 s while memory was short](taken-post-gives-way.md) |  |

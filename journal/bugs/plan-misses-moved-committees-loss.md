@@ -1,11 +1,17 @@
-# A plan finds nothing to recover, though a moved committee has lost all its members
+# A plan finds nothing to recover, though a kept committee has lost all its members
 
 Scripts: none
-State: open
+State: fixed
 
-Restore seed 710011457 ends with "find no leader". A decree keeps a namespace's own committee, which then moves to three nodes. All three are restored from copies that are older than its moves.
-One of them holds the committee's first generation, gated, and the other two hold nothing of it. `recover plan` says that every committee has a majority that answers with its data, so the simulated stewards stop, and the namespace stays down.
+Restore seed 710011457 ended with "find no leader". The committee's moves, which were first suspected, play no part.
 
-The judge stops at the stall, and had found no loss or wrong answer before it. Why the plan counts a majority has not been traced, and `--give-up` has not been tried there.
+1. The stewards sign a decree of era 1 for `00/1`. A run of `apply` stops early, and no node stores the decree.
+2. A later plan sees a living leader in that range, which proves that era 1 never began. Its decree, of era 2, replaces `00/1` and keeps one namespace's own committee.
+3. That committee loses its disks, and with them the proof. The next plan asks about era 1, and the stewards answer `--after`, as the manual says for a run that stopped.
+4. The plan's directory now holds both decrees. The first ends the kept committee, and the second leaves its range out. So no living committee has that range, and none looks harmed.
 
-The ignored test is `a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_move`.
+`--give-up` could not have helped, since it names only living committees. Nothing was lost.
+
+A decree in force that keeps a committee is now a third proof against each earlier decree that would have ended it. It applies only to decrees that no node, backup or roster holds, so nothing of that era is left to lose.
+
+The test is `a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_move`.

@@ -73,7 +73,7 @@ In 100035861 and 100108859 a reader stays at 0 after several clocks were a year 
 
 On `63593a3c`, storms 490000000..490020000 and restores 500000000..500040000 pass. Of restores 480000000..480040000, [480021214](judge-ends-move-too-early.md) failed.
 
-On `1de050b6`, storms 700000000..700020000 pass. Of restores 710000000..710015000, [710011457](plan-misses-moved-committees-loss.md) stalls.
+On `1de050b6`, storms 700000000..700020000 pass. Of restores 710000000..710015000, [710011457](plan-misses-moved-committees-loss.md) stalled, and is fixed.
 On `fe939df1`, storms 720000000..720040000 pass, and so do restores 730000000..730005000 and 740000000..740007500. The host was too busy for 100,000 of either:
 with 32 cores shared with builds and tests, 20,000 storms took 12 to 16 minutes, and 5,000 restores 5 to 14.
 

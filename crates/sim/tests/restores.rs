@@ -89,7 +89,6 @@ fn no_member_drops_what_readers_get_after_a_recovery() {
 }
 
 #[test]
-#[ignore = "open: plan-misses-moved-committees-loss"]
 fn a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_move() {
     run_restores(710_011_457, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

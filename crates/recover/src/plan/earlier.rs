@@ -68,8 +68,12 @@ impl Earlier {
                 return Err(Error::NoSuchEra { era, last });
             }
         }
+        let remembered = applied.iter().chain(&signed).map(|(decree, _)| decree);
+        let overruled = Vec::from_iter(remembered.filter(|decree| is_overruled(decree, directory)));
         let stands = |(decree, _): &&(Decree, _)| {
-            let is_dropped = proofs.rule_out(decree) || self.never_applied.contains(&decree.era);
+            let is_dropped = proofs.rule_out(decree)
+                || overruled.contains(&decree)
+                || self.never_applied.contains(&decree.era);
             is_dropped.then(|| mark("recover.decree_was_abandoned")).is_none()
         };
         applied.iter().filter(stands).for_each(|(_, proof)| _ = directory.learn_decree(proof));
@@ -91,6 +95,15 @@ impl Earlier {
         let last = self.never_applied.iter().copied().fold(last, Era::max);
         if doubts.is_empty() { Ok(last.saturating_add(1)) } else { Err(Error::InDoubt(Doubts(doubts))) }
     }
+}
+
+/// Whether a later decree that is in force keeps a committee which `decree` would have ended. With both, nobody would
+/// order that committee's namespaces, and no plan would find them lost.
+fn is_overruled(decree: &Decree, directory: &Directory) -> bool {
+    let later = directory.decrees().map(|known| &known.decree).filter(|later| later.era > decree.era);
+    let keeps = later.flat_map(|later| &later.committees).flat_map(|new| &new.keeps);
+    let mut kept = keeps.filter_map(|committee| directory.latest(committee));
+    kept.any(|charter| charter.era() < decree.era && decree.replaces(&charter.committee))
 }
 
 fn by_era(proofs: &[Arc<DecreeProof>]) -> Vec<(Decree, &Arc<DecreeProof>)> {
