@@ -291,7 +291,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The backup after a recovery has no heads, and replaces the only file that gave exports](headless-backup-replaces-exportable-one.md) | `headless-backup-replaces-exportable-one` |
 | [Each look-up of a long policy with few keys stalled its committee](heavy-policy-stalls-neighbours.md) | `heavy-policy-stalls-neighbours` |
 | [Trims that wait for a copy keep the cleaner spinning](held-trims-spin-the-cleaner.md) |  |
-| [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `held-version-is-missed`, `repair-loses-the-pin` |
+| [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `repair-loses-the-pin` |
 | [A name of 64 hexadecimal digits wrote into another namespace](hex-name-writes-elsewhere.md) | `hex-name-writes-elsewhere` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
@@ -415,7 +415,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
 | [A client called an honest node a liar just after a recovery](new-eras-answer-is-called-a-lie.md) |  |
-| [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member` |
+| [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart` |
 | [Each new leader gave every key its whole amount again](new-leader-renews-rates.md) |  |
 | [Loosening a rate locked a key out for hours](new-rate-locks-out-rested-key.md) | `new-rate-locks-out-rested-key` |
 | [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |

@@ -1,6 +1,6 @@
 # A member that had just been held at `version = 1` was given an entry that it rejects
 
-Scripts: `held-version-is-missed`, `repair-loses-the-pin`
+Scripts: `repair-loses-the-pin`
 State: fixed
 
 A model that tested the operator's tools found it. A member was restarted with `version = 1`, and `ns move` came before the next review. The member rejected the pin for ever, and stored nothing more.
@@ -13,3 +13,5 @@ A model that tested this fix found that a repair then waited for its dead member
 A committee that is pinned already now waits for nobody (`a_repair_keeps_the_pin_though_its_leader_restarts_at_once`).
 
 A first chosen move with a member down starts 2.5 s later. A member that is down during the move, and then returns at an older version, still cannot follow until that setting is removed.
+
+Nodes can no longer be held at a version, since [the stewards raise it](../rolling-upgrades.md) for all. The leader asks nobody before a pin, and the two scripts that held a member back are gone.

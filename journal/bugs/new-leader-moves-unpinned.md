@@ -1,6 +1,6 @@
 # A move whose leader changed early was finished without its pin
 
-Scripts: `move-loses-pin-at-restart`, `renewed-pin-reaches-held-member`
+Scripts: `move-loses-pin-at-restart`
 State: fixed
 
 A model that read the code suspected it, and a simulator script showed it. So did a model that tested the core, on real processes. With a member down, the leader put the aim of `ns move` in the log, and [waited for that member's version](move-is-undone.md) before it added the pin.

@@ -45,7 +45,7 @@ pub use keelway_member::messages::peer::PeerMessage;
 pub use keelway_member::status::{
     Awaited, ClockFault, Counters, Hot, LeaderChanges, ReplicaStatus, Second, Traffic,
 };
-pub use keelway_member::{CommandError, Event, Now, Repair, Tuning, VERSION};
+pub use keelway_member::{CommandError, Event, Now, Repair, Tuning};
 pub use keelway_peer::{Packer, Session, Unpacker};
 pub use keelway_raft::Provenance;
 pub use keelway_store::{Disk, StoreError};

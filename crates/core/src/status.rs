@@ -19,7 +19,14 @@ pub struct Status {
     pub roster_size: u64,
     #[serde(default)]
     pub roster_root: Option<keelway_format::Hash>,
+    /// The highest version that it speaks.
     pub version: u16,
+    /// The version that every node must speak, by its copy of the roster.
+    #[serde(default)]
+    pub network_version: u16,
+    /// The version that a release must speak in order to open its data folder.
+    #[serde(default)]
+    pub data_version: u16,
     pub namespaces_awake: usize,
     pub sessions: usize,
     pub disk_free_bytes: Option<u64>,

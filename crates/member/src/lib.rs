@@ -37,11 +37,12 @@ pub mod steering;
 pub mod storage;
 mod tuning;
 pub mod upkeep;
+pub mod versions;
 
 pub use api::{CommandError, Event, Now, Output};
 pub use leaps::has_leapt;
 pub use outside::{Effect, Leftovers, RangeId, View};
-pub use tuning::{Repair, Tuning, VERSION};
+pub use tuning::{Repair, Tuning};
 
 use job::Lane;
 use messages::peer::PeerMessage;

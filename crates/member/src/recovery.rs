@@ -9,10 +9,12 @@ use crate::messages::record::{BatchHeads, Checkpoint, Origin, Record, Row, Step}
 use crate::replica::Saved;
 use crate::storage::Placed;
 use crate::upkeep::Retentions;
+use crate::versions;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use keelway_format::{Author, DecodeError, Directory, Genesis, NsId, Prefix, PublicKey, decode};
 use keelway_raft::{Entry, Index, Vote};
+use keelway_roster::version::Version;
 use keelway_store::{Disk, Pos, StoreError};
 use std::collections::BTreeMap;
 
@@ -28,6 +30,10 @@ pub struct Recovered {
     pub accounts: Vec<((NsId, Author), crate::messages::notes::Spent)>,
     pub bodies: Bodies,
     pub heads: keelway_recover::UnfiledHeads,
+    /// Zero if the data folder has never been raised.
+    pub data_version: Version,
+    /// The highest version that this node speaks.
+    spoken: Version,
     /// The pieces so far of a long record.
     pieces: Vec<u8>,
 }
@@ -39,13 +45,14 @@ fn damaged(why: impl std::fmt::Display) -> StoreError {
 /// `pass_on` takes the rows of the roster and of recoveries, which are no business of a member.
 pub fn recover(
     disk: &Disk,
-    epoch: u64,
+    (epoch, spoken): (u64, Version),
     rows: &[(Vec<u8>, Vec<u8>)],
     records: Vec<(Pos, Bytes)>,
     directory: &mut Directory,
     mut pass_on: impl FnMut(Row, &[u8], &Genesis) -> Result<(), DecodeError>,
 ) -> Result<Recovered, StoreError> {
-    let mut recovered = Recovered::default();
+    let mut recovered = Recovered { spoken, ..Recovered::default() };
+    rows.iter().try_for_each(|(key, value)| versions::check_row(key, value, spoken))?;
     restore_decrees(rows, directory)?;
     // Keys sort by kind, so each replica's row comes before its other rows.
     for (key, value) in rows {
@@ -62,6 +69,7 @@ pub fn recover(
                 recovered.replica(&committee)?.origin.carved = decode(value).map_err(damaged)?
             }
             Row::Copied(_) => {}
+            Row::DataVersion => recovered.data_version = decode(value).map_err(damaged)?,
             Row::Tombstone(committee) => {
                 recovered.tombstones.insert(committee, decode(value).map_err(damaged)?);
             }
@@ -131,6 +139,10 @@ impl Recovered {
                 return Err(damaged("the index has lost updates"));
             }
             Record::Needs { .. } | Record::Import | Record::Copy(..) => return Ok(()),
+            Record::DataVersion(found) => {
+                self.data_version = self.data_version.max(versions::check(found, self.spoken)?);
+                return Ok(());
+            }
             Record::Heads(filed, _) if filed == epoch => return Ok(()),
             Record::Heads(_, batches) => {
                 batches.into_iter().flat_map(BatchHeads::unpack).for_each(|head| self.heads.add(head));

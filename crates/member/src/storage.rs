@@ -17,6 +17,7 @@ use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
 use keelway_marks::rule;
 use keelway_raft::{Index, Term};
 use keelway_recover::UnfiledHeads;
+use keelway_roster::version::{FIRST, Version};
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -118,6 +119,7 @@ pub struct Storage {
     pub(crate) awaits_room: bool,
     /// How many of the records appended so far may change who sits on a committee.
     pub member_changes: u64,
+    version: Version,
 }
 
 impl Storage {
@@ -160,10 +162,26 @@ impl Storage {
             lent: false,
             awaits_room: false,
             member_changes: 0,
+            version: FIRST,
+        }
+    }
+
+    /// The version that a release must speak in order to open the data folder.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Shuts the releases before `version` out of the data folder. A row may reach the disk after a later record.
+    pub fn raise(&mut self, version: Version) {
+        if version > self.version {
+            self.version = version;
+            self.append(&Record::DataVersion(version), Bytes::new());
+            self.put(Row::DataVersion, &version);
         }
     }
 
     pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
+        self.raise(record.since());
         if let Record::Replica(_, Step::Entry { config: Some(_), .. } | Step::Restore(_) | Step::Retire) =
             record
         {
@@ -320,6 +338,7 @@ impl Storage {
 
     /// As [`Storage::put`], but it calls for no update of its own.
     pub(crate) fn put_later(&mut self, row: Row, value: &impl BorshSerialize) {
+        self.raise(row.since());
         self.next.meta.push((encode(&row), Some(encode(value))));
     }
 

@@ -4,12 +4,9 @@ use keelway_flow::Rate;
 use keelway_raft::Timing;
 use std::time::Duration;
 
-/// The latest version of what committees' logs may hold. [`crate::messages::batch::Op::since`] dates each kind.
-pub const VERSION: u16 = 3;
-
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// The version that this node admits to and accepts. Holding it back keeps a way back to an older build.
+    /// The highest version that this node speaks. Only a test that stands in for another release changes it.
     pub version: u16,
     pub repair: Repair,
     /// The first wait after a failure to read or write the roster. It doubles with each failure.
@@ -150,7 +147,7 @@ impl Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            version: VERSION,
+            version: keelway_roster::version::LATEST,
             repair: Repair::default(),
             roster_retry: Duration::from_millis(250),
             raft: Timing::default(),

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelway_client::dial::NodeUrl;
-use keelway_core::{Tuning, VERSION};
+use keelway_core::Tuning;
 use keelway_format::{NsId, PublicKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -24,7 +24,8 @@ pub struct Config {
     /// The network's ID, and nodes' URLs from which to fetch the network file and the roster.
     pub network: Option<NsId>,
     pub join: Vec<String>,
-    /// Holds the node to an earlier version of what committees' logs may hold.
+    /// Earlier releases took it, and it has no effect: the stewards raise versions.
+    #[serde(skip_serializing)]
     pub version: Option<u16>,
     pub data: PathBuf,
     /// A folder that a reboot empties and that no backup holds.
@@ -183,11 +184,6 @@ impl Config {
 
     pub fn tuning(&self) -> Result<Tuning> {
         let (mut tuning, given) = (Tuning::default(), &self.repair);
-        tuning.version = self.version.unwrap_or(VERSION);
-        ensure!(
-            (1..=VERSION).contains(&tuning.version),
-            "this build knows versions 1 to {VERSION}: correct `version`"
-        );
         let repair = &mut tuning.repair;
         repair.balance = given.balance.unwrap_or(repair.balance);
         repair.busy_writes_per_s = given.busy_writes_per_s.unwrap_or(repair.busy_writes_per_s);

@@ -8,7 +8,7 @@ use keelway_format::{
     Change, Directory, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, Operator, Owners, Prefix,
     Role, decode,
 };
-use keelway_roster::Site;
+use keelway_roster::{Site, version};
 use std::collections::BTreeSet;
 use std::{fs, path::Path, sync::Arc};
 
@@ -45,7 +45,7 @@ pub fn found(founders: Founders) -> Result<FirstPolicy> {
     let writers = Change::Grant { role: Role::Writer, keys: nodes.iter().map(|each| each.key).collect() };
     Ok(FirstPolicy {
         network: Network::Founding(Box::new(Genesis { settings, operators, nodes, committees })),
-        name: "roster".into(),
+        name: version::roster_name(version::LATEST),
         owners: stewards,
         changes: vec![Change::SetPublic(true), inviters, writers],
     })

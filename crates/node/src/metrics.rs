@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use std::sync::{Arc, OnceLock};
@@ -213,6 +214,8 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
         ("draining", "Whether it has been told to hand over all leadership", status.draining.into()),
         ("listed", "Whether its copy of the roster has it as a peer", status.listed.into()),
         ("roster_size", "Entries in its copy of the roster", status.roster_size),
+        ("version", "The highest version that its release speaks", status.version.into()),
+        ("network_version", "The version that every node must speak", status.network_version.into()),
         ("replicas", "Committees that this node holds a replica of", count(|_| true)),
         ("replicas_leaderless", "Voting replicas that know no leader", voters(|one| one.leader.is_none())),
         ("replicas_gated", "Voting replicas behind the restart gate", voters(|one| one.gated)),
@@ -228,6 +231,9 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
     for (name, help, value) in gauges.into_iter().chain(free) {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
+    let release = Family::<_, Gauge>::default();
+    release.get_or_create(&[("release", crate::seats::RELEASE)]).set(1);
+    registry.register("build_info", "Always 1, with the release as a label", release);
     let flush_age = ConstGauge::new(Duration::from_millis(status.flush_age_ms).as_secs_f64());
     registry.register("flush_age_seconds", "How long the flush under way has taken", flush_age);
     for (name, value) in serde_json::json!(status.counters).as_object().into_iter().flatten() {

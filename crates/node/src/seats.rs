@@ -2,9 +2,11 @@
 
 use keelway_core::{Charted, ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
+use keelway_roster::version::{self, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// A node can hold a seat for each of very many namespaces.
 pub(crate) const LISTED_SEATS: usize = 2048;
 const LISTED_CLOCK_FAULTS: usize = 32;
@@ -14,9 +16,13 @@ const LISTED_CLOCK_FAULTS: usize = 32;
 pub struct Seats {
     pub node: PublicKey,
     pub time: u64,
-    pub version: u16,
-    /// The version of the protocol between nodes. Nodes that differ in it refuse each other.
-    pub peer_protocol: u16,
+    /// Such as `0.6.0`. Earlier releases leave it empty.
+    #[serde(default)]
+    pub release: String,
+    /// The highest version that it speaks.
+    pub version: Version,
+    /// The lowest in which it talks to other nodes. Before 0.6.0 this was the only one, and `version` was lower.
+    pub peer_protocol: Version,
     /// Drawn at each start, and never 0 in an answer.
     pub process: u32,
     /// Whether `ok-to-stop` has lately said that it may stop.
@@ -121,7 +127,8 @@ impl Seats {
             node,
             time: time.0,
             version,
-            peer_protocol: crate::peers::PROTOCOL,
+            release: RELEASE.into(),
+            peer_protocol: *version::on_links(version).start(),
             process: 0,
             stopping: false,
             starting: false,
@@ -138,6 +145,14 @@ impl Seats {
         }
     }
 
+    pub fn speaks(&self) -> Version {
+        self.version.max(self.peer_protocol)
+    }
+
+    pub fn can_talk_to(&self, other: &Self) -> bool {
+        self.peer_protocol.max(other.peer_protocol) <= self.speaks().min(other.speaks())
+    }
+
     /// The same, with no more than `limit` seats listed. With `from`, they are those from that committee on, in order.
     #[must_use]
     pub fn page(&self, from: Option<Prefix>, limit: usize) -> Self {
@@ -148,6 +163,7 @@ impl Seats {
         }
         Self {
             seats: seats.into_iter().take(limit.min(LISTED_SEATS)).cloned().collect(),
+            release: self.release.clone(),
             others_stopping: self.others_stopping.clone(),
             set_aside: self.set_aside.clone(),
             traffic: self.traffic.clone(),

@@ -3,7 +3,6 @@
 //! It needs one node that answers, and no committee at all. A member may answer and yet store nothing, so
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
-use crate::peers::PROTOCOL;
 use crate::seats::{Seat, Seats};
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
@@ -284,7 +283,7 @@ impl Survey {
     pub(crate) fn is_gated(&self, committee: &Committee, member: &PublicKey) -> Option<bool> {
         let seats = self.nodes.get(member)?.seats.as_ref()?;
         let leaders = committee.leader.and_then(|leader| self.nodes.get(&leader)?.seats.as_ref());
-        let is_apart = leaders.is_some_and(|leaders| leaders.peer_protocol != seats.peer_protocol);
+        let is_apart = leaders.is_some_and(|leaders| !leaders.can_talk_to(seats));
         if seats.disk_full || is_apart || committee.is_behind(member) || committee.unreached.contains(member)
         {
             return None;
@@ -309,10 +308,11 @@ impl Survey {
             self.nodes.values().filter(|node| node.seats.as_ref().is_some_and(|seats| seats.disk_full));
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
         let full = full.map(|node| (self.name(&node.key), "is out of disk space"));
-        let is_apart =
-            |node: &&Node| node.seats.as_ref().is_some_and(|seats| seats.peer_protocol != PROTOCOL);
-        let apart = self.nodes.values().filter(is_apart).map(|node| {
-            (self.name(&node.key), "runs a release that cannot talk to this one: upgrade all nodes together")
+        let answers = || self.nodes.values().filter_map(|node| node.seats.as_ref());
+        let needed =
+            answers().map(|seats| seats.peer_protocol).chain(self.roster.as_ref().map(Roster::version)).max();
+        let apart = answers().filter(|seats| Some(seats.speaks()) < needed).map(|seats| {
+            (self.name(&seats.node), "runs a release that is too old for the other nodes: upgrade it")
         });
         let unreached = self.committees.values().flat_map(|committee| {
             committee.present.keys().filter(|member| committee.unreached.contains(member))

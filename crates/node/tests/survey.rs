@@ -59,7 +59,7 @@ fn a_member_that_no_leader_has_seen_to_store_cannot_stand_in_for_another() {
 fn a_member_that_cannot_talk_to_its_leader_is_missed() {
     let mut nodes = MEMBERS.map(|key| member(key, 1));
     nodes[0].seats.as_mut().unwrap().seats[0].leads = true;
-    nodes[2].seats.as_mut().unwrap().peer_protocol = 3;
+    nodes[2].seats.as_mut().unwrap().peer_protocol = 10;
     assert_eq!(Survey::new(nodes.into(), [].iter(), None).degraded(), 1);
 }
 

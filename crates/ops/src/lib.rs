@@ -10,6 +10,7 @@ pub mod relocate;
 pub mod roster;
 pub mod stop;
 pub mod survey;
+pub mod upgrade;
 
 pub use card::{Card, found};
 pub use keelway_node::{AdminPort, Http};

@@ -115,7 +115,7 @@ pub async fn to(
                 "the committee has turned to other nodes, for a repair or for another move, or its leader changed before \
                  this move began: see `keelway status`"
             } else {
-                "the namespace is on those nodes, but may not stay there: is one of them held at `version = 1`?"
+                "the namespace is on those nodes, but its committee has not recorded that it is to stay there: see `keelway status`"
             });
         }
         let step = match is_own {

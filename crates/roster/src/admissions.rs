@@ -1,7 +1,8 @@
 //! Whether an operator's admission still stands, by the roster's own policy.
 
-use crate::{Recoveries, Standing};
-use keelway_format::{Action, Change, DecreeProof, Entry, Network, Owners, PublicKey, Role};
+use crate::version::{self, Version};
+use crate::{Record, Recoveries, Standing};
+use keelway_format::{Action, Change, DecreeProof, Entry, Network, Owners, PublicKey, Role, decode};
 use keelway_log::Policy;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,8 @@ pub struct Admissions {
     /// The operators whose admissions have fallen, with the standing that each of their nodes had.
     pub fallen: BTreeMap<PublicKey, BTreeMap<PublicKey, Standing>>,
     pub recoveries: Recoveries,
+    /// Zero before entry 1.
+    pub(crate) version: Version,
 }
 
 impl PartialEq for Admissions {
@@ -25,10 +28,12 @@ impl PartialEq for Admissions {
 impl Eq for Admissions {}
 
 impl Admissions {
-    /// Takes in an entry, and returns whether it bears on admissions or recoveries. Those that do are enough to
-    /// rebuild this.
+    /// Takes in an entry, and returns whether it bears on admissions, recoveries or the version. Those that do are
+    /// enough to rebuild this.
     pub fn take(&mut self, entry: &Entry) -> bool {
         let is_recovery = self.recoveries.take(&entry.write, self.decrees_in(entry));
+        let raised = self.version_in(entry).filter(|version| *version > self.version);
+        self.version = raised.unwrap_or(self.version);
         let bears = match (&entry.write.body.action, &self.policy) {
             (Action::Create(first), None) => {
                 if let Network::Founding(genesis) = &first.network {
@@ -49,7 +54,7 @@ impl Admissions {
         if bears {
             Policy::fold(&mut self.policy, &entry.write, entry.seq);
         }
-        bears || is_recovery
+        bears || is_recovery || raised.is_some()
     }
 
     /// None before entry 1.
@@ -59,8 +64,22 @@ impl Admissions {
 
     /// The decrees that the next entry records, if the stewards have signed it.
     pub(crate) fn decrees_in(&self, entry: &Entry) -> Vec<DecreeProof> {
-        let is_stewards = self.stewards().is_some_and(|stewards| stewards.are_signers(&entry.write.signers));
-        if is_stewards { self.recoveries.decrees_in(&entry.write) } else { Vec::new() }
+        if self.is_stewards(entry) { self.recoveries.decrees_in(&entry.write) } else { Vec::new() }
+    }
+
+    /// Whether the stewards have signed the next entry.
+    pub(crate) fn is_stewards(&self, entry: &Entry) -> bool {
+        self.stewards().is_some_and(|stewards| stewards.are_signers(&entry.write.signers))
+    }
+
+    fn version_in(&self, entry: &Entry) -> Option<Version> {
+        if let Action::Create(founding) = &entry.write.body.action {
+            return Some(version::founded_at(founding));
+        }
+        match decode(entry.write.payload().filter(|_| self.is_stewards(entry))?) {
+            Ok(Record::Version(version)) => Some(version),
+            _ => None,
+        }
     }
 
     pub(crate) fn has_fallen(&self, operator: &PublicKey) -> bool {

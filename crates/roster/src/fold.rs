@@ -3,6 +3,7 @@
 //! The log has judged each entry's right to be there. The fold adds one rule: a record counts only if
 //! it is about its own signer, or its signer's own node. Any other is skipped, never an error.
 
+use crate::version::{FIRST, Version};
 use crate::{Admissions, Record, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
@@ -63,6 +64,11 @@ pub enum Ignored {
     BadText,
     #[error("an operator may list {NODES_PER_OPERATOR} nodes in all: ask the stewards to admit another key")]
     TooManyNodes,
+    #[error(
+        "this needs version {0}, and the network is below it: once all nodes run a release that speaks it, the \
+         stewards run `keelway network upgrade`"
+    )]
+    NeedsVersion(Version),
 }
 
 impl Roster {
@@ -80,6 +86,16 @@ impl Roster {
             admissions: Admissions::default(),
             url_since: BTreeMap::new(),
         }
+    }
+
+    /// The version that every node must speak. Entry 1 sets it, and only the stewards raise it.
+    pub fn version(&self) -> Version {
+        self.admissions.version.max(FIRST)
+    }
+
+    /// Whether the network has been raised to the version `since`.
+    pub fn check_version(&self, since: Version) -> Result<(), Ignored> {
+        if since <= self.version() { Ok(()) } else { Err(Ignored::NeedsVersion(since)) }
     }
 
     /// Folds in the next entry. One with any other number changes nothing.
@@ -125,6 +141,7 @@ impl Roster {
 
     /// Whether `record` would count as the next entry.
     pub fn check(&self, signer: PublicKey, record: &Record) -> Result<(), Ignored> {
+        self.check_version(record.since())?;
         let demand = |holds: bool, why: Ignored| if holds { Ok(()) } else { Err(why) };
         let is_operator = demand(self.operators.contains_key(&signer), Ignored::NotOperator(signer));
         let is_own = |operator: PublicKey| demand(operator == signer, Ignored::OtherOperator(operator));
@@ -156,7 +173,11 @@ impl Roster {
             }
             Record::Standing(node, _) => is_own(listed(node)?),
             Record::Disk(_) => listed(&signer).map(drop),
-            Record::Handovers(_) | Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) => Ok(()),
+            Record::Handovers(_)
+            | Record::Decree(_)
+            | Record::Decrees(_)
+            | Record::Revocations(_)
+            | Record::Version(_) => Ok(()),
         }
     }
 
@@ -200,7 +221,7 @@ impl Roster {
                 folded.nodes.push(signer);
             }
             Record::Handovers(handovers) => folded.handovers = handovers,
-            Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) => {}
+            Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) | Record::Version(_) => {}
         }
         folded
     }

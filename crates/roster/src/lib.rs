@@ -14,6 +14,7 @@ mod record;
 mod recoveries;
 pub mod shares;
 mod site;
+pub mod version;
 
 pub use admissions::Admissions;
 pub use fit::{Unfit, is_within};

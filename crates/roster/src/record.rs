@@ -1,12 +1,13 @@
 //! What the roster's entries say.
 
+use crate::version::{FIRST, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Change, Decree, DecreeProof, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode,
 };
 use std::fmt;
 
-/// The payload of a data entry. A build skips the kinds that it does not know, so new ones go last.
+/// The payload of a data entry. New kinds go last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// From an operator: what it is called.
@@ -25,11 +26,28 @@ pub enum Record {
     Decrees(Vec<DecreeProof>),
     /// From the stewards: the revocations in the copies that a recovery has left out.
     Revocations(Vec<keelway_format::LostRevocation>),
+    /// From the stewards: every node must speak this version from now on.
+    Version(Version),
 }
 
 impl Record {
     pub fn action(&self) -> Action {
         Action::data(encode(self))
+    }
+
+    /// The version from which this kind counts. An older release skips it, so before that every node must.
+    pub fn since(&self) -> Version {
+        match self {
+            Self::Name(_)
+            | Self::Node(_)
+            | Self::Standing(..)
+            | Self::Disk(_)
+            | Self::Handovers(_)
+            | Self::Decree(_)
+            | Self::Decrees(_)
+            | Self::Revocations(_)
+            | Self::Version(_) => FIRST,
+        }
     }
 }
 

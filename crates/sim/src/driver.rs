@@ -177,6 +177,7 @@ impl World {
                 self.stirred = Some(node);
                 self.watch_event(node, event);
             }
+            Output::Stop(why) if why.contains("install a later release") => self.replace_release(node, why),
             Output::Stop(why)
                 if host.may_stop || (self.has_faulty_build && why.contains("fails its check")) =>
             {

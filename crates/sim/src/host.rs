@@ -113,7 +113,8 @@ impl World {
         self.hosts[node].process.is_some()
     }
 
-    /// Starts the node, unless it runs. A disk that it calls damaged is replaced, as the error advises.
+    /// Starts the node, unless it runs. A disk that it calls damaged is replaced, and so is a release that is too
+    /// old, as the error advises.
     pub fn start(&mut self, node: usize) {
         if self.is_running(node) {
             return;
@@ -144,6 +145,7 @@ impl World {
                     self.vouch_if_needed();
                 }
             }
+            Err(error @ StoreError::Raised { .. }) => self.replace_release(node, error.to_string()),
             Err(error) if host.may_stop => {
                 host.needs_new_disk = host.is_damaged && matches!(error, StoreError::Damaged(_));
                 host.memory.crash();

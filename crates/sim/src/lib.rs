@@ -34,6 +34,7 @@ mod sweep;
 mod tally;
 mod trace;
 mod truth;
+mod upgrades;
 mod user;
 mod witness;
 mod workload;

@@ -19,7 +19,7 @@ pub struct Plan {
     pub neighbours: BTreeMap<usize, usize>,
     /// Nodes that an earlier node's operator runs, each with that node.
     pub colleagues: BTreeMap<usize, usize>,
-    /// The nodes that run the version before the latest.
+    /// The nodes that run the version before the latest. If there are any, the network is founded at that version.
     pub old_nodes: Vec<usize>,
     /// The nodes that are not among the founders, and wait for [`crate::World::join`]. They come after all that have seats.
     pub latecomers: Vec<usize>,

@@ -87,6 +87,7 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
     let (lull, fault_chance) =
         (dice.pick(&[ms(20), ms(200), ms(200), ms(2_000)]), dice.pick(&[0.2, 0.4, 0.6]));
     let mut requests = 0;
+    let mut upgrade = (!storm.world.plan.old_nodes.is_empty()).then(|| Dice::new(!seed));
     storm.world.run_for(dice.pick(&[ms(0), ms(300), ms(300)]))?;
     let backups = dice.chance(0.2).then(|| storm.world.back_up_all());
     while requests < REQUESTS || storm.injected == 0 {
@@ -98,6 +99,7 @@ fn play(seed: u64, detail: Detail) -> Result<Summary, Failure> {
             storm.pass(dice.scale(us(50), ms(50)))?;
             storm.inject(None);
         }
+        upgrade.iter_mut().for_each(|dice| storm.world.stir_upgrade(dice));
         if dice.chance(0.15) {
             storm.faults.back_up(&storm.world);
         }

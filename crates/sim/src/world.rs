@@ -20,6 +20,7 @@ use keelway_format::{
     Change, DiskId, Era, FirstPolicy, Genesis, Network, NetworkSettings, NodeInfo, NsId, Operator, Owners,
     Prefix, PublicKey, Role, SecretKey, Seq, Ticket, Time, Verdict, Write,
 };
+use keelway_roster::version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -119,6 +120,8 @@ pub struct World {
     pub(crate) omen: Option<Failure>,
     /// Whether any node has ever run with a rule left out.
     pub(crate) has_faulty_build: bool,
+    /// Whether the stewards have sent a raise of the version.
+    pub(crate) may_be_raised: bool,
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
     pub(crate) terms_led: BTreeSet<(Prefix, Era, u64)>,
@@ -164,7 +167,7 @@ impl World {
             Change::Grant { role: Role::Writer, keys: hosts.iter().map(|one| one.key.public()).collect() };
         let founding = FirstPolicy {
             network: Network::Founding(Box::new(Genesis { settings, operators, nodes, committees })),
-            name: "simulation".into(),
+            name: version::roster_name(plan.tuning.version - u16::from(!plan.old_nodes.is_empty())),
             owners: Owners::one(steward.public()),
             changes: vec![Change::SetPublic(true), inviters, writers],
         };
@@ -195,6 +198,7 @@ impl World {
             tickets: BTreeMap::new(),
             omen: None,
             has_faulty_build: false,
+            may_be_raised: false,
             terms_led: BTreeSet::new(),
             agenda: Agenda::default(),
             asked: BTreeMap::new(),

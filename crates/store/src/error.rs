@@ -27,6 +27,10 @@ pub enum StoreError {
         "the data folder is in format {0}, which this version cannot read. Run the version that wrote it"
     )]
     Version(u32),
+    #[error(
+        "the data folder is at version {found}, and this release speaks up to version {spoken}. The data is sound: install a later release"
+    )]
+    Raised { found: u16, spoken: u16 },
     #[error("the entries below {floor} have been trimmed. Read from {floor} on")]
     Trimmed { floor: Seq },
     #[error(

@@ -88,7 +88,11 @@ pub fn run_node(NodeArgs { config, start }: NodeArgs) -> Result<()> {
     let wall = move || {
         Time(crate::net::wall_time().0.saturating_add_signed(for_clock.lock().conditions.clock_ahead_ms))
     };
-    keelway_node::run_with(settings, start, Host { wrap_disk: Box::new(wrap_disk), wall: Box::new(wall) })
+    keelway_node::run_with(
+        settings,
+        start,
+        Host { wrap_disk: Box::new(wrap_disk), wall: Box::new(wall), ..Default::default() },
+    )
 }
 
 struct Faulty {

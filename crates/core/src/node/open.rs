@@ -58,8 +58,14 @@ impl Node {
             StartId(last).next(provenance, now.wall.0 / 1000, entropy).0
         })?;
         let mut folded = Folded::new(directory.genesis(), keelway_store::size(disk, directory.network())?);
-        let (recovered, decrees) =
-            recover(disk, opened.epoch, &opened.meta, opened.records, &mut directory, &mut folded)?;
+        let (recovered, decrees) = recover(
+            disk,
+            (opened.epoch, config.tuning.version),
+            &opened.meta,
+            opened.records,
+            &mut directory,
+            &mut folded,
+        )?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
         let upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
@@ -97,6 +103,8 @@ impl Node {
         };
         let control = Control { folded, canvass: Default::default() };
         let mut host = Host { member, control, restore: Restore::default(), jobs: Default::default() };
+        // The next checkpoint passes the record of it, which may be all that the disk has.
+        host.storage.raise(recovered.data_version);
         host.restore.decrees = decrees;
         let Folded { readings, roster, held_size, .. } = &mut host.control.folded;
         readings.open(disk, host.member.directory.network(), roster.size, *held_size)?;

@@ -25,6 +25,8 @@ impl Node {
             roster_size: host.control.folded.roster.size,
             roster_root: host.control.folded.root_in_use(),
             version: host.tuning.version,
+            network_version: host.version(),
+            data_version: host.storage.version(),
             node: host.out.me,
             ready: is_peer
                 && !self.stopped

@@ -15,6 +15,7 @@ use keelway_member::messages::record::{Checkpoint, Row};
 use keelway_member::replica::{Replica, Saved};
 use keelway_recover::backup::Note;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
+use keelway_roster::version::LATEST;
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -135,7 +136,7 @@ type Logs = (BTreeMap<Prefix, Batches>, Unapplied);
 fn replay(disk: &Disk, rows: Rows, directory: &mut Directory) -> Result<Logs, StoreError> {
     let (mut records, mut folded) = (Vec::new(), Folded::new(directory.genesis(), 0));
     keelway_store::journal_tail(disk, &mut records)?;
-    let (recovered, mut decrees) = recover(disk, u64::MAX, &rows, records, directory, &mut folded)?;
+    let (recovered, mut decrees) = recover(disk, (u64::MAX, LATEST), &rows, records, directory, &mut folded)?;
     let batches = |(committee, Saved { seat, origin, tail, commit, .. })| {
         let mut places = (origin.base.index + 1..).zip(tail.iter().map(|(entry, _)| entry.term));
         let count = places.position(|place| Some(place) == commit).map_or(0, |last| last + 1);
@@ -159,7 +160,8 @@ fn salvage(disk: &Disk, mut rows: Rows, directory: &mut Directory) -> Result<Log
         }
     }
     keelway_store::salvage_tail(disk)?.into_iter().for_each(|record| salvage.replay(record, false));
-    let mut unapplied = recover(disk, u64::MAX, &rows, Vec::new(), directory, &mut folded)?.1.unapplied;
+    let mut unapplied =
+        recover(disk, (u64::MAX, LATEST), &rows, Vec::new(), directory, &mut folded)?.1.unapplied;
     let logs;
     (logs, unapplied.heads) = salvage.finish();
     unapplied.has_gaps = true;

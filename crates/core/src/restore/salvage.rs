@@ -74,7 +74,13 @@ impl Salvage {
             }
             // No batch is in pieces.
             Ok(Record::Piece { .. }) | Err(_) => return self.losses += 1,
-            Ok(Record::Import | Record::Needs { .. } | Record::Copy(..) | Record::Heads(..)) => return,
+            Ok(
+                Record::Import
+                | Record::DataVersion(_)
+                | Record::Needs { .. }
+                | Record::Copy(..)
+                | Record::Heads(..),
+            ) => return,
         };
         let log = self.logs.entry(committee).or_default();
         let batch = || Batch::parse(bytes.slice_ref(rest)).unwrap_or_default();

@@ -3,6 +3,7 @@
 //! The file holds the exact bytes to be signed and nothing that describes them, so what an owner is
 //! shown is what the owner signs.
 
+use super::operate::{stewards, upgrade::Laggards};
 use super::{change, closing, create};
 use crate::values::{self, When};
 use crate::{context::Context, exit::Exit, files, print, print::Out, report::Report, signals};
@@ -34,7 +35,8 @@ impl Proposal {
             let first = writes.first()?;
             let sound = |write: &Write| {
                 write.body.ns == first.body.ns
-                    && !matches!(write.body.action, Action::Data { .. })
+                    && (!matches!(write.body.action, Action::Data { .. })
+                        || stewards::describe(&write.body.action).is_some())
                     && write.author() == Author::Owners
                     && signers(write).eq(signers(first))
                     && Hashed::new(write.clone()).claims().all(|claim| claim.holds())
@@ -66,9 +68,10 @@ impl Proposal {
             (first.body.ns, first.body.id.deadline(), signers(first).collect::<Vec<_>>());
         let era = first.body.order.era();
         if out.json {
-            let changes = self.actions().map(
-                |action| json!({"kind": action.kind(), "data": action.to_string(), "keys": action.keys()}),
-            );
+            let data = |action: &Action| stewards::describe(action).unwrap_or_else(|| action.to_string());
+            let changes = self
+                .actions()
+                .map(|action| json!({"kind": action.kind(), "data": data(action), "keys": action.keys()}));
             let changes: Vec<_> = changes.collect();
             out.json(&json!({"ns": ns, "changes": changes, "expect_seq": first.body.expect_seq,
                              "era": era, "expires": expires.0, "signed_by": signed_by}))?;
@@ -77,7 +80,10 @@ impl Proposal {
         let era = if era > 0 { format!(" as it is in era {era}") } else { String::new() };
         out.text(format_args!("In namespace {ns}{era}, until {expires}:"))?;
         for action in self.actions() {
-            out.text(format_args!("  {action:#}"))?;
+            out.text(format_args!(
+                "  {}",
+                stewards::describe(action).unwrap_or_else(|| format!("{action:#}"))
+            ))?;
             let granted = match action {
                 Action::Create(first) => first.changes.iter().cloned().map(Action::change).collect(),
                 _ => Vec::new(),
@@ -141,7 +147,7 @@ pub fn propose(
         let (id, expect_seq) = (new_id(deadline), expect_seq.map(|seq| seq.saturating_add(at as u64)));
         let order = Order::in_era(if action.needs_era(expect_seq) { era } else { 0 }, after);
         // A creation that repeats another is not filed under its own ID.
-        after = matches!(action, Action::Change(_)).then_some(id);
+        after = (!matches!(action, Action::Create(_))).then_some(id);
         Body { ns, id, order, expect_seq, action }.with_shares(Vec::new())
     };
     let proposal = Proposal(steps.into_iter().enumerate().map(unsigned).collect());
@@ -190,6 +196,8 @@ pub struct Submit {
     /// A signed proposal, or several copies of one that owners signed apart
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    laggards: Laggards,
 }
 
 impl Submit {
@@ -207,6 +215,7 @@ impl Submit {
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
             refuse_old_copy(context, &write.body).await?;
+            stewards::check_proposed(context, &write.body.action, &self.laggards).await?;
         }
         signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);

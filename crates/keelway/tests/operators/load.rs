@@ -36,8 +36,12 @@ pub struct Load {
 
 impl Load {
     pub async fn start(spec: Spec) -> Self {
+        Self::start_from(env!("CARGO_BIN_EXE_keelway").as_ref(), spec).await
+    }
+
+    pub async fn start_from(binary: &std::path::Path, spec: Spec) -> Self {
         let folder = TempDir::new().unwrap();
-        let devnet = Devnet::start(folder.path(), env!("CARGO_BIN_EXE_keelway").as_ref(), &spec).unwrap();
+        let devnet = Devnet::start(folder.path(), binary, &spec).unwrap();
         let client = Client::connect(devnet.urls(), devnet.network()).await.unwrap().with_timeout(PATIENCE);
         let (record, writers, stop) = Default::default();
         Self { devnet, client, owner: new_key(), record, writers, stop, _folder: folder }
@@ -51,6 +55,13 @@ impl Load {
         let outcome = Outcome::Saved(created.saved().unwrap());
         self.record.lock().unwrap().answered(ClientId(0), &created.write.unwrap(), outcome);
         ns
+    }
+
+    #[allow(dead_code, reason = "only the test of upgrades uses it")]
+    pub async fn write_once(&self, ns: NsId, payload: &'static str) {
+        let written = self.client.write(ns, &self.owner, payload).await;
+        let outcome = Outcome::Saved(written.saved().unwrap());
+        self.record.lock().unwrap().answered(ClientId(0), &written.write.unwrap(), outcome);
     }
 
     /// Writes to `ns` until the end, with this pause after each answer. Every write must be saved.

@@ -203,7 +203,7 @@ impl Lead {
             {
                 continue;
             }
-            let Ok(leaf) = replica.check_op(&op, draft.index, host.tuning.version) else {
+            let Ok(leaf) = replica.check_op(&op, draft.index, host.version()) else {
                 mark("core.op_overtaken");
                 continue;
             };

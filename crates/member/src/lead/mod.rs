@@ -95,10 +95,6 @@ pub struct Lead {
     certifying: BTreeSet<Prefix>,
     /// The namespaces that wait to be carved out.
     expectant: BTreeSet<NsId>,
-    /// An operator chose the latest aim, and the log does not say so yet.
-    owes_pin: bool,
-    /// An aim that enters the log only with its pin. A later leader would not know that one is owed.
-    held_aim: Option<Vec<Member>>,
     /// The learners that it has dropped, and has yet to tell.
     dismissed: Vec<Member>,
     pub(crate) approvals: crate::approval::Approvals,
@@ -135,8 +131,6 @@ impl Lead {
             parked: Parked::default(),
             certifying: BTreeSet::new(),
             expectant: BTreeSet::new(),
-            owes_pin: false,
-            held_aim: None,
             dismissed: Vec::new(),
             approvals: Default::default(),
         }

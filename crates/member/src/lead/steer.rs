@@ -14,14 +14,11 @@ use crate::replica::{Replica, charter};
 use keelway_format::{Charter, Member, NsId, Placement, Prefix, PublicKey, limits};
 use keelway_marks::{mark, rule};
 use keelway_roster::is_within;
-use std::time::Duration;
 
 /// A parent does work for each unfinished birth whenever it runs, so it starts only this many at once.
 const BIRTHS_AT_ONCE: usize = 128;
 /// Past this, a namespace waits for a later review.
 const MAX_EXPECTANT: usize = 1 << 17;
-/// How soon a pin that waits for a member's version is looked at again.
-const PIN_WAIT: Duration = Duration::from_millis(20);
 
 /// How a replica stands before it makes batches.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,33 +86,24 @@ impl Lead {
         replica: &Replica,
         host: &mut Host,
     ) -> Result<(), CommandError> {
-        if self.held_aim.is_some() {
-            return Err(CommandError::Busy);
-        }
-        self.amend_aim(self.seats(nodes, replica, host)?, replica, host);
+        let members = self.seats(nodes, replica, host)?;
+        self.push_aim(members, replica.ledger.pinned && rule("core.repairs_keep_the_pin"));
         Ok(())
     }
 
-    fn amend_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
-        self.owes_pin = false;
-        if replica.ledger.pinned && rule("core.repairs_keep_the_pin") {
-            self.keep_aim(members, replica, host);
-        } else {
-            self.ops.push(Op::Aim(members));
-        }
+    /// An aim enters the log together with its pin, since a later leader would not know that one is owed.
+    fn push_aim(&mut self, members: Vec<Member>, is_pinned: bool) {
+        self.ops.push(Op::Aim(members));
+        self.ops.extend(is_pinned.then_some(Op::Pin));
     }
 
     /// Numbers come from the applied state, so no other aim may be on its way.
     fn may_aim(&self, replica: &Replica) -> bool {
-        replica.is_checked() && self.unapplied_aim(replica).is_none()
+        replica.is_checked() && self.coming_aim(replica).is_none()
     }
 
     /// The latest aim that it has taken on, until that is applied. A change of leader may still lose it.
     pub(crate) fn coming_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
-        self.held_aim.as_deref().or_else(|| self.unapplied_aim(replica))
-    }
-
-    fn unapplied_aim<'a>(&'a self, replica: &'a Replica) -> Option<&'a [Member]> {
         let aim = |op: &'a Op| if let Op::Aim(members) = op { Some(&members[..]) } else { None };
         replica.unapplied_ops().chain(&self.ops).filter_map(aim).last()
     }
@@ -182,46 +170,8 @@ impl Lead {
         }
         let members = self.seats(nodes, replica, host)?;
         replica.judge_move(nodes, host)?;
-        self.owes_pin &= rule("core.repeated_moves_wait_once");
-        self.keep_aim(members, replica, host);
+        self.push_aim(members, true);
         Ok(())
-    }
-
-    /// Aims at `members`, and has that pinned.
-    fn keep_aim(&mut self, members: Vec<Member>, replica: &Replica, host: &mut Host) {
-        self.held_aim = Some(members);
-        if !std::mem::replace(&mut self.owes_pin, true) {
-            self.care.pin_asked_at = host.now.elapsed;
-        }
-        self.pin(replica, host);
-    }
-
-    /// Pins the aim, unless a member is held at a version that lacks that kind of entry. A member that may have
-    /// restarted since it gave its version is asked first. If it stays silent, its last word counts, or else the default.
-    fn pin(&mut self, replica: &Replica, host: &mut Host) {
-        let (me, now, soon) = (host.out.me, host.now.elapsed, host.tuning.repair.soon());
-        let version =
-            |node| if node == me { Some(host.tuning.version) } else { host.steering.reports.version(&node) };
-        let nodes = || replica.raft.config().members().map(|member| member.node);
-        // A repair does not wait for the silent member that it replaces.
-        let is_renewal = replica.ledger.pinned && rule("core.pins_are_renewed_at_once");
-        let is_awaited = |node: &PublicKey| {
-            let is_current = host.steering.reports.latest(node).is_some()
-                || (version(*node).is_some() && !rule("core.versions_end_with_the_link"));
-            let is_given_up = is_renewal
-                && (host.steering.reports.is_silent(node, host) || !rule("core.renewed_pins_ask_the_living"));
-            !is_given_up && *node != me && !is_current && now < self.care.pin_asked_at + 4 * soon
-        };
-        let (awaited, known): (Vec<_>, Vec<_>) = nodes().partition(is_awaited);
-        let is_held_back = known.into_iter().filter_map(version).any(|version| version < Op::Pin.since());
-        let may_pin = !(is_held_back && rule("core.new_kinds_wait_for_all"));
-        self.owes_pin = may_pin && !awaited.is_empty() && rule("core.pins_wait_for_reports");
-        let is_due = !(self.owes_pin && rule("core.aims_wait_for_their_pins"));
-        self.ops.extend(self.held_aim.take_if(|_| is_due).map(Op::Aim));
-        self.ops.extend((may_pin && awaited.is_empty()).then_some(Op::Pin));
-        for node in awaited.into_iter().filter(|_| may_pin) {
-            host.steering.reports.ask(node, soon, host.view.roster.size, now, &mut host.out);
-        }
     }
 
     pub(super) fn steer(&mut self, replica: &mut Replica, host: &mut Host) -> Steered {
@@ -232,10 +182,6 @@ impl Lead {
         };
         for learner in self.dismissed.extract_if(.., is_final) {
             host.out.post(replica.envelope(learner), MemberMessage::Dismiss);
-        }
-        if self.owes_pin {
-            self.pin(replica, host);
-            replica.wake_by(host.now.elapsed + PIN_WAIT);
         }
         let committee = replica.committee;
         let config = replica.raft.config();
@@ -261,8 +207,7 @@ impl Lead {
         // It names members as they sit now, and one that is removed meanwhile could not take that seat again.
         let aiming = self.ops.iter().any(|op| matches!(op, Op::Aim(_) | Op::Pin))
             && rule("core.queued_aims_hold_a_move");
-        // This leader may leave with the move, and a pin that is not in the log would go with it.
-        if replica.ledger.births.is_empty() && !carving && !aiming && !self.owes_pin {
+        if replica.ledger.births.is_empty() && !carving && !aiming {
             return move_on(replica, &mut self.dismissed, &mut self.approvals, host);
         }
         Steered::Ready

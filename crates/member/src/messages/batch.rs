@@ -8,6 +8,7 @@ use bytes::Bytes;
 use keelway_format::{
     Action, Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
 };
+use keelway_roster::version::{FIRST, Version};
 use std::ops::Range;
 
 /// No encoded write is shorter.
@@ -124,11 +125,20 @@ pub enum Op {
 }
 
 impl Op {
-    /// The version that brought in this kind. A leader uses it only once every member has that version.
-    pub fn since(&self) -> u16 {
+    /// The version that the network must be at before a leader uses this kind.
+    pub fn since(&self) -> Version {
         match self {
-            Self::Pin => 2,
-            _ => 1,
+            Self::Carve(_)
+            | Self::Aim(_)
+            | Self::Certify(_)
+            | Self::Record(_)
+            | Self::Pin
+            | Self::Trim { .. }
+            | Self::OldThrough { .. }
+            | Self::Ticket(_)
+            | Self::Unsure { .. }
+            | Self::Sure
+            | Self::Narrower { .. } => FIRST,
         }
     }
 }

@@ -1,6 +1,5 @@
 //! A committee's own replicated state, apart from its namespaces and its Raft configuration.
 
-use super::batch::Op;
 use super::early::EarlyStamps;
 use super::record::Origin;
 use borsh::{BorshDeserialize, BorshSerialize, io};
@@ -71,11 +70,6 @@ impl Ledger {
         };
         let oldest = self.early.surely_before(Time(now.0.saturating_sub(age_ms))).min(self.time.plus_ms(1));
         now.min(oldest.plus_ms(age_ms))
-    }
-
-    /// The version that a newcomer needs in order to understand this state.
-    pub fn version(&self) -> u16 {
-        if self.pinned { Op::Pin.since() } else { 1 }
     }
 }
 

@@ -27,8 +27,8 @@ impl Forward {
 /// A node's own word. It steers placement, and nothing else.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// The newest kind of entry that it knows.
-    pub version: u16,
+    /// The network's version, by its copy of the roster.
+    pub version: keelway_roster::version::Version,
     pub disk: DiskId,
     pub seats: u32,
     /// Its seats on shared committees, and how many of those it leads.

@@ -10,6 +10,7 @@ use keelway_format::{
     Time,
 };
 use keelway_raft::{Base, Config, Index, Term, Vote};
+use keelway_roster::version::{FIRST, V0_6, Version};
 use keelway_store::Pos;
 use std::sync::Arc;
 
@@ -32,6 +33,23 @@ pub enum Record {
     Copy(Prefix, Step),
     /// The heads that the update of this epoch has filed. Only a majority could state them again.
     Heads(u64, Vec<BatchHeads>),
+    /// What follows may need a release that speaks this version. Its form never changes.
+    DataVersion(Version),
+}
+
+impl Record {
+    /// The version that a release must speak in order to read this kind.
+    pub(crate) fn since(&self) -> Version {
+        match self {
+            Self::Replica(..)
+            | Self::Import
+            | Self::Needs { .. }
+            | Self::Piece { .. }
+            | Self::Copy(..)
+            | Self::Heads(..) => FIRST,
+            Self::DataVersion(_) => V0_6,
+        }
+    }
 }
 
 /// Certified heads of one batch, each with its place among the batch's items.
@@ -167,6 +185,8 @@ pub enum Row {
     Unapplied(NsId, Seq),
     /// What a writer has spent of its rates.
     Spent(NsId, Author),
+    /// The version that a release must speak in order to read the other rows. Its form never changes.
+    DataVersion,
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.
@@ -193,6 +213,19 @@ pub enum Progress {
 impl Row {
     pub fn handover(charter: &Charter) -> Self {
         Self::Handover(charter.committee, charter.generation.to_be_bytes())
+    }
+
+    /// The version that a release must speak in order to read this kind.
+    pub(crate) fn since(&self) -> Version {
+        use Row::*;
+        match self {
+            Replica(_) | Carved(_) | Tombstone(_) | Handover(..) | Roster | Listing(_) | Posted(_)
+            | Retained(_) | App(_) | Unexplained(_) | Floor(_) | Inherited(_) | FloorsSought
+            | Unwitnessed(_) | Admission(_) | Fallen | Wish(_) | RosterRoot | Scrubbed | LostListing(_)
+            | Copied(_) | Decree(_) | Range(..) | RosterHead | Turnover(_) | Approvals(_) | Unsettled(..)
+            | Unapplied(..) | Spent(..) => FIRST,
+            DataVersion => V0_6,
+        }
     }
 }
 

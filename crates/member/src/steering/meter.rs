@@ -146,8 +146,6 @@ pub struct Care {
     pub outgrown: std::collections::BTreeMap<PublicKey, (DiskId, Duration)>,
     /// When it began to ask the members that seem absent, and that a shrinking committee would let go.
     pub absent_asked_at: Option<Duration>,
-    /// When it began to ask for the members' versions, for the pin that it owes.
-    pub(crate) pin_asked_at: Duration,
     /// Why it is handing over.
     pub leaving: Option<&'static str>,
 }

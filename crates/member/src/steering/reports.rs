@@ -65,7 +65,7 @@ impl Report {
         let is_drained = host.view.roster.nodes.get(&me).is_some_and(|listing| !listing.standing.may_sit())
             && rule("core.drained_nodes_decline");
         let mut report = Self {
-            version: host.tuning.version,
+            version: host.view.roster.version(),
             disk: committees.disk,
             seats: 0,
             shares: 0,
@@ -141,8 +141,7 @@ enum Room {
 struct Neighbour {
     /// Its last report, and when that came. A broken link voids it: the node may have been replaced.
     report: Option<(Report, Duration)>,
-    /// From its last report, however old.
-    version: Option<u16>,
+    has_answered: bool,
     room: Room,
     copying_since: Option<Duration>,
     asked_at: Option<Duration>,
@@ -190,16 +189,12 @@ impl Reports {
         (neighbour.report, neighbour.owes_since, neighbour.silence) =
             (Some((report, now)), None, Duration::ZERO);
         neighbour.room = if report.is_nearly_full { Room::NearlyFull } else { Room::Enough };
-        neighbour.version = Some(report.version);
+        neighbour.has_answered = true;
         neighbour.copying_since = (report.catching_up > 0).then(|| neighbour.copying_since.unwrap_or(now));
     }
 
     pub fn has_answered(&self, node: &PublicKey) -> bool {
-        self.version(node).is_some()
-    }
-
-    pub fn version(&self, node: &PublicKey) -> Option<u16> {
-        self.nodes.get(node)?.version
+        self.nodes.get(node).is_some_and(|neighbour| neighbour.has_answered)
     }
 
     pub fn nearly_full(&mut self, node: PublicKey) {

@@ -15,8 +15,6 @@ mod strangers;
 mod tls;
 mod twin;
 
-pub(crate) use tls::VERSION as PROTOCOL;
-
 pub use connection::{call, serve};
 pub use strangers::introduce;
 pub use twin::give_way_to_twin;
@@ -33,6 +31,7 @@ use futures::FutureExt;
 use futures::future::{Either, select, select_ok};
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{NodeInfo, NsId, PublicKey, SecretKey};
+use keelway_roster::version::{self, Version};
 use letter::Letter;
 use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeSet;
@@ -141,11 +140,19 @@ impl Link {
 /// Fails unless `node` proves its key at its address. The caller needs no key that the network knows.
 pub async fn check_peer(node: &NodeInfo, network: NsId) -> Result<()> {
     let stream = tcp::connect_in_turn(&node.address, None, 0).await?;
-    tls::Tls::new(&keelway_client::new_key(), network)?.connect(stream, node.key).await.map(drop)
+    tls::Tls::new(&keelway_client::new_key(), network, version::on_links(version::LATEST))?
+        .connect(stream, node.key)
+        .await
+        .map(drop)
 }
 
 impl Peers {
-    pub fn new(key: &SecretKey, network: NsId, config: &Config, sockets: Arc<Sockets>) -> Result<Self> {
+    pub fn new(
+        key: &SecretKey,
+        (network, spoken): (NsId, Version),
+        config: &Config,
+        sockets: Arc<Sockets>,
+    ) -> Result<Self> {
         Ok(Self {
             sockets,
             me: key.public(),
@@ -153,7 +160,7 @@ impl Peers {
             seems_alone: Default::default(),
             suspects_twin: Notify::new(),
             rumoured_address: Mutex::default(),
-            tls: tls::Tls::new(key, network)?,
+            tls: tls::Tls::new(key, network, version::on_links(spoken))?,
             dial_from: config.peers.dial_from,
             advertised: config.address().ok(),
             hints: watch::Sender::new(Hints { are_coming: !config.join.is_empty(), ..Hints::default() }),

@@ -1,13 +1,15 @@
 //! Mutual TLS 1.3 by node key, with raw public keys (RFC 7250) and so no certificates.
 //!
 //! The handshake proves that each end holds the key that it shows. Its caller decides whether that
-//! key is the one it dialled, or is in the address book, before a byte of data passes. The
-//! protocol's version and the network ID are the ALPN name, so a mismatch fails the handshake.
+//! key is the one it dialled, or is in the address book, before a byte of data passes. Each end has an
+//! ALPN name for each version that it speaks, which also holds the network ID. They agree on the highest that they
+//! share, and the handshake fails if there is none.
 
 use crate::keyfile;
 use anyhow::{Context, Result, ensure};
 use keelway_client::PUBLIC_KEY_DER;
 use keelway_format::{NsId, PublicKey, SecretKey};
+use keelway_roster::version::Version;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{
@@ -21,12 +23,11 @@ use rustls::{
     AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureScheme,
 };
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// Changes whenever two builds could not understand each other's messages.
-pub const VERSION: u16 = 9;
 /// Without a buffer, rustls reads 4 KiB a system call.
 const READ_BYTES: usize = 32 << 10;
 
@@ -38,7 +39,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub fn new(key: &SecretKey, network: NsId) -> Result<Self> {
+    pub fn new(key: &SecretKey, network: NsId, versions: RangeInclusive<Version>) -> Result<Self> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
@@ -49,7 +50,9 @@ impl Tls {
         let own =
             Arc::new(CertifiedKey::new(vec![public], aws_lc_rs::sign::any_eddsa_type(&secret[..].into())?));
         let verifier = Arc::new(Possession(provider.signature_verification_algorithms));
-        let protocol = vec![format!("keelway/{VERSION}/{network}").into_bytes()];
+        // The acceptor takes the first of its own that the dialler has too.
+        let protocol =
+            Vec::from_iter(versions.rev().map(|version| format!("keelway/{version}/{network}").into_bytes()));
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -86,7 +89,7 @@ impl Tls {
     }
 }
 
-/// Whether a handshake failed because the node at the other end speaks another version, or is of another network.
+/// Whether a handshake failed because the node at the other end shares no version with this one, or is of another network.
 pub fn is_mismatch(error: &anyhow::Error) -> bool {
     let cause = error.downcast_ref::<std::io::Error>().and_then(|io| io.get_ref()?.downcast_ref());
     matches!(
@@ -172,18 +175,25 @@ impl ClientCertVerifier for Possession {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use keelway_roster::version::on_links;
+
+    type Ends = (Result<Stream>, Result<(Stream, PublicKey)>);
 
     fn key(seed: u8) -> SecretKey {
         SecretKey::from_seed([seed; 32])
     }
 
     /// Node 1, of `network`, dials what it takes for node `expected` and reaches node 2 of network 0.
-    async fn dial(network: u8, expected: u8) -> (Result<Stream>, Result<(Stream, PublicKey)>) {
+    async fn dial(network: u8, expected: u8) -> Ends {
+        dial_speaking(network, expected, [10, 10]).await
+    }
+
+    async fn dial_speaking(network: u8, expected: u8, [own, others]: [Version; 2]) -> Ends {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let far = listener.accept().await.unwrap().0;
-        let dialler = Tls::new(&key(1), NsId([network; 32])).unwrap();
-        let acceptor = Tls::new(&key(2), NsId([0; 32])).unwrap();
+        let dialler = Tls::new(&key(1), NsId([network; 32]), on_links(own)).unwrap();
+        let acceptor = Tls::new(&key(2), NsId([0; 32]), on_links(others)).unwrap();
         tokio::join!(dialler.connect(near, key(expected).public()), acceptor.accept(far))
     }
 
@@ -192,6 +202,19 @@ mod tests {
         let (near, far) = dial(0, 2).await;
         assert!(near.is_ok());
         assert_eq!(far.unwrap().1, key(1).public());
+    }
+
+    #[tokio::test]
+    async fn neighbouring_releases_agree_on_the_highest_version_that_they_share() {
+        for (spoken, agreed) in [([11, 10], 10), ([10, 11], 10), ([11, 11], 11), ([12, 11], 11)] {
+            let (near, far) = dial_speaking(0, 2, spoken).await;
+            for end in [near.unwrap(), far.unwrap().0] {
+                let name = end.get_ref().1.alpn_protocol().unwrap();
+                assert!(name.starts_with(format!("keelway/{agreed}/").as_bytes()));
+            }
+        }
+        let (near, far) = dial_speaking(0, 2, [10, 12]).await;
+        assert!(is_mismatch(&near.unwrap_err()) && is_mismatch(&far.unwrap_err()));
     }
 
     #[tokio::test]

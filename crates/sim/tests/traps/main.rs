@@ -73,6 +73,7 @@ mod strain;
 mod tickets;
 mod traffic;
 mod unfinished;
+mod upgrades;
 mod uplinks;
 mod urgency;
 mod witnesses;

@@ -7,7 +7,7 @@ use keelway_sim::{World, ms};
 #[test]
 fn a_move_whose_leader_changes_is_pinned_if_it_begins_at_all() {
     const PINNED: &str = "a move that has begun is pinned";
-    needs("core.aims_wait_for_their_pins", PINNED, || {
+    holds(|| {
         [0, 20, 500, 5_000].into_iter().try_for_each(|after_ms| {
             let mut stage = Stage::new()?;
             stage.kill(C);
@@ -23,25 +23,6 @@ fn a_move_whose_leader_changes_is_pinned_if_it_begins_at_all() {
             expect(seat.aim.contains(&d) == seat.pinned && (seat.pinned || after_ms < 5_000), PINNED)?;
             stage.end()
         })
-    });
-}
-
-#[test]
-fn a_pin_is_not_renewed_beside_a_member_that_has_just_been_held_at_an_older_version() {
-    const TAKEN: &str = "C takes every batch";
-    needs("core.renewed_pins_ask_the_living", TAKEN, || {
-        let mut stage = Stage::new()?;
-        stage.move_to(root(), &[A, B, C])?;
-        stage.run_for(ms(12_000))?;
-        let usual = std::mem::replace(&mut stage.plan.tuning.version, 1);
-        stage.restart(C);
-        stage.plan.tuning.version = usual;
-        stage.run_for(ms(500))?;
-        let nodes = [A, C, D].map(|node| stage.key_of(node)).to_vec();
-        expect(stage.command(A, Command::Move { committee: root(), nodes }), "the move is taken")?;
-        stage.run_for(ms(5_000))?;
-        expect(stage.status(C).is_some_and(|c| c.counters.batches_rejected == 0), TAKEN)?;
-        stage.end()
     });
 }
 

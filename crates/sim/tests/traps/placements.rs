@@ -91,27 +91,6 @@ fn a_move_to_a_drained_node_is_refused() {
 }
 
 #[test]
-fn a_member_that_has_just_been_held_at_an_older_version_is_given_no_pin() {
-    for away_ms in [0, 14_000] {
-        needs("core.versions_end_with_the_link", "nothing is pinned", || {
-            let mut stage = Stage::new()?;
-            stage.run_for(ms(12_000))?;
-            stage.kill(C);
-            stage.run_for(ms(away_ms))?;
-            let usual = std::mem::replace(&mut stage.plan.tuning.version, 1);
-            stage.start(C);
-            stage.plan.tuning.version = usual;
-            stage.run_for(ms(500))?;
-            let nodes = [A, B, C].map(|node| stage.key_of(node)).to_vec();
-            stage.command(A, Command::Move { committee: root(), nodes });
-            stage.run_for(ms(5_000))?;
-            expect(stage.replica(A, root()).is_some_and(|seat| !seat.pinned), "nothing is pinned")?;
-            stage.end()
-        });
-    }
-}
-
-#[test]
 fn a_repair_keeps_the_pin_though_its_leader_restarts_at_once() {
     const KEPT: &str = "the pin is kept";
     let script = || {
@@ -128,14 +107,11 @@ fn a_repair_keeps_the_pin_though_its_leader_restarts_at_once() {
         stage.end()
     };
     holds(script);
-    keelway_marks::without_rule("core.aims_wait_for_their_pins", || {
-        needs("core.pins_are_renewed_at_once", KEPT, script)
-    });
 }
 
 #[test]
 fn a_move_that_is_asked_for_again_and_again_begins_though_a_member_is_down() {
-    needs("core.repeated_moves_wait_once", STUCK, || {
+    holds(|| {
         let mut stage = Stage::new()?;
         stage.kill(C);
         stage.run_for(ms(500))?;

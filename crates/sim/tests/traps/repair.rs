@@ -270,28 +270,6 @@ fn a_busy_namespace_that_harms_nobody_is_left_alone_and_many_quiet_ones_are_not(
 }
 
 #[test]
-fn a_new_kind_of_entry_waits_until_every_member_knows_it() {
-    needs("core.new_kinds_wait_for_all", "no member rejects", || {
-        let mut stage = stage(Plan::calm(3, &[&[A, B, C]]))?;
-        let nodes = [A, B, C].map(|node| stage.key_of(node)).into();
-        let pin = Command::Move { committee: root(), nodes };
-        for version in [1, 2] {
-            stage.plan.tuning.version = version;
-            stage.restart(C);
-            stage.run_for(ms(3_000))?;
-            stage.command(A, pin.clone());
-            stage.bid(A, "after the command")?;
-            stage.run_for(ms(500))?;
-            let rejected = stage.status(C).map(|status| status.counters.batches_rejected);
-            expect(rejected == Some(0), "no member rejects a batch")?;
-            let pinned = stage.replica(C, root()).map(|replica| replica.pinned);
-            expect(pinned == Some(version == 2), "the new kind is used once all know it")?;
-        }
-        stage.end()
-    });
-}
-
-#[test]
 fn a_busy_namespace_is_carved_out_only_once_its_neighbours_are_late() {
     holds(|| {
         let mut plan = plan();

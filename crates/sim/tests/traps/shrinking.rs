@@ -163,7 +163,7 @@ fn a_move_leaves_as_many_members_as_are_asked_for() {
 #[test]
 fn a_move_is_pinned_though_an_old_member_is_down() {
     const PINNED: &str = "the members are pinned";
-    needs("core.pins_wait_for_reports", PINNED, || {
+    holds(|| {
         let mut stage = Stage::new()?;
         stage.kill(C);
         [A, B].into_iter().for_each(|node| stage.restart(node));

@@ -340,9 +340,7 @@ impl Review<'_> {
         let (listing, load) = (host.control.folded.roster.nodes.get(node)?, self.load(node, scale, host));
         let report =
             host.steering.reports.within(node, 2 * host.tuning.repair.review_every, host.now.elapsed);
-        let is_fit = report.is_none_or(|report| {
-            !report.declines && report.disk == listing.info.disk && report.version >= replica.ledger.version()
-        });
+        let is_fit = report.is_none_or(|report| !report.declines && report.disk == listing.info.disk);
         let is_seated =
             replica.aimed_at().iter().any(|one| (one.node, one.disk) == (*node, listing.info.disk));
         let reluctant = match scale {

@@ -7,7 +7,9 @@ pub mod plans;
 mod recover;
 pub mod relocate;
 mod status;
+pub mod stewards;
 mod unjudged;
+pub mod upgrade;
 
 pub use node::Command as NodeCommand;
 

@@ -12,10 +12,12 @@ use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a network file from the founders' cards, offline. The same cards give the same ID
+    /// Make a network file from the founders' cards, offline. The same cards and release give the same ID
     Found(Found),
     /// Write the roster's first entry, as the stewards, once the founders run
     Open(Proposing),
+    /// Raise the network's version, as the stewards, once its nodes run a new release. No node can go back afterwards
+    Upgrade(super::upgrade::Args),
 }
 
 #[derive(clap::Args)]
@@ -46,6 +48,7 @@ impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
             Self::Found(args) => args.run(context, out),
+            Self::Upgrade(args) => args.run(context, out).await,
             Self::Open(Proposing { propose, expires }) => {
                 let client = context.client()?;
                 client.ready().await?;

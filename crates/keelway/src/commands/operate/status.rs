@@ -2,7 +2,9 @@
 
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::Result;
+use keelway_node::seats::Seats;
 use keelway_ops::survey::{self, Node, Stall, Survey};
+use keelway_ops::upgrade::Progress;
 use serde_json::{Value, json};
 
 /// As text, so many stalled committees are named, and the rest counted.
@@ -43,6 +45,7 @@ impl Args {
         let unlisted: Vec<_> = nodes.iter().filter(is_unlisted).map(|node| &*node.name).collect();
         let names = |keys: &[_]| keys.iter().map(|key| survey.name(key)).collect::<Vec<_>>();
         let leader = |key: Option<_>| key.map(|key| survey.name(&key));
+        let upgrade = Progress::of(&survey);
         if out.json {
             let committees = survey.committees.iter().map(|(prefix, one)| {
                 json!({"committee": prefix, "generation": one.generation, "members": names(&one.members),
@@ -51,7 +54,7 @@ impl Args {
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
                              "unlisted": unlisted, "unsurveyed": survey.unsurveyed(),
-"waiting_moves": survey.waiting_moves(),
+                             "waiting_moves": survey.waiting_moves(), "version": upgrade,
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
@@ -67,6 +70,7 @@ impl Args {
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
+        upgrade.iter().filter(|upgrade| upgrade.next.is_some()).try_for_each(|upgrade| out.text(upgrade))?;
         for name in &unlisted {
             out.text(format_args!(
                 "{name} holds seats, but is not in the roster, so its committees move only for a repair: run \
@@ -74,17 +78,17 @@ impl Args {
             ))?;
         }
         if self.nodes {
-            const COLUMNS: [&str; 8] =
-                ["name", "operator", "site", "standing", "seats", "leads", "version", "url"];
+            const COLUMNS: [&str; 9] =
+                ["name", "operator", "site", "standing", "seats", "leads", "release", "version", "url"];
             let cell = |value: &Value| {
                 value.as_str().map_or_else(|| value.to_string().replace("null", "-"), Into::into)
             };
             let lines = rows.iter().map(|row| COLUMNS.map(|column| cell(&row[column])));
-            for [name, operator, site, standing, seats, leads, version, url] in
+            for [name, operator, site, standing, seats, leads, release, version, url] in
                 [COLUMNS.map(str::to_uppercase)].into_iter().chain(lines)
             {
                 out.text(format_args!(
-                    "{name:12} {operator:12} {site:10} {standing:9} {seats:>6} {leads:>6} {version:>8}  {url}"
+                    "{name:12} {operator:12} {site:10} {standing:9} {seats:>6} {leads:>6} {release:>8} {version:>8}  {url}"
                 ))?;
             }
         }
@@ -104,7 +108,8 @@ fn describe(node: &Node, survey: &Survey) -> Value {
         "standing": roster.and_then(|roster| roster.nodes.get(&node.key)).map(|one| one.standing.to_string()),
         "seats": seats.map(|seats| seats.total),
         "leads": seats.map(|seats| seats.leads),
-        "version": seats.map(|seats| seats.version),
+        "release": seats.map(|seats| &seats.release).filter(|release| !release.is_empty()),
+        "version": seats.map(Seats::speaks),
     })
 }
 

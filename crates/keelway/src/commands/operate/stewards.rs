@@ -1,0 +1,68 @@
+//! The roster's records that only the stewards may write.
+
+use super::upgrade::Laggards;
+use crate::commands::{change::Proposing, proposal};
+use crate::{context::Context, exit::Exit, print, print::Out, report::Report, signals};
+use anyhow::{Result, ensure};
+use keelway_client::Draft;
+use keelway_format::{Action, decode};
+use keelway_roster::Record;
+
+fn record_in(action: &Action) -> Option<Record> {
+    let Action::Data { payload: keelway_format::Payload::Bytes(bytes), invitation: None } = action else {
+        return None;
+    };
+    decode(bytes).ok()
+}
+
+/// What such a record does, for those who sign it. None for any other action.
+pub fn describe(action: &Action) -> Option<String> {
+    match record_in(action)? {
+        Record::Version(version) => {
+            Some(format!("raise the network to version {version}, after which no node can go back"))
+        }
+        _ => None,
+    }
+}
+
+/// Fails if a proposed record would now do harm.
+pub async fn check_proposed(context: &Context, action: &Action, laggards: &Laggards) -> Result<()> {
+    match record_in(action) {
+        Some(Record::Version(version)) => laggards.check_proposed(context, version).await,
+        _ => Ok(()),
+    }
+}
+
+/// Proposes `steps`, or sends them in order as the only steward who must sign.
+pub(super) async fn send(
+    context: &Context,
+    out: &mut Out,
+    steps: Vec<Action>,
+    proposing: Proposing,
+) -> Result<Exit> {
+    let client = context.client()?;
+    if let Some(file) = proposing.propose {
+        return proposal::propose(out, &file, client.network(), steps, None, proposing.expires);
+    }
+    // An operator's key may write to the roster too, and its entry would be saved and count for nothing.
+    let (signer, roster) = (context.signer()?, keelway_ops::roster::read(client).await?);
+    ensure!(
+        roster
+            .admissions
+            .stewards()
+            .is_some_and(|all| all.threshold == 1 && all.keys.contains(&signer.key.public())),
+        Exit::NotYet.because(
+            "only the stewards can do this: pass a steward's --key, or --propose FILE if several must sign"
+        )
+    );
+    steps.iter().filter_map(describe).for_each(|deed| print::note(format_args!("This will {deed}.")));
+    signals::defer()?;
+    let last = steps.len() - 1;
+    for (at, action) in steps.into_iter().enumerate() {
+        let written = client.send(Draft::shared(client.network(), signer.key.clone(), action)).await;
+        if at == last || written.saved().is_err() {
+            return Report::new(&written, None, Some(&signer.name)).without_flag().show(out);
+        }
+    }
+    unreachable!("the last step reports")
+}

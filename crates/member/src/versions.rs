@@ -1,0 +1,47 @@
+//! Lets two releases run side by side. [`keelway_roster::version`] has the numbers.
+//!
+//! Whatever an older release cannot read waits for [`Host::version`]. A follower takes any kind of entry that it knows,
+//! since its copy of the roster may be behind its leader's. [`crate::storage::Storage`] marks the data folder before
+//! it stores a later kind of record or row, so an older release refuses the folder and never calls it damaged.
+
+use crate::host::Host;
+use crate::messages::record::Row;
+use keelway_format::decode;
+use keelway_marks::rule;
+use keelway_roster::version::{self, Version};
+use keelway_store::StoreError;
+
+impl Host {
+    /// The version that every node must speak, as far as this one has heard.
+    pub fn version(&self) -> Version {
+        self.view.roster.version().max(version::founded_at(self.directory.founding()))
+    }
+
+    /// Marks the data folder with the roster's version. If this release is too old for that, the node must stop before
+    /// it stores its copy of the roster, which may lack records that it could not read.
+    pub fn heed_version(&mut self) -> Result<(), String> {
+        let (required, spoken) = (self.version(), self.tuning.version);
+        if required > spoken && rule("core.old_releases_stop") {
+            return Err(format!(
+                "the network is at version {required}, and this release speaks up to version {spoken}. The data is \
+                 sound: install a later release"
+            ));
+        }
+        self.storage.raise(self.view.roster.version().min(spoken));
+        Ok(())
+    }
+}
+
+/// Fails if a release that speaks up to `spoken` is too old for data at the version `found`.
+pub(crate) fn check(found: Version, spoken: Version) -> Result<Version, StoreError> {
+    let is_known = found <= spoken || !rule("core.old_releases_refuse_raised_data");
+    if is_known { Ok(found) } else { Err(StoreError::Raised { found, spoken }) }
+}
+
+/// The same for any row. Look at all rows so before reading one, since a later version's would seem damaged.
+pub fn check_row(key: &[u8], value: &[u8], spoken: Version) -> Result<(), StoreError> {
+    match decode(key) {
+        Ok(Row::DataVersion) => check(decode(value)?, spoken).map(drop),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,79 @@
+# Upgrading one node at a time
+
+## The problem
+
+Every release up to 0.6.0 needed all operators to stop at once, and none could be taken back. That does not work for 70 companies.
+A link had one exact protocol, and logs had a version that each node could hold back in its settings. That served one kind of entry, the pin, and a leader asked its members before each pin.
+The asking bred three bugs ([one](bugs/held-version-is-missed.md), [two](bugs/new-leader-moves-unpinned.md), [three](bugs/repeated-move-never-begins.md)).
+
+The next release can be written to suit this one, but this one cannot be changed once it is out. So the question was what the older of two releases must already do.
+
+## The design
+
+One number, the version, covers the messages between nodes, the entries of committees' logs, the roster's records and a node's own records. It continues the numbers of the protocol between nodes, and 0.6.0 is version 10.
+
+| What has a version | It rises | A release that is too old for it |
+|---|---|---|
+| A link | At each handshake, to the highest that both ends speak. Each version is one ALPN name, so it costs no round trip | Fails the handshake, and logs why |
+| The roster | By the stewards' entry | Stops before it stores its copy of the roster, and says why |
+| A data folder | When the node reads that entry, or before it stores a later kind of record or row | Refuses to open it, and says that the data is sound |
+
+Each kind of log entry, roster record, journal record and row names its version in a `since` with no wildcard, so a new kind does not compile without one.
+A leader drops an entry that is past the network's version, and the roster's fold skips such a record. The store marks its folder by itself. If a feature fails to wait, the simulator sees a node that cannot go back although the stewards have sent nothing.
+
+## Options
+
+An earlier attempt, `786e8e4e`, gave each committee a version too. The roster had two numbers, `allowed` and `required`, and a leader put a raise in its log once all its members had reported their folders raised.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What rises? | Each committee, as in that attempt | A slow operator holds back only its own committees. But any node is any namespace's gateway, so every feature that a client sees needed `required` all the same, and no code checked it. It took eight safety rules, a version in every ledger and birth, and a question to every newcomer. A decreed committee fell back to the first version |
+| | **Only the network** | Two rules. A committee has no version to lose |
+| What if an operator never upgrades? | Everybody waits | One dead node would hold back all |
+| | **`--leave-behind`** | The command checks that every committee keeps its quorum. The nodes stop, and are replaced like any dead member |
+| What does a follower go by? | Its own copy of the roster | The roster's committee would deadlock: a read of the roster needs a batch, which would wait behind the one that the follower cannot yet judge |
+| | **What its release speaks** | A faulty leader can then make a follower's folder rise early. That costs the way back, and no data |
+| Where does a new network's version stand? | In a second entry of the roster | Features would be off until the stewards had signed it, and tools that open a network would each need the step |
+| | In a new field of the founding | Released clients could not decode it |
+| | **In the roster's name, `roster v10`** | The network's ID covers it. Founders must use one release to get the same ID |
+| How do messages change? | Tagged fields | A rewrite of every message, and an old node would silently skip fields that may matter. It is still open to a later version, whose links can use any encoding |
+| | **Borsh, converted at the link by the newer release** | The older release needs nothing but the handshake |
+| What stands in for the other release in tests? | A cargo feature that adds a made-up version, as in that attempt | It put wrong algorithms in five files of the product, and a build of the whole workspace turned it on |
+| | **The same code, held to another number** | In the simulator it is version 9, so the features of version 10 are the real thing that must wait. On real nodes it is version 11, in the test's own executable |
+
+The roster's version needs no row. Entries that raise it are kept with those that bear on admissions, and are replayed at a start.
+
+Deleting the pin's questions removed seven rules and two fields from the leader. Three traps that held a member at version 1 went with them, and four others now run with no rule to leave out.
+
+## Tests
+
+`crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.
+`crates/sim/tests/traps/upgrades.rs` shows that each rule is needed. A quarter of the storms start at the older version, with installations, attempts to go back and raises among their other faults.
+
+**No message has yet been converted between two real releases.** `workloads/roll.py` takes any two builds through the same steps under the auction's load.
+
+## What a roll costs
+
+These figures are of `786e8e4e`, with `workloads/roll.py --nodes 5 OLD NEW -- --payload 64 --seconds S`, on one host with 32 AMD EPYC cores and no IFMA.
+The auction sends 40,000 bids a second from 200,000 bidders. Every bid was saved, and no promise broke.
+
+| Three runs of each | Longest wait for a receipt | Longest to a reader | p99 to a reader |
+|---|--:|--:|--:|
+| On, back, on again and raised: 15 restarts in 19 s | 63, 72, 76 ms | 66, 76, 83 ms | 14, 16, 16 ms |
+| The leader is killed, once | 43, 44, 60 ms | 51, 48, 63 ms | 15, 15, 17 ms |
+| The leader freezes, once | 481, 465, 469 ms | 511, 505, 506 ms | 414, 385, 388 ms |
+
+## Adding a version
+
+1. Add its number in `crates/roster/src/version.rs`, and make it `LATEST`.
+2. Keep the old form of each message that changes, and convert it in `node/peers/connection.rs` by the link's ALPN name. Send no new kind of message on an old link. The greeting and a stranger's introduction go by the link's version too.
+3. Give each new `Op`, `Record`, `Row` and roster record its version in `since`, and use it only once `Host::version` has reached that. The same holds for a new kind of write or certificate.
+4. A follower must not judge by its own copy of the roster. So a changed rule of acceptance needs a new `Op` that marks where it begins.
+5. Change the form of an old row, the store's own format or a file beside the data only once `Storage::version` has that version.
+6. Only add fields to `/v1/seats`, since the older release's `ok-to-stop` reads it.
+7. Run `tests/upgrade.rs` with `KEELWAY_RELEASED` naming the released binary. Nothing else shows that a message has changed by mistake.
+
+## Limits
+
+- Releases cannot be skipped, and a raise cannot be undone.
+- The check that every node is ready is the command's, at the time when it runs. A node that goes back in the moment before it reads the entry stops until it is upgraded.

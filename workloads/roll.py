@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Measures how long bids wait during a rolling upgrade, and during a failover of the same network.
+
+    workloads/roll.py OLD NEW -- --rate 40000 --seconds 40
+
+Each scene gets a new network of the binary OLD, and `keelway bench auction` with the arguments after `--`.
+`roll` takes every node to NEW, back to OLD and to NEW again, and raises the version. `kill` and `freeze` hit
+the auction's leader. NEW needs only `node run`: `cargo test --release -p keelway --test upgrade --no-run`
+names one that speaks the next version. It exits with 1 if a bid is not saved, a promise breaks, or a bid waits over
+500 ms in a roll.
+"""
+
+import argparse
+import json
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory, TemporaryFile
+from typing import Any
+
+SCENES = ["calm", "roll", "kill", "freeze"]
+PATIENCE_S = 60
+LONGEST_WAIT_MS = 500
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def wait_until(what: str, is_so: Callable[[], object]) -> None:
+    end = time.monotonic() + PATIENCE_S
+    while time.monotonic() < end:
+        with suppress(OSError, subprocess.CalledProcessError):
+            if is_so():
+                return
+        time.sleep(0.05)
+    raise TimeoutError(what)
+
+
+class Network:
+    def __init__(self, old: Path, nodes: int, stack: ExitStack) -> None:
+        self.old, self.stack = old, stack
+        self.home = Path(stack.enter_context(TemporaryDirectory()))
+        stack.callback(self.keelway, "dev", "stop")
+        self.keelway("dev", "--detach", "--nodes", str(nodes))
+        self.nodes = json.loads(self.keelway("dev", "status"))["nodes"]
+        self.keelway("dev", "stop")
+        (self.home / "keys/steward.key").hardlink_to(self.home / "dev/keys/steward.key")
+        self.processes = [self.start(at, old) for at in range(nodes)]
+        wait_until("the start", lambda: self.keelway("status"))
+
+    def command(self, *words: str) -> list[str | Path]:
+        return [self.old, "--home", self.home, "--json", *words]
+
+    def keelway(self, *words: str) -> bytes:
+        return subprocess.run(self.command(*words), capture_output=True, check=True).stdout
+
+    def config(self, at: int) -> Path:
+        return Path(self.nodes[at]["data"]).with_name("node.toml")
+
+    def start(self, at: int, binary: Path) -> subprocess.Popen[bytes]:
+        config = self.config(at)
+        with open(self.nodes[at]["log"], "a") as log:
+            node = subprocess.Popen([binary, "node", "run", "--config", config], stdout=log, stderr=log)
+        self.stack.callback(self.stack.enter_context(node).kill)
+        return node
+
+    def status(self, at: int) -> Any:
+        with HTTP.open(f"{self.nodes[at]['admin']}/status", timeout=PATIENCE_S) as page:
+            return json.load(page)
+
+    def install(self, at: int, binary: Path) -> None:
+        asking = ["node", "ok-to-stop", self.nodes[at]["name"], "--config", str(self.config(at))]
+        wait_until("leave to stop", lambda: self.keelway(*asking))
+        self.processes[at].terminate()
+        self.processes[at].wait()
+        self.processes[at] = self.start(at, binary)
+        wait_until("a restart", lambda: self.status(at)["ready"])
+
+    def roll(self, new: Path) -> None:
+        for binary in [new, self.old, new]:
+            for at in range(len(self.nodes)):
+                self.install(at, binary)
+        version = json.loads(self.keelway("status"))["version"]["next"]
+        self.keelway("network", "upgrade", "--key", "steward")
+        everyone = range(len(self.nodes))
+        wait_until("the raise", lambda: all(self.status(at)["data_version"] == version for at in everyone))
+
+    def seats(self) -> list[tuple[int, Any]]:
+        return [(at, seat) for at in range(len(self.nodes)) for seat in self.status(at)["replicas"]]
+
+    def signal_leader(self, number: int) -> None:
+        """The auction's committee is the one whose log grows fastest."""
+        before = {seat["committee"]: seat["commit"] for _, seat in self.seats()}
+        time.sleep(3)
+        leads = [(at, seat) for at, seat in self.seats() if seat["leads"]]
+        at, _ = max(leads, key=lambda lead: lead[1]["commit"] - before.get(lead[1]["committee"], 0))
+        self.processes[at].send_signal(number)
+        time.sleep(3)
+        self.processes[at].send_signal(signal.SIGCONT)
+
+
+def play(scene: str, args: argparse.Namespace) -> None:
+    with ExitStack() as stack, TemporaryFile() as output:
+        network = Network(args.old.resolve(), args.nodes, stack)
+        urls = ",".join(node["url"] for node in network.nodes)
+        command = network.command("bench", "auction", "--url", urls, "--stages", *args.bench)
+        bench = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
+        stack.callback(stack.enter_context(bench).kill)
+        assert bench.stderr
+        said = ""
+        while not said.endswith("running\n"):
+            line = bench.stderr.readline()
+            if not line:
+                raise SystemExit(said)
+            said += line
+        began = time.monotonic()
+        if scene == "roll":
+            network.roll(args.new.resolve())
+        elif scene != "calm":
+            network.signal_leader(signal.SIGKILL if scene == "kill" else signal.SIGSTOP)
+        took_s = time.monotonic() - began
+        said += bench.communicate()[1]
+        output.seek(0)
+        if bench.returncode:
+            raise SystemExit(said + output.read().decode()[:2000])
+        report = json.load(output)
+        if took_s > report["seconds"]:
+            raise SystemExit(f"{scene} took {took_s:.0f} s, and outlasted the load: raise --seconds")
+        print(
+            f"{scene:6} took {took_s:4.1f} s: {report['saved']} of {report['sent']} saved,",
+            f"longest wait {report['longest_wait_ms']:.0f} ms;",
+            f"to readers p99 {report['read_ms']['p99']:.0f} ms, longest {report['read_ms']['max']:.0f} ms",
+            flush=True,
+        )
+        if scene == "roll" and (report["saved"] < report["sent"] or report["longest_wait_ms"] > LONGEST_WAIT_MS):
+            raise SystemExit(1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--nodes", type=int, default=7)
+    parser.add_argument("--scene", action="append", choices=SCENES, help="the default is all")
+    parser.add_argument("old", type=Path)
+    parser.add_argument("new", type=Path)
+    parser.add_argument("bench", nargs="*")
+    args = parser.parse_args()
+    for scene in args.scene or SCENES:
+        play(scene, args)
+
+
+if __name__ == "__main__":
+    main()
