@@ -1,11 +1,18 @@
-//! The bytes of each kind that 0.4.0 stored. Data folders hold them, so none may ever change.
+//! The bytes of each kind that 0.4.0 stored, and the tags of all since. None may ever change.
 
 use super::batch::{Batch, Header, Op, Section};
 use super::ledger::Ledger;
-use super::record::{Checkpoint, Origin, Record, Row, Seat, Step};
+use super::record::{Checkpoint, Origin, Progress, Record, Row, Seat, Step};
+use borsh::BorshDeserialize;
+use keelway_format::{self as format, recovery, wire};
 use keelway_format::{Charter, DiskId, Member, NsId, Prefix, PublicKey, Retention, Ticket, Time, encode};
+use keelway_log::audit;
 use keelway_raft::{Base, Config, StartId};
+use keelway_recover::backup;
+use keelway_roster as roster;
 use keelway_store::Pos;
+use std::collections::BTreeMap;
+use std::fmt::Debug;
 
 #[test]
 fn stored_kinds_keep_their_bytes() {
@@ -89,4 +96,62 @@ fn stored_kinds_keep_their_bytes() {
     let lines =
         Vec::from_iter(all.map(|bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")))));
     assert_eq!(lines, Vec::from_iter(include_str!("pinned.hex").lines()));
+}
+
+/// The names of an enum's variants, by their tags. Each is decoded from a tag and plain filling.
+fn kinds<T: BorshDeserialize + Debug>() -> Vec<String> {
+    let name = |tag: u8| {
+        let fillings = [&[][..], &[1], &[1, 0, 0, 0], &[0, 1]];
+        let value = fillings
+            .iter()
+            .find_map(|start| T::deserialize(&mut &[&[tag], *start, &[0; 4096]].concat()[..]).ok())?;
+        Some(String::from_iter(format!("{value:?}").chars().take_while(char::is_ascii_alphanumeric)))
+    };
+    (0..64).map(|tag| name(tag).unwrap_or_else(|| "?".into())).collect()
+}
+
+/// Data folders, backups, logs and released clients go by these tags. A new variant goes last, and into `pinned.txt`
+/// by the time that it is released.
+#[test]
+fn stored_and_client_facing_kinds_keep_their_tags() {
+    macro_rules! listed {
+        ($($kind:ty),*) => { BTreeMap::from([$((stringify!($kind), kinds::<$kind>())),*]) };
+    }
+    let found = listed!(
+        Record,
+        Step,
+        Row,
+        Progress,
+        Op,
+        roster::Record,
+        roster::Standing,
+        backup::Note,
+        wire::Request,
+        wire::Query,
+        wire::Reply,
+        recovery::Step,
+        recovery::Answer,
+        recovery::Stage,
+        format::Verdict,
+        format::Refusal,
+        format::NotYet,
+        format::Decline,
+        format::Action,
+        format::Change,
+        format::Setting,
+        format::Role,
+        format::Grants,
+        format::Order,
+        format::WriteId,
+        format::Signers,
+        format::Author,
+        format::Network,
+        audit::Record
+    );
+    let pinned =
+        Vec::from_iter(include_str!("pinned.txt").lines().map(|line| Vec::from_iter(line.split(' '))));
+    assert_eq!(pinned.len(), found.len());
+    for line in pinned {
+        assert_eq!(found[line[0]][..line.len() - 1], line[1..], "{}", line[0]);
+    }
 }
