@@ -139,6 +139,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Groups of workers](groups.md)
 - [Seeing the whole network from one node](console.md)
 - [Health checks that try the committee](health-checks.md)
+- [Upgrading one node at a time](rolling-upgrades.md)
 - [Checking that it installs](installing.md)
 
 ### Testing
