@@ -13,13 +13,14 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from .eras import judge as eras
 from .faults import BEFORE_UPGRADE, KINDS, ON_OWN_DISKS, SURVIVABLE, Faults
 from .judge import LATE_EXPIRIES, judge
 from .judge.paths import BY_FOLLOWERS
 from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
 from .network import Network
-from .play import Disturbance, play
+from .play import play
 from .proofs import Directory
 from .record import Clock, Trouble, clock_ms, load, now
 
@@ -72,6 +73,7 @@ def arguments() -> argparse.Namespace:
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed, and disks fill up")
     add("--clock-jumps", action="store_true", help="with libfaketime: the nodes' clocks jump")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
+    add("--disasters", type=int, default=0, help="play an app's life through this many recoveries, as the load")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
     add = parser.add_argument_group("on a network that exists, where you cause the faults").add_argument
@@ -86,16 +88,18 @@ def arguments() -> argparse.Namespace:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
     # An earlier release does not know the rules of lots.
     args.extras = args.sdks + [one for one in args.sideshows if not (one == "lots" and args.upgrade_from)]
+    if args.disasters:
+        args.extras = []
     if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
         parser.error("give --binary or KEELWAY_BIN, and --network and --urls together or not at all")
     return args
 
 
 def record(args: argparse.Namespace, folder: Path) -> None:
-    def run(network: str, urls: list[str], disturb: Disturbance) -> None:
+    def stage(network: str, urls: list[str]) -> Stage:
         shared = multiprocessing.get_context("spawn")
         binary, name = args.binary.resolve(), secrets.token_hex(8)
-        stage = Stage(
+        return Stage(
             network,
             urls,
             binary,
@@ -107,14 +111,13 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.Event(),
             shared.Event(),
             shared.Event(),
-            shared.RawArray("q", len(urls) if "hall" in args.sideshows else 0),
-            old_binary=args.upgrade_from and args.upgrade_from.resolve(),
+            shared.RawArray("q", len(urls) if "hall" in args.extras else 0),
+            old_binary=None if args.disasters else args.upgrade_from and args.upgrade_from.resolve(),
             pings=bool(args.network),
         )
-        asyncio.run(play(stage, args.extras, disturb))
 
     if args.network:
-        return run(args.network, args.urls, lambda *_: asyncio.sleep(args.seconds))
+        return asyncio.run(play(stage(args.network, args.urls), args.extras, lambda *_: asyncio.sleep(args.seconds)))
     first_build = (args.upgrade_from or args.binary).resolve()
     network = Network(first_build, folder / "network", args.nodes, args.members, args.power_cuts, args.clock_jumps)
 
@@ -128,7 +131,14 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         await faults.run(args.faults, args.rounds)
 
     try:
-        run(network.id, [node.url for node in network.nodes], disturb)
+        own = stage(network.id, [node.url for node in network.nodes])
+        shutil.copytree(folder / "network" / "keys", folder / "home" / "keys")
+        if args.disasters:
+            from .eras import story
+
+            asyncio.run(story.play(own, network, args))
+        else:
+            asyncio.run(play(own, args.extras, disturb))
     finally:
         network.close()
 
@@ -145,7 +155,7 @@ def show(label: str, troubles: list[Trouble]) -> Counter[str]:
 
 def report(folder: Path, args: argparse.Namespace) -> bool:
     gc.disable()  # The judge keeps millions of objects to its end, and collecting only walks over them.
-    verdict = judge(load(sorted(folder.glob("*.jsonl"))))
+    verdict = (eras.judge if args.disasters else judge)(load(sorted(folder.glob("*.jsonl"))))
     for name, count in sorted(verdict.counts.items()):
         print(f"{count:>10,} {name}")
     if by_old_build := show("THE OLD BUILD broke", verdict.by_old_build):
@@ -156,6 +166,8 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
     # One round can have so few expiries that each falls where the hall stands still.
     if "hall" in args.extras and not args.network and args.rounds > 1:
         needed.append(LATE_EXPIRIES)
+    if args.disasters:
+        needed = eras.NEEDED
     if missing := [name for name in needed if not verdict.counts[name]]:
         print(f"NO EVIDENCE of {', '.join(missing)}")
     print(f"{broken.total()} violations", dict(broken) or "")

@@ -39,15 +39,18 @@ class Faults:
         """Each round has every kind once, in an order that the seed picks."""
         for _ in range(rounds):
             for kind in self.random.sample(kinds, len(kinds)):
-                name = FIXED_TARGETS.get(kind) or self.random.choice(TARGETS)
-                start, target = now(), await self.aim(self.client.stage.ns(name))
-                what = f"{kind} at {name} ({', '.join(node.name for node in target.members)})"
-                print(f"  {what}", end="", flush=True)
-                await KINDS[kind](self, target)
-                self.client.record(Fault(what, start, undone := now()))
-                await self.recover()
-                await self.await_seats(self.nodes)
-                print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
+                await self.strike(KINDS[kind], FIXED_TARGETS.get(kind) or self.random.choice(TARGETS))
+
+    async def strike(self, kind: "Kind", name: str) -> None:
+        """Aims one fault at the committee of the namespace with this name."""
+        start, target = now(), await self.aim(self.client.stage.ns(name))
+        what = f"{kind.__name__} at {name} ({', '.join(node.name for node in target.members)})"
+        print(f"  {what}", end="", flush=True)
+        await kind(self, target)
+        self.client.record(Fault(what, start, undone := now()))
+        await self.recover()
+        await self.await_seats(self.nodes)
+        print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
 
     async def await_seats(self, nodes: Sequence[Node]) -> None:
         """Waits until the hall's readers on these nodes have been pushed an entry that is written now."""
@@ -141,6 +144,9 @@ class Target:
         self.majority = members[: len(members) // 2 + 1]
 
 
+Kind = Callable[[Faults, Target], Awaitable[None]]
+
+
 async def _down(faults: Faults, nodes: Sequence[Node], reboot: bool = False) -> None:
     for node in nodes:
         node.freeze()  # So that they all stop at one moment.
@@ -171,14 +177,14 @@ async def blackout(faults: Faults, _: Target) -> None:
     await _down(faults, faults.nodes, reboot=True)
 
 
-async def _stop_cleanly(faults: Faults, node: Node) -> None:
+async def stop_cleanly(faults: Faults, node: Node) -> None:
     if code := await asyncio.to_thread(node.stop, signal.SIGTERM):
         faults.client.record(Trouble("no-crash", f"{node.name} exited with {code} on SIGTERM"))
 
 
 async def terminate(faults: Faults, target: Target) -> None:
     for node in target.members:
-        await _stop_cleanly(faults, node)
+        await stop_cleanly(faults, node)
         node.start()
         await faults.client.pause(0.5)
 
@@ -209,7 +215,7 @@ async def upgrade(faults: Faults, target: Target) -> None:
         await _ask_each_member_for_its_floor(faults)
         target = await faults.aim(target.ns)
     for nodes in ([target.leader], faults.others([target.leader])):
-        await asyncio.gather(*(_stop_cleanly(faults, node) for node in nodes))
+        await asyncio.gather(*(stop_cleanly(faults, node) for node in nodes))
         for node in nodes:
             if has_floors_apart:
                 faults.client.record(Upgraded(node.url, now()))
@@ -515,6 +521,4 @@ SURVIVABLE = [
 ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
 """These leave the old build's disks with moves, splits and copied data."""
-KINDS: dict[str, Callable[[Faults, Target], Awaitable[None]]] = {
-    f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, clocks, upgrade, rollback)
-}
+KINDS: dict[str, Kind] = {f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, clocks, upgrade, rollback)}

@@ -20,7 +20,7 @@ async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> Non
     async def direct(client: Client) -> None:
         async with asyncio.timeout(PROGRESS_LIMIT_S):
             directory = await _prepare(client)
-        writers, followers = ([_spawn(stage, part) for part in parts] for parts in cast.parts(extras, len(stage.seats)))
+        writers, followers = ([spawn(stage, part) for part in parts] for parts in cast.parts(extras, len(stage.seats)))
         try:
             for _ in (*writers, *followers):
                 if not await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S):
@@ -28,9 +28,9 @@ async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> Non
             await asyncio.sleep(WARM_UP_S)
             await client.reporting(disturb(client, directory))
             stage.healed.set()
-            await _join(writers)
+            await join(writers)
             stage.written.set()
-            await _join(followers)
+            await join(followers)
         finally:
             for process in (*writers, *followers):
                 process.kill()
@@ -51,14 +51,14 @@ async def _prepare(client: Client) -> Directory:
     return Directory(founding)
 
 
-def _spawn(stage: Stage, part: cast.Part) -> BaseProcess:
+def spawn(stage: Stage, part: cast.Part) -> BaseProcess:
     context = multiprocessing.get_context("spawn")
     process = context.Process(target=cast.play, args=(stage, part), name=part.__name__, daemon=True)
     process.start()
     return process
 
 
-async def _join(processes: Sequence[BaseProcess]) -> None:
+async def join(processes: Sequence[BaseProcess]) -> None:
     for process in processes:
         await asyncio.to_thread(process.join, 3 * PROGRESS_LIMIT_S)
         if process.exitcode != 0:

@@ -161,6 +161,30 @@ class Backlog(NamedTuple):
     end: float
 
 
+class Disaster(NamedTuple):
+    """What was saved from `safe_until` to `recovered` may be lost, except in the `spared` namespaces."""
+
+    safe_until: float
+    recovered: float
+    spared: Sequence[str]
+
+
+class Undone(NamedTuple):
+    """A reader was told that a recovery has lost what it saw after `kept`."""
+
+    ns: str
+    stream: str
+    kept: int
+
+
+class Banned(NamedTuple):
+    """An app's ban of this key succeeded."""
+
+    key: str
+    sent: float
+    done: float
+
+
 class Counted(NamedTuple):
     """The rise of a node's own counter. It proves no promise, only that the load reached that code."""
 
@@ -189,6 +213,9 @@ Event = (
     | Fault
     | Outage
     | Backlog
+    | Disaster
+    | Undone
+    | Banned
     | Counted
     | Trouble
 )

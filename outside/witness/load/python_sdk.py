@@ -21,7 +21,7 @@ async def connect(client: Client) -> Any:
     return await keelway.connect_async(urls, stage.network, key=key, timeout=3)
 
 
-async def _result(write: Awaitable[Any]) -> dict[str, Any]:
+async def result_of(write: Awaitable[Any]) -> dict[str, Any]:
     try:
         saved = await write
     except keelway.WriteError as error:
@@ -35,7 +35,7 @@ async def _single(client: Client, sdk: Any, ns: bytes) -> None:
         verdicts = 0
         while verdicts < 2:
             sent = now()
-            result = await _result(sdk.write(ns.hex(), payload, id=write_id))
+            result = await result_of(sdk.write(ns.hex(), payload, id=write_id))
             note_result(client, "python", ns, payload, sent, result)
             write_id = result["id"] or write_id
             verdicts += result["outcome"] in ("saved", "refused")
@@ -56,7 +56,7 @@ async def _ordered(client: Client, sdk: Any, ns: bytes) -> None:
                     writes.append((payload, sent, await writer.write(payload)))
                     await client.pause(0.01)
         for payload, sent, pending in writes:
-            note_result(client, "python", ns, payload, sent, await _result(pending), pipeline)
+            note_result(client, "python", ns, payload, sent, await result_of(pending), pipeline)
 
 
 async def writers(client: Client) -> None:
