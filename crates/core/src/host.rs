@@ -8,7 +8,7 @@ use crate::{Job, Output, intake};
 use keelway_format::{Ticket, Write};
 use keelway_member::Effect;
 use keelway_member::admission::Apps;
-use keelway_member::link::{Link, uplink};
+use keelway_member::link::Link;
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
@@ -68,8 +68,8 @@ impl Host {
 
     /// Hands the driver this poll's outputs. Unless they are the node's last, those for readers wait for room on the link.
     pub fn release(&mut self, are_last: bool, sent: &mut Vec<Output>) {
-        let keelway_member::host::Host { now, out, directory, link, .. } = &mut self.member;
-        let (now, Link { watchdog, strain, uplink, favours, .. }) = (now.elapsed, link);
+        let keelway_member::host::Host { now, out, link, .. } = &mut self.member;
+        let (now, Link { watchdog, uplink, favours, .. }) = (now.elapsed, link);
         let mut issue = |work: Option<_>| {
             let work = work.map(Work::Member).or_else(|| self.jobs.pop_front());
             let job = Job(work.expect("each place has its job"), now);
@@ -80,11 +80,7 @@ impl Host {
         if are_last {
             return sent.extend(outputs);
         }
-        uplink.pass(
-            outputs,
-            sent,
-            uplink::Context { now, patience: strain.patience(now), me: out.me, directory },
-        );
+        uplink.pass(outputs, sent, now);
         favours.polled();
     }
 }

@@ -29,8 +29,10 @@ const KEPT_SLOTS: usize = 32;
 pub trait Message: Send + 'static {
     fn encoded_len(&self) -> usize;
 
-    /// The namespace and its size, if this is a live page.
-    fn live(&self) -> Option<(NsId, Seq)>;
+    /// The namespace and its size, if this is a live page that may be dropped. Those for other nodes are paced instead.
+    fn live(&self) -> Option<(NsId, Seq)> {
+        None
+    }
 }
 
 pub struct Outbox<T> {

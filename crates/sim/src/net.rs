@@ -96,6 +96,7 @@ pub struct Net {
     pub(crate) slow: BTreeMap<(Party, Party), Duration>,
     /// Senders and receivers whose messages do not take the sender's link.
     neighbours: BTreeSet<(usize, usize)>,
+    keeps_pages: bool,
 }
 
 impl Net {
@@ -125,6 +126,7 @@ impl World {
 
     pub(crate) fn transmit(&mut self, socket: Socket, bytes: Vec<u8>, live: Option<(NsId, Seq)>) {
         self.trace.absorb((self.now, socket, &bytes));
+        let live = live.filter(|_| !self.net.keeps_pages);
         if let (Some((ns, size)), Some(end)) = (live, self.net.ends.get_mut(&socket.other())) {
             let dice = self.dice.of(end.mishaps());
             for (_, packet) in &mut end.incoming {
@@ -192,6 +194,11 @@ impl World {
     /// What these two send each other does not count against their hosts' `link_rate`.
     pub fn join_locally(&mut self, one: usize, other: usize) {
         self.net.neighbours.extend([(one, other), (other, one)]);
+    }
+
+    /// From now on no connection drops a live page for a later one, as real ones do only when megabytes behind.
+    pub fn keep_pages(&mut self) {
+        self.net.keeps_pages = true;
     }
 
     /// Whether `to` hears nothing from `from`.

@@ -88,7 +88,7 @@ impl Node {
             }
             ToMember::Unfollow { committee, ns } => {
                 if let Some(replica) = committees.touch(&committee) {
-                    replica.frontend.unfollow(gateway, ns);
+                    replica.frontend.unfollow(gateway, ns, host);
                 }
             }
             ToMember::Unrelay { committee, ns, relay } => {

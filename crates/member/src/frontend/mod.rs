@@ -253,8 +253,9 @@ impl Frontend {
         self.forwarder.confirm(mark);
     }
 
-    pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId) {
+    pub fn unfollow(&mut self, gateway: PublicKey, ns: NsId, host: &mut Host) {
         self.feed.unsubscribe(gateway, ns);
+        host.link.uplink.unfollowed(gateway, ns);
     }
 
     /// The link to `gateway` has broken. It asks again by itself.

@@ -3,7 +3,6 @@
 use crate::budget::{Budget, Common};
 use crate::outbox::{Message, Outbox};
 use keelway_core::PeerMessage;
-use keelway_format::{NsId, Seq};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,19 +16,11 @@ impl Message for PeerMessage {
     fn encoded_len(&self) -> usize {
         borsh::object_length(self).expect("a message has a length")
     }
-
-    fn live(&self) -> Option<(NsId, Seq)> {
-        PeerMessage::live(self)
-    }
 }
 
 impl<M: Message> Message for Letter<M> {
     fn encoded_len(&self) -> usize {
         self.message.encoded_len()
-    }
-
-    fn live(&self) -> Option<(NsId, Seq)> {
-        self.message.live()
     }
 }
 
@@ -56,10 +47,6 @@ mod tests {
     impl Message for Long {
         fn encoded_len(&self) -> usize {
             self.0
-        }
-
-        fn live(&self) -> Option<(NsId, Seq)> {
-            None
         }
     }
 

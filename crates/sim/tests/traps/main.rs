@@ -72,6 +72,7 @@ mod stored_heads;
 mod strain;
 mod tickets;
 mod traffic;
+mod trailing;
 mod unfinished;
 mod upgrades;
 mod uplinks;

@@ -90,7 +90,11 @@ fn a_follow_that_starts_after_a_trim_gets_none_of_the_pages_that_wait_for_the_li
             let (mut stage, readers) = gather(stage, GATEWAYS)?;
             stage.cut(&[B, C], &Vec::from_iter(GATEWAYS));
             stage.hosts[A].link_rate = THIN;
-            large_bids(&mut stage, 8)?;
+            let user = stage.via(A);
+            for _ in 0..8 {
+                send_bid(&mut stage, user, vec![7; LARGE]);
+                stage.run_for(ms(30))?;
+            }
             let floor = stage.bid(A, "a secret")? + 1;
             stage.change(Change::Trim { floor })?;
             let (key, ns) = (stage.new_key(), stage.app.ns);
@@ -144,11 +148,21 @@ fn archive_in_pages(members: &[usize], bids: usize, page_entries: u32) -> Result
 
 #[test]
 fn a_neighbours_quick_answer_does_not_pass_for_a_clear_link() {
-    needs("core.soundings_need_a_majority", PROMPT, || {
+    holds(|| {
         let mut stage = archive(&[A, B, C, D, E], 40)?;
         stage.join_locally(A, B);
         (5..GATEWAYS.end).for_each(|node| _ = start_read(&mut stage, node));
         bids_are_prompt(&mut stage, 10)?;
+        stage.end()
+    });
+    needs("core.windows_heed_most_gateways", PROMPT, || {
+        let (mut stage, _) =
+            audience(busy(Plan::calm(GATEWAYS.end, &[&[A, B, C]]).near(A, GATEWAYS)), GATEWAYS)?;
+        stage.cut(&[B, C], &Vec::from_iter(GATEWAYS));
+        stage.join_locally(A, D);
+        stage.hosts[A].link_rate = Some(8 * 20 * LARGE as u64);
+        bids_are_prompt(&mut stage, LARGE)?;
+        stage.hosts[A].link_rate = None;
         stage.end()
     });
 }
@@ -163,7 +177,7 @@ fn stalled_in_the_first_sounding(
         stage.run_for(Duration::from_micros(50)).is_ok()
             && stage.take_letters().iter().any(|letter| letter.kind == "Sound")
     });
-    expect(sounds, "A sounds its fellows")?;
+    expect(sounds, "A sends a sounding")?;
     stage.tell("the members' host runs none of them for a moment, and is well from then on");
     [A, B, C].into_iter().for_each(|node| stage.freeze(node));
     stage.run_for(ms(800))?;
@@ -178,7 +192,7 @@ fn start_read_with_token(stage: &mut Stage, node: usize) -> Id {
 }
 
 #[test]
-#[ignore = "fails: up to 150 ms of the stall pass for distance, and readers fill twice that"]
+#[ignore = "fails: a page takes 250 ms on this link, and two are let out now and then"]
 fn bids_are_prompt_though_a_stall_has_met_the_first_sounding() {
     holds(|| bids_are_prompt(&mut stalled_in_the_first_sounding(start_read_with_token)?.0, 10));
 }
@@ -201,15 +215,15 @@ fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
     };
     holds(|| script(start_read));
     // Readers with keys first ask for the size. Those with tokens have all asked for pages when the stall comes.
-    needs("core.first_soundings_are_bounded", SOON, || script(start_read_with_token));
+    holds(|| script(start_read_with_token));
 }
 
 #[test]
-fn members_that_are_very_far_apart_slow_their_readers_only_at_first() {
-    holds(|| {
+fn nodes_that_are_very_far_apart_slow_their_readers_only_at_first() {
+    needs("core.delays_that_stay_are_excused", "within a minute", || {
         let mut stage = archive(&[A, B, C], 200)?;
         stage.hosts[A].link_rate = None;
-        [B, C].into_iter().for_each(|node| stage.slow_down(A, node, ms(500)));
+        (B..GATEWAYS.end).for_each(|node| stage.slow_down(A, node, ms(500)));
         let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
         let is_read = stage.run_until(ms(60_000), |world| {
             reads.iter().all(|read| world.reading(*read).end == Some(Ok(())))
@@ -221,7 +235,7 @@ fn members_that_are_very_far_apart_slow_their_readers_only_at_first() {
 
 #[test]
 fn soundings_that_pass_the_ranges_let_no_more_of_them_out() {
-    needs("core.ranges_must_arrive", FEW, || {
+    needs(GIVES_WAY, FEW, || {
         let mut stage = archive(&[A, B, C], 40)?;
         stage.remove_jitter();
         stage.tell("A's ranges wait where its soundings do not");
@@ -251,7 +265,7 @@ fn a_gateway_that_is_slow_to_take_its_ranges_holds_up_no_other() {
 fn a_committee_without_a_majority_slows_no_reader_of_another() {
     const QUICK: &str = "the healthy committee's namespace is read promptly";
     for (fail, within_ms) in [(World::kill as fn(&mut World, usize), 1_000), (World::freeze, 4_000)] {
-        needs("core.mute_members_are_not_awaited", QUICK, || {
+        holds(|| {
             let mut plan = Plan::calm(7, &[&[A, B, C], &[A, E, F]]).near(A, [D]);
             plan.client.page_entries = 5;
             let mut stage = Stage::with(plan)?;

@@ -61,10 +61,6 @@ impl Turns {
         self.parcels.is_empty()
     }
 
-    pub fn has_small(&self) -> bool {
-        self.lanes.first().is_some_and(|(lane, _)| lane.kind == SMALL)
-    }
-
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -80,16 +76,17 @@ impl Turns {
         self.parcels.insert(self.arrivals, (lane, parcel));
     }
 
-    pub fn pop(&mut self) -> Option<Parcel> {
+    /// The next of the ranges that there is room for.
+    pub fn pop(&mut self, has_room: impl Fn(&Parcel) -> bool) -> Option<Parcel> {
         (0..KINDS).find_map(|_| {
             let kind = self.turn;
             self.turn = (kind + 1) % KINDS;
-            self.pop_kind(kind)
+            self.pop_kind(kind, &has_room)
         })
     }
 
     pub fn pop_small(&mut self) -> Option<Parcel> {
-        self.pop_kind(SMALL)
+        self.pop_kind(SMALL, |_| true)
     }
 
     pub fn pop_oldest(&mut self) -> Option<Parcel> {
@@ -103,11 +100,11 @@ impl Turns {
             .for_each(|place| drop(self.remove(place)));
     }
 
-    fn pop_kind(&mut self, kind: usize) -> Option<Parcel> {
+    fn pop_kind(&mut self, kind: usize, has_room: impl Fn(&Parcel) -> bool) -> Option<Parcel> {
         let after_last = self.last[kind].map(|lane| Excluded((lane, u64::MAX)));
         let starts = after_last.into_iter().chain([Included((Lane { kind, subject: None }, 0))]);
-        let mut next = starts.filter_map(|start| self.lanes.range((start, Unbounded)).next());
-        let (lane, place) = *next.find(|(lane, _)| lane.kind == kind)?;
+        let of_kind = |start| self.lanes.range((start, Unbounded)).take_while(|(lane, _)| lane.kind == kind);
+        let (lane, place) = *starts.flat_map(of_kind).find(|(_, place)| has_room(&self.parcels[place].1))?;
         self.last[kind] = Some(lane);
         self.remove(place)
     }

@@ -1,6 +1,6 @@
 //! The pages and ranges that wait for room on the link.
 //!
-//! Live pages keep their order, with each other and with the news that a reader has ended. Any other message may pass
+//! A gateway's live pages keep their order, with each other and with the news that a reader has ended. Any other message may pass
 //! them: a gateway hands a page only to the follows that stand granted when it comes.
 
 use super::turns::Turns;
@@ -13,12 +13,16 @@ use keelway_peer::ToGateway;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// After this long a range is answered with "busy", before its gateway takes the silence for a fault, and a live page
-/// may be dropped for a later one.
-const MOST_WAIT: Duration = Duration::from_secs(1);
-const THIN_EVERY: Duration = Duration::from_millis(100);
-/// Ranges past this are answered with "busy" at once. Live pages are shared among their gateways, and ranges are not.
+/// After this long a range is answered with "busy", before its gateway takes the silence for a fault.
+const RANGES_WAIT: Duration = Duration::from_secs(1);
+/// Ranges past this are answered with "busy" at once.
 const MOST_RANGE_BYTES: usize = 64 << 20;
+/// No live page is skipped within these limits. Gateways share a page, which counts for each of them.
+const PAGES_WAIT: Duration = Duration::from_secs(5);
+const MOST_PAGE_BYTES: usize = 256 << 20;
+const MOST_LEAD_BYTES: isize = 2 << 20;
+/// A range of up to this size is small.
+pub(super) const SMALL_BYTES: usize = 16 << 10;
 
 /// A message for readers.
 pub(super) struct Parcel {
@@ -47,18 +51,19 @@ impl Parcel {
     }
 
     pub fn is_large_range(&self) -> bool {
-        self.message.is_bulk() && self.bytes > super::LEAST_WINDOW_BYTES
+        self.message.is_bulk() && self.bytes > SMALL_BYTES
     }
 }
 
 #[derive(Default)]
 pub(super) struct Waiting {
-    pages: VecDeque<Parcel>,
+    /// Each gateway's live pages, and the order in which those gateways take turns.
+    pages: BTreeMap<PublicKey, VecDeque<Parcel>>,
+    rota: VecDeque<PublicKey>,
+    page_bytes: usize,
     ranges: Turns,
-    /// How many more bytes of pages than of ranges have gone while both waited. They share the link evenly, since a
-    /// reader that has missed a page has no use for the next until it has the range.
+    /// How many more bytes of pages than of ranges have gone while both waited. They share the link evenly.
     pages_lead: isize,
-    thin_at: Duration,
 }
 
 impl Waiting {
@@ -68,24 +73,41 @@ impl Waiting {
 
     pub fn push(&mut self, parcel: Parcel) {
         if parcel.message.is_bulk() {
-            self.ranges.push(parcel);
-        } else {
-            self.pages.push_back(parcel);
+            return self.ranges.push(parcel);
         }
+        self.page_bytes += parcel.bytes;
+        let line = self.pages.entry(parcel.to).or_default();
+        self.rota.extend(line.is_empty().then_some(parcel.to));
+        line.push_back(parcel);
     }
 
-    /// `may_be_large` concerns only ranges.
-    pub fn pop(&mut self, may_be_large: bool) -> Option<Parcel> {
-        let has_range = if may_be_large { !self.ranges.is_empty() } else { self.ranges.has_small() };
-        let is_shared = has_range && !self.pages.is_empty();
-        let parcel = match if is_shared { self.pages_lead > 0 } else { has_range } {
-            true if may_be_large => self.ranges.pop(),
-            true => self.ranges.pop_small(),
-            false => self.pages.pop_front(),
+    /// The next of the parcels that there is room for.
+    pub fn pop(&mut self, has_room: impl Fn(&Parcel) -> bool) -> Option<Parcel> {
+        let is_shared = !self.ranges.is_empty() && !self.pages.is_empty();
+        let parcel = if self.pages_lead > 0 {
+            self.ranges.pop(&has_room).or_else(|| self.pop_page(&has_room))
+        } else {
+            self.pop_page(&has_room).or_else(|| self.ranges.pop(&has_room))
         }?;
         if is_shared {
-            self.pages_lead += parcel.bytes as isize * if parcel.message.is_bulk() { -1 } else { 1 };
+            let lead =
+                self.pages_lead + parcel.bytes as isize * if parcel.message.is_bulk() { -1 } else { 1 };
+            self.pages_lead = lead.clamp(-MOST_LEAD_BYTES, MOST_LEAD_BYTES);
         }
+        Some(parcel)
+    }
+
+    fn pop_page(&mut self, has_room: impl Fn(&Parcel) -> bool) -> Option<Parcel> {
+        let place = self.rota.iter().position(|gateway| has_room(&self.pages[gateway][0]))?;
+        let gateway = self.rota.remove(place)?;
+        let line = self.pages.get_mut(&gateway)?;
+        let parcel = line.pop_front()?;
+        if line.is_empty() {
+            self.pages.remove(&gateway);
+        } else {
+            self.rota.push_back(gateway);
+        }
+        self.page_bytes -= parcel.bytes;
         Some(parcel)
     }
 
@@ -93,46 +115,57 @@ impl Waiting {
         self.ranges.pop_small()
     }
 
-    pub fn forget(&mut self, node: PublicKey) {
-        self.pages.retain(|parcel| parcel.to != node);
-        self.ranges.forget(node);
+    pub fn forget(&mut self, gateway: PublicKey) {
+        self.retain_pages(gateway, |_| false);
+        self.ranges.forget(gateway);
+    }
+
+    pub fn retain_pages(&mut self, gateway: PublicKey, mut is_kept: impl FnMut(&Parcel) -> bool) {
+        let Some(line) = self.pages.get_mut(&gateway) else { return };
+        line.retain(|parcel| {
+            let stays = is_kept(parcel);
+            self.page_bytes -= if stays { 0 } else { parcel.bytes };
+            stays
+        });
+        if line.is_empty() {
+            self.pages.remove(&gateway);
+            self.rota.retain(|other| *other != gateway);
+        }
     }
 
     /// When the oldest came.
     pub fn since(&self) -> Option<Duration> {
-        self.pages.front().into_iter().chain(self.ranges.oldest()).map(|parcel| parcel.since).min()
+        self.pages.values().map(|line| &line[0]).chain(self.ranges.oldest()).map(|parcel| parcel.since).min()
     }
 
-    /// When to call [`Waiting::thin`]. None if nothing waits.
-    pub fn deadline(&self) -> Option<Duration> {
-        let pages = self.pages.front().map(|parcel| self.thin_at.max(parcel.since + MOST_WAIT));
-        pages.into_iter().chain(self.ranges.oldest().map(|parcel| parcel.since + MOST_WAIT)).min()
-    }
-
-    /// Gives up what has waited too long. What goes in its place is added to `sent`.
-    pub fn thin<J>(&mut self, now: Duration, sent: &mut Vec<Output<J>>) {
-        let is_overdue = |parcel: &Parcel| parcel.since + MOST_WAIT <= now;
+    /// Answers with "busy" for the ranges that have waited too long or are too many. Those answers are added to `sent`.
+    pub fn thin_ranges<J>(&mut self, now: Duration, sent: &mut Vec<Output<J>>) {
+        let is_overdue = |parcel: &Parcel| parcel.since + RANGES_WAIT <= now;
         while (self.ranges.oldest().is_some_and(is_overdue) || self.ranges.bytes() > MOST_RANGE_BYTES)
             && let Some(range) = self.ranges.pop_oldest()
         {
             mark("core.range_gave_up");
             sent.extend(range.message.busy_instead().map(|busy| Output::Peer(range.to, busy)));
         }
-        if self.thin_at > now || !self.pages.front().is_some_and(is_overdue) {
-            return;
-        }
-        self.thin_at = now + THIN_EVERY;
-        // A gateway's first page of a namespace holds its turn, and its largest tells its readers what they lack.
-        let mut streams = BTreeMap::new();
-        for parcel in &self.pages {
-            if let Some((ns, size)) = parcel.message.live() {
-                let (_, largest) = streams.entry((parcel.to, ns)).or_insert((size, size));
-                *largest = size.max(*largest);
+    }
+
+    /// Drops the pages of gateways that are too far behind to be served from memory. Their readers fetch them from disk.
+    pub fn thin_pages(&mut self, now: Duration) {
+        let mut lines = Vec::from_iter(self.pages.iter().map(|(gateway, line)| (line[0].since, *gateway)));
+        lines.sort_unstable();
+        for (since, gateway) in lines {
+            if now < since + PAGES_WAIT && self.page_bytes <= MOST_PAGE_BYTES {
+                return;
             }
+            mark("core.pages_dropped");
+            // The largest page of a namespace tells its readers what they lack.
+            let mut largest = BTreeMap::new();
+            for (ns, size) in self.pages[&gateway].iter().filter_map(|parcel| parcel.message.live()) {
+                largest.entry(ns).and_modify(|known| *known = size.max(*known)).or_insert(size);
+            }
+            self.retain_pages(gateway, |parcel| {
+                parcel.message.live().is_none_or(|(ns, size)| largest[&ns] == size)
+            });
         }
-        self.pages.retain(|parcel| {
-            let is_needed = |(ns, size)| <[_; 2]>::from(streams[&(parcel.to, ns)]).contains(&size);
-            !is_overdue(parcel) || parcel.message.live().is_none_or(is_needed)
-        });
     }
 }

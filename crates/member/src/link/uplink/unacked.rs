@@ -1,0 +1,131 @@
+//! The bytes that have been sent for readers, and that their gateways have not acknowledged.
+//!
+//! A sounding follows every few KiB, to the gateway that was sent the last of them and on the same connection. It stands
+//! for all the bytes since the one before, so many gateways with a small page each cost few soundings.
+
+use super::Sounding;
+use super::waiting::Parcel;
+use super::window::{LEAST_BYTES, Trip, Window};
+use keelway_format::PublicKey;
+use keelway_marks::rule;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const SOUNDINGS_PER_WINDOW: usize = 32;
+/// The most that one gateway may owe. A link's own queue holds that much.
+const GATEWAY_BYTES: usize = 8 << 20;
+/// After three round trips, within these bounds, a gateway's bytes stop counting against the others.
+const LAPSES_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
+/// After this they count as acknowledged, so readers are slowed and never stopped.
+const LOST_AFTER: Duration = Duration::from_secs(20);
+
+struct Sent {
+    sounding: Sounding,
+    at: Duration,
+    bytes: usize,
+    /// See [`Trip::out_bytes`].
+    out_bytes: usize,
+}
+
+/// What one gateway owes.
+#[derive(Default)]
+struct Debt {
+    sent: VecDeque<Sent>,
+    bytes: usize,
+    /// Whether it is left out of the total. It then gets only its even share of the window.
+    has_lapsed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Unacked {
+    pub window: Window,
+    debts: BTreeMap<PublicKey, Debt>,
+    /// All but the debts that have lapsed.
+    bytes: usize,
+    /// The part of those that no sounding follows yet.
+    unsounded_bytes: usize,
+    /// How often debts have lapsed since the last answer. The slow part may be this node's own link.
+    lapses: u32,
+}
+
+impl Unacked {
+    /// A gateway always has its even share, so those that are slow or silent cannot take the whole window.
+    pub fn has_room(&self, parcel: &Parcel) -> bool {
+        let debt = self.debts.get(&parcel.to);
+        let (owed, has_lapsed) = debt.map_or((0, false), |debt| (debt.bytes, debt.has_lapsed));
+        let share = self.window.bytes() / (self.debts.len() + 1);
+        let is_within_share = owed + parcel.bytes <= share && self.bytes < 2 * self.window.bytes();
+        (owed < GATEWAY_BYTES && (is_within_share || (self.bytes < self.window.bytes() && !has_lapsed)))
+            || !rule("core.strained_leaders_shed_readers")
+    }
+
+    /// Counts a parcel that goes now. Returns the sounding that must follow it, if any.
+    pub fn send(&mut self, parcel: &Parcel, now: Duration) -> Option<Sounding> {
+        (self.bytes, self.unsounded_bytes) = (self.bytes + parcel.bytes, self.unsounded_bytes + parcel.bytes);
+        if self.unsounded_bytes
+            < (self.window.bytes().min(GATEWAY_BYTES) / SOUNDINGS_PER_WINDOW).max(LEAST_BYTES / 2)
+        {
+            return None;
+        }
+        let (bytes, out_bytes) = (std::mem::take(&mut self.unsounded_bytes), self.bytes);
+        let sounding =
+            if parcel.message.is_bulk() { Sounding::behind_range(now) } else { Sounding::new(now, false) };
+        let debt = self.debts.entry(parcel.to).or_default();
+        debt.sent.push_back(Sent { sounding, at: now, bytes, out_bytes });
+        debt.bytes += bytes;
+        self.bytes -= if debt.has_lapsed { bytes } else { 0 };
+        self.window.used(self.debts.len());
+        Some(sounding)
+    }
+
+    /// Returns whether the answer ends a round of the window's.
+    pub fn acknowledged(&mut self, from: PublicKey, sounding: Sounding, now: Duration) -> bool {
+        let Some(debt) = self.debts.get_mut(&from) else { return false };
+        let Some(place) = debt.sent.iter().position(|sent| sent.sounding == sounding) else { return false };
+        let Sent { at, out_bytes, .. } = debt.sent[place];
+        // A connection keeps its order, so the answer to any earlier sounding on it is lost.
+        let bytes = self.settle(from, |other, sent| {
+            other <= place && sent.sounding.follows_range == sounding.follows_range
+        });
+        self.lapses = 0;
+        self.window.carried(bytes, now);
+        self.window.acknowledged(from, Trip { took: now - at, out_bytes }, self.debts.len(), now)
+    }
+
+    pub fn lapse(&mut self, now: Duration) {
+        let patience =
+            (3 * self.window.last).max(LAPSES_AFTER.0 * (1 << self.lapses.min(4))).min(LAPSES_AFTER.1);
+        let overdue = self.debts.iter().filter(|(_, debt)| debt.sent[0].at + LOST_AFTER <= now);
+        for gateway in Vec::from_iter(overdue.map(|(gateway, _)| *gateway)) {
+            self.settle(gateway, |_, sent| sent.at + LOST_AFTER <= now);
+        }
+        let before = self.bytes;
+        for debt in
+            self.debts.values_mut().filter(|debt| !debt.has_lapsed && debt.sent[0].at + patience <= now)
+        {
+            (debt.has_lapsed, self.bytes) = (true, self.bytes - debt.bytes);
+        }
+        self.lapses += u32::from(self.bytes < before);
+    }
+
+    pub fn forget(&mut self, gateway: PublicKey) {
+        self.settle(gateway, |_, _| true);
+    }
+
+    /// Returns the bytes that are settled.
+    fn settle(&mut self, gateway: PublicKey, is_settled: impl Fn(usize, &Sent) -> bool) -> usize {
+        let Some(debt) = self.debts.get_mut(&gateway) else { return 0 };
+        let (mut places, mut bytes) = (0.., 0);
+        debt.sent.retain(|sent| {
+            let goes = places.next().is_some_and(|place| is_settled(place, sent));
+            bytes += if goes { sent.bytes } else { 0 };
+            !goes
+        });
+        debt.bytes -= bytes;
+        self.bytes -= if debt.has_lapsed { 0 } else { bytes };
+        if debt.sent.is_empty() {
+            self.debts.remove(&gateway);
+        }
+        bytes
+    }
+}
