@@ -36,3 +36,17 @@ Those bids still pay the round trip. They have the shortest path otherwise, so t
 
 The leader tells writes apart by when they came. A thread that reads two bundles in one turn gives both the same moment, so the first one's reading would have cleared the second. A bundle now takes back what was cleared for its own moment.
 A counter in place of the nonce would start again with its process, and an old reading would then clear a new bundle.
+
+## Why the leader's own site still pays
+
+Bids from the leader's site wait about 20 ms for a distant clock, and then 20 for a distant signature. One design would overlap the two: the leader sends the batch at once, and it and its neighbour neither keep nor sign it until a distant follower has found it timely.
+That is not built, because on paper it only moves the wait. With round trips of 20 ms from a to b, 28 from a to c and 35 from b to c, and members seated two, two and one, these are the floors in ms:
+
+| A bid from | Today | Overlapped |
+|---|--:|--:|
+| Site a, which leads | 40 | 20 |
+| Site b | 20 | 40 |
+| Site c | 28 | 41.5 |
+
+Today the leader's signature travels with the batch, and the other sites' certificates rest on it. Overlapped, it leaves a round trip later, and every batch has a bid from site a. The slowest site sets the p99, and it is no faster.
+The leader cannot sign early either. A new leader whose quorum meets the old one only in a paused host could not tell a committed batch from one that no majority found timely.

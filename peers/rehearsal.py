@@ -20,7 +20,9 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from trials import Json
-from trials.summary import RESULTS, by_second, merged, violations
+from trials.stages import HEADING, rises
+from trials.summary import RESULTS, violations
+from trials.waits import by_second, merged
 
 SITES = ["a", "a", "b", "b", "c"]
 PORTS = 32
@@ -85,7 +87,7 @@ class Rehearsal(unittest.TestCase):
         for done in machines[0]:
             print(done.stdout)
             self.assertIn("read ms: p50", done.stdout)
-            self.assertLess(len(done.stdout), 1500)
+            self.assertLess(len(done.stdout.split(HEADING)[0]), 1500)
         self.assertEqual(list((self.folder / "data").iterdir()), [])
         files = [(self.folder / label / RESULTS).read_bytes() for label in trials]
         return [json.loads(gzip.decompress(file))["machines"] for file in files]
@@ -112,6 +114,7 @@ class Rehearsal(unittest.TestCase):
         self.assertGreater(everyday.total(), 0)
         self.assertEqual(everyday[math.inf], 0)
         self.assertIn("keelway_requests_total", plain[1]["after"]["m1n0"]["/metrics"])
+        self.assertIn("leader_flight", rises(plain)[plain[0]["committee"]["leader"]])
         self.assertIn("killed m", str([machine["events"] for machine in killed]))
 
     @unittest.skipUnless("NATS_BIN" in os.environ, "NATS_BIN is not set")

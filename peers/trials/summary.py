@@ -8,39 +8,12 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from . import Json
+from .stages import stage_lines
+from .waits import by_second, merged, ms, quantile
 
 RESULTS = "results.json.gz"
 SECONDS_SHOWN = 30
 MACHINES_SHOWN = 6
-
-# How many waits fell in each bucket, by the bucket's upper end in milliseconds.
-Waits = Counter[float]
-
-
-def by_second(machines: list[Json], kind: str) -> list[Waits]:
-    seconds: dict[int, Waits] = defaultdict(Counter)
-    for machine in machines:
-        for second, buckets in machine.get(kind, {}).items():
-            waits = {math.inf if us == "-1" else int(us) / 1000: n for us, n in buckets.items() if n}
-            seconds[int(second)].update(waits)
-    return [seconds[second] for second in sorted(seconds)]
-
-
-def merged(seconds: list[Waits]) -> Waits:
-    return sum(seconds, Counter())
-
-
-def quantile(waits: Waits, share: float) -> float:
-    left = share * waits.total()
-    for wait in sorted(waits):
-        left -= waits[wait]
-        if left <= 0:
-            return wait
-    return math.nan
-
-
-def ms(wait: float) -> str:
-    return f"{wait:.1f}" if wait < 10 else f"{wait:.0f}"
 
 
 def violations(machines: list[Json]) -> list[str]:
@@ -84,11 +57,16 @@ def machine_of(node: str) -> int:
     return int(node[1:].split("n")[0])
 
 
+def members(machines: list[Json]) -> list[str]:
+    """The auction's leader comes first."""
+    committee = machines[0]["committee"]
+    return sorted(committee["members"], key=lambda node: (node != committee["leader"], machine_of(node)))
+
+
 def load_lines(machines: list[Json]) -> list[str]:
     """The leader's machine comes first, marked with a star, then the other members' and the busiest other."""
     committee = machines[0]["committee"]
-    members = sorted(committee["members"], key=lambda node: (node != committee["leader"], machine_of(node)))
-    shown = [(machine_of(node), node) for node in members]
+    shown = [(machine_of(node), node) for node in members(machines)]
     others = set(range(len(machines))) - {at for at, _ in shown}
     shown += [(at, "") for at in sorted(others, key=lambda at: -rate(machines[at], "busy_s"))[:1]]
     lines = ["node site: its cores, machine's+stolen, kpackets/s in/out, MB/s in/out"]
@@ -131,7 +109,8 @@ def summarize(trial: Json) -> str:
         return "\n".join([*lines, "A PROMISE WAS BROKEN, so this run has no speed:", *broken[:10]])
     lines += wait_lines(machines, "read") + wait_lines(machines, "ack")
     lines += wait_lines(machines, "everyday")[:1]
-    return "\n".join(lines + load_lines(machines) + event_lines(machines))
+    lines += load_lines(machines) + event_lines(machines)
+    return "\n".join(lines + stage_lines(machines, members(machines)))
 
 
 if __name__ == "__main__":
