@@ -19,6 +19,10 @@ use std::time::Duration;
 
 /// How many batches may be worked on ahead of the first unchecked one.
 const LOOK_AHEAD: usize = 32;
+/// A job's result waits for a turn of the core, so a worker must find its next job ready.
+const JOBS_PER_WORKER: usize = 2;
+/// In a larger job a signature costs hardly less.
+const FULL_JOB_SIGNATURES: usize = 512;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 
 pub(super) struct Slot {
@@ -196,13 +200,7 @@ impl Replica {
             && !self.raft.is_disputed()
             && !host.storage.is_backlogged(&host.tuning)
         {
-            // The batches that wait share the workers, so a member that is behind checks each in one piece.
-            let (mut jobs, ways) = (0, (host.tuning.workers / (self.slots.len() - self.checked)).max(1));
-            for slot in self.slots.range_mut(self.checked..).take(LOOK_AHEAD) {
-                if jobs < host.tuning.workers {
-                    jobs += slot.candidate.start(self.committee, ways, host);
-                }
-            }
+            self.start_checks(host);
             let index = self.applied + self.checked as Index + 1;
             match self.check_next(index, host) {
                 Check::Valid(Effects { growths, leaves }) => {
@@ -244,6 +242,18 @@ impl Replica {
             }
         }
         news
+    }
+
+    /// The batches that wait share the workers, so a member that is behind checks each small one in one piece.
+    fn start_checks(&mut self, host: &mut Host) {
+        let (mut jobs, workers) = (0, host.tuning.workers);
+        let share = workers / self.unchecked_batches();
+        for Slot { candidate, .. } in self.slots.range_mut(self.checked..).take(LOOK_AHEAD) {
+            if jobs < JOBS_PER_WORKER * workers {
+                let pieces = candidate.batch.write_count().div_ceil(FULL_JOB_SIGNATURES);
+                jobs += candidate.start(self.committee, share.max(pieces).clamp(1, workers), host);
+            }
+        }
     }
 
     /// The last batch, up to the next one to check, whose numbers catch-up has given out too. Unless that batch is
