@@ -11,3 +11,4 @@ The clients check the proofs here, so this part is less independent than the res
 | Build | Flags | Seconds | Entries | Saved writes that a recovery lost, as it may | Times that a reader was told to undo | Violations |
 |---|---|---|---|---|---|---|
 | `9805840e` | `--disasters 3 --rounds 1 --hold 1.5 --nodes 6 --seed 2` | 146 | 37,056 | 2,870 | 243 | 0 |
+| `fe4a512a`, with the archivers | `--disasters 3 --rounds 1 --hold 1.5 --nodes 6 --members 5 --seed 3` | 171 | 55,261 | 3,979 | 205 | 0 |

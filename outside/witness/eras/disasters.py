@@ -12,7 +12,7 @@ from ..network import Node
 from ..proofs import Charter, bits
 from ..record import Disaster, Trouble, now
 
-APP, GROUP = "house", "shared"
+APP, GROUP, LEDGER = "house", "shared", "ledger"
 LOTS = ["mixed", *ROOMS]
 GROUPS = [GROUP, "python", "typescript"]
 MARGIN_S = 5.0
@@ -48,7 +48,7 @@ async def _start_on_new_disks(nodes: Sequence[Node]) -> None:
 
 
 async def _eras(faults: Faults) -> dict[str, int]:
-    shown = await asyncio.gather(*(demand(faults.client, "ns", "show", name) for name in LOTS))
+    shown = await asyncio.gather(*(demand(faults.client, "ns", "show", name) for name in (*LOTS, LEDGER)))
     return {line["ns"]: line.get("era", 0) for (line,) in shown}
 
 
@@ -84,6 +84,7 @@ async def resume(faults: Faults) -> None:
             await demand(client, "ns", "create", listed["name"], "--app", APP, "--accept-era", "1000")
     for group in GROUPS:
         await attempt(client, "ns", "resume", f"group/app/{client.stage.ns(APP).hex()}/{group}", "--timeout", "60s")
+    await demand(client, "ns", "resume", LEDGER)
 
 
 async def all_disks(faults: Faults, _: Target) -> None:

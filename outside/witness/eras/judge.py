@@ -11,7 +11,7 @@ EXACTLY_ONCE = [
     *(f"{sdk}_{way}" for sdk in ("python", "typescript") for way in ("follow", "app", "group")),
     *("http_ranges", "http_events"),
 ]
-IN_ORDER = ["pipe_app"]
+IN_ORDER = ["pipe_app", "pipe_archive"]
 """These get a batch again if they were killed with it in hand."""
 IN_ANY_ORDER = "pipe_group"
 NEEDED = [

@@ -17,8 +17,8 @@ from ..network import Network
 from ..play import WARM_UP_S, join, spawn
 from ..proofs import Directory
 from ..record import PROGRESS_LIMIT_S, now
-from . import mirrors, writers
-from .disasters import APP, DISASTERS, LOTS, MARGIN_S, EraFaults, all_disks, relocate
+from . import archives, mirrors, writers
+from .disasters import APP, DISASTERS, LEDGER, LOTS, MARGIN_S, EraFaults, all_disks, relocate
 from .mirrors import Mirror
 
 FAULTS: list[usual.Kind] = [
@@ -68,8 +68,8 @@ async def _prepare(client: Client, network: Network) -> None:
     """Uses the build that the nodes start as."""
     binary = network.nodes[0].binary
     await cli.make_profile(client)
-    for name in LOTS:
-        flags = ["--app", APP] + ["--public", "--own-committee"] * (name == "mixed")
+    for name in (*LOTS, LEDGER):
+        flags = ["--app", APP] * (name in LOTS) + ["--public", "--own-committee"] * (name == "mixed")
         await demand(client, "ns", "create", name, *flags, binary=binary)
         await demand(client, "grant", name, client.writers[0].public.hex(), binary=binary)
         await _write(client, client.stage.ns(name).hex(), binary=binary)
@@ -134,8 +134,12 @@ async def play(stage: Stage, network: Network, args: argparse.Namespace) -> None
             for _ in (*writing, *reading):
                 await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S)
             await asyncio.sleep(WARM_UP_S)
-            await _disturb(faults, args)
-            stage.healed.set()
+            async with asyncio.TaskGroup() as group:
+                is_over = asyncio.Event()
+                group.create_task(client.reporting(archives.play(client, is_over)))
+                await _disturb(faults, args)
+                stage.healed.set()
+                is_over.set()
             await join(writing)
             await _read_everything(client)
             stage.written.set()
