@@ -346,7 +346,9 @@ fn flood(world: &mut World, drafts: impl Iterator<Item = Draft>) -> Result<(u64,
         expect(is_fit, "each is saved or turned away")?;
     }
     world.run_for(ms(1_000))?;
-    Ok(world.app_counts(C).iter().fold((0, 0), |sum, one| (sum.0 + one.namespaces, sum.1 + one.bytes)))
+    // A move opens the roster, which counts as the stewards' app.
+    let counts = world.app_counts(C).into_iter().filter(|one| one.app != world.roster.owner.public());
+    Ok(counts.fold((0, 0), |sum, one| (sum.0 + one.namespaces, sum.1 + one.bytes)))
 }
 
 fn creations(apps: &[App]) -> impl Iterator<Item = Draft> {
