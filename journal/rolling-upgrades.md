@@ -45,10 +45,22 @@ The roster's version needs no row. Entries that raise it are kept with those tha
 
 Deleting the pin's questions removed seven rules and two fields from the leader. Three traps that held a member at version 1 went with them, and four others now run with no rule to leave out.
 
+## Recoveries
+
+A recovered roster may lack the raise. Features would then go off while their data stands, and an older release could join again. A raise is therefore a **lasting** record, which every node keeps and a plan repeats.
+
+| Where a plan could look | Verdict |
+|---|---|
+| The other copies of the roster, as for revocations | Not enough. If all the roster's members are lost, every copy is old, while a thousand other nodes know |
+| Each node's data version | One node's word could raise the network |
+| **The signed entry, from those copies, from any backup's notes and from every node that answers** | It costs one more round of calls |
+
+A plan is refused if the roster is past the version of the release that makes it, since that could not tell which records must last.
+
 ## Tests
 
 `crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.
-`crates/sim/tests/traps/upgrades.rs` shows that each rule is needed. A quarter of the storms start at the older version, with installations, attempts to go back and raises among their other faults.
+`crates/sim/tests/traps/upgrades.rs` shows that each rule is needed. A quarter of the storms start at the older version, with installations, attempts to go back and raises among their other faults. So do a third of the restores.
 
 **No message has yet been converted between two real releases.** `workloads/roll.py` takes any two builds through the same steps under the auction's load.
 

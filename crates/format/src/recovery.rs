@@ -6,9 +6,10 @@
 //! A decree is public, so it only stops replicas. The steps that make a node forget or load data are signed by the
 //! decree's courier, a key that only the holders of the plan have.
 
+use crate::Entry;
 use crate::decree::{DecreeProof, Era};
 use crate::directory::Handover;
-use crate::ids::{DiskId, Domain, Hash, NsId, PublicKey};
+use crate::ids::{DiskId, Domain, Hash, NsId, PublicKey, Seq};
 use crate::network::{Member, NodeInfo};
 use crate::prefix::Prefix;
 use crate::signature::{Claim, Purpose, SecretKey, Signature};
@@ -46,6 +47,8 @@ pub enum Step {
     /// From the courier: the encoded part of the seed that [`Stage::Loading`] named. Answered by [`Answer::Stage`].
     /// After the last part the member takes its seat.
     Load { era: Era, committee: Prefix, part: Bytes },
+    /// Answered by [`Answer::Lasting`], with those after this number.
+    Lasting { after: Seq },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +70,8 @@ pub enum Answer {
     Wait,
     /// Calling again will not help. The text names the cause and the cure.
     Refused(String),
+    /// The entries in the node's copy of the roster that a recovery must not lose. None are left if it is empty.
+    Lasting(Vec<Entry>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

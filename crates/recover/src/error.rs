@@ -111,6 +111,8 @@ pub enum Error {
          stalled, plan again with --give-up and its prefix"
     )]
     RosterSilent,
+    #[error("the network is at version {0}, which this release does not speak: plan with a later one")]
+    TooOld(keelway_roster::version::Version),
     #[error("the roster refuses the plan ({0}): plan again")]
     RosterRefuses(Refusal),
     #[error(

@@ -7,9 +7,11 @@ use keelway_format::{
     Decline, Decreed, Directory, Entry, Era, Handover, Hash, NodeInfo, NsId, Prefix, PublicKey, SecretKey,
     Verdict, Write,
 };
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// The most that one node may show of the roster's lasting entries. That is about 250,000 of them.
+const LASTING_BYTES: usize = 64 << 20;
 const CALLS_AT_ONCE: usize = 64;
 
 /// Every method blocks. A crash of the caller is [`Stopped`] from any of them.
@@ -226,6 +228,27 @@ impl<N: Network> Caller<'_, N> {
             Ok(page_on(&mut places[at], after, Step::Nodes { after }))
         })?;
         Ok(())
+    }
+
+    /// The entries that [must last](keelway_roster::Record::lasts) in these nodes' copies of the roster, unchecked.
+    pub fn lasting(&mut self, nodes: &[&NodeInfo]) -> Result<Vec<Entry>, Error> {
+        let (mut found, mut places, mut counts) =
+            (BTreeMap::new(), vec![None; nodes.len()], vec![0; nodes.len()]);
+        let openings = nodes.iter().map(|node| (*node, Step::Lasting { after: 0 })).collect();
+        let silent = self.converse(openings, |at, answer| {
+            let Answer::Lasting(page) = answer else { return Ok(Next::Unfit) };
+            counts[at] += borsh::object_length(&page).expect("it has a length");
+            if counts[at] > LASTING_BYTES {
+                return Ok(Next::Unfit);
+            }
+            let after = page.last().map(|last| last.seq);
+            found.extend(page.into_iter().map(|entry| (crate::hash("keelway lasting", &entry), entry)));
+            Ok(page_on(&mut places[at], after, Step::Lasting { after: after.unwrap_or(0) }))
+        })?;
+        match silent.is_empty() {
+            true => Ok(found.into_values().collect()),
+            false => Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))),
+        }
     }
 
     /// What these nodes hold in the new committees' ranges, wherever that is anything.

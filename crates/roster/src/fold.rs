@@ -32,6 +32,8 @@ pub struct Roster {
     pub admissions: Admissions,
     /// The entry that gave each node its present URL, unless the founding did. Nodes do not store this.
     pub url_since: BTreeMap<PublicKey, Seq>,
+    /// The entries whose records have counted and must [last](Record::lasts), in order.
+    pub lasting: Vec<Entry>,
 }
 
 /// What one entry brought.
@@ -43,7 +45,7 @@ pub struct Folded {
     pub handovers: Vec<Handover>,
     /// The stewards have signed the entry, but these are not checked yet.
     pub decrees: Vec<DecreeProof>,
-    /// Whether a stored roster must keep the entry, for [`Admissions::take`].
+    /// Whether a stored roster must keep the entry, for [`Roster::restore`].
     pub is_kept: bool,
 }
 
@@ -85,6 +87,7 @@ impl Roster {
             nodes: (0..).zip(&genesis.nodes).map(listing).collect(),
             admissions: Admissions::default(),
             url_since: BTreeMap::new(),
+            lasting: Vec::new(),
         }
     }
 
@@ -117,7 +120,16 @@ impl Roster {
             }
             _ => Folded::default(),
         };
+        if is_kept && Record::lasting_in(entry).is_some() {
+            self.lasting.push(entry.clone());
+        }
         Folded { is_kept, decrees, ..folded }
+    }
+
+    /// Takes in the next of the entries that a stored roster has kept. Its operators and nodes are stored apart.
+    pub fn restore(&mut self, entry: Entry) {
+        self.admissions.take(&entry);
+        self.lasting.extend(Record::lasting_in(&entry).map(|_| entry));
     }
 
     /// Gives a fold that kept no admissions those of these policy entries, which must be all up to its size. It is for a

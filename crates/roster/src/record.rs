@@ -3,7 +3,8 @@
 use crate::version::{FIRST, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Change, Decree, DecreeProof, DiskId, Grants, Handover, NodeInfo, PublicKey, Role, encode,
+    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, decode,
+    encode,
 };
 use std::fmt;
 
@@ -33,6 +34,16 @@ pub enum Record {
 impl Record {
     pub fn action(&self) -> Action {
         Action::data(encode(self))
+    }
+
+    /// Whether its loss would undo what must never be undone. Every node keeps such an entry once it has counted, and a
+    /// recovery of the roster repeats it.
+    pub fn lasts(&self) -> bool {
+        matches!(self, Self::Version(_))
+    }
+
+    pub fn lasting_in(entry: &Entry) -> Option<Self> {
+        decode(entry.write.payload()?).ok().filter(Self::lasts)
     }
 
     /// The version from which this kind counts. An older release skips it, so before that every node must.

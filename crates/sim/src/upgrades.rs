@@ -8,6 +8,7 @@ use crate::world::{Event, Failure, World};
 use keelway_protocol::{Draft, Id};
 use keelway_roster::Record;
 use keelway_roster::version::Version;
+use std::collections::BTreeSet;
 
 impl World {
     /// The node's next start is of a release that speaks up to `version`. If it runs, it restarts now.
@@ -28,6 +29,14 @@ impl World {
         self.may_be_raised = true;
         let action = Record::Version(version).action();
         self.send(user, Draft::new(self.roster.ns, &self.roster.owner, action), ms(20_000))
+    }
+
+    /// The running nodes by whose copies of the roster the network is at the later version, each with its start's number.
+    pub(crate) fn witnesses_of_raise(&self) -> BTreeSet<(usize, u32)> {
+        let knows = |node: &usize| {
+            self.status(*node).is_some_and(|it| it.network_version == self.plan.tuning.version)
+        };
+        self.nodes().filter(knows).map(|node| (node, self.hosts[node].lives)).collect()
     }
 
     /// A node says that its release is too old. Before the stewards' raise, something has failed to wait for it.

@@ -74,6 +74,8 @@ pub enum Note {
     Stewards(keelway_format::Entry),
     /// A revocation in a batch that it does not know to be committed.
     Doubted(keelway_format::Write),
+    /// An entry of the roster that [must last](keelway_roster::Record::lasts).
+    Lasting(keelway_format::Entry),
 }
 
 impl Record {

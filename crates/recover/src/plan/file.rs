@@ -54,6 +54,7 @@ impl Plan {
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
                 matches!(record, Some(Record::Handovers(_) | Record::Decrees(_) | Record::Revocations(_)))
+                    || record.as_ref().is_some_and(Record::lasts)
             }
         };
         let is_sound = |write: &Write| {
@@ -76,6 +77,11 @@ impl Plan {
             [Change::Revoke { keys, .. }] => &keys[..],
             _ => &[],
         })
+    }
+
+    /// The roster's lasting records that it writes again, since the roster's backups lack them.
+    pub fn repeated(&self) -> impl Iterator<Item = Record> {
+        self.writes.iter().filter_map(|write| decode(write.payload()?).ok()).filter(Record::lasts)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FileError> {

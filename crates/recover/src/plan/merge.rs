@@ -168,16 +168,38 @@ impl<R: Read + Seek> Backups<R> {
         Ok(keelway_log::repeats(&lost, saved))
     }
 
+    /// The roster's entries that must last, in any copy of it or any node's notes. They are not checked.
+    pub fn rosters_lasting(&mut self) -> Result<Vec<Entry>, Error> {
+        let noted =
+            self.notes().filter_map(|note| if let Note::Lasting(entry) = note { Some(entry) } else { None });
+        let mut found =
+            Vec::from_iter(noted.filter(|_| rule("recover.backups_show_lasting_records")).cloned());
+        for (at, copy) in self.ahead.get(&self.network).cloned().unwrap_or_default() {
+            self.read_past_gaps(at, &copy, |data| {
+                if let Data::Entries(entries) = data {
+                    let entries = entries.open().unwrap_or_default().into_iter();
+                    found.extend(entries.filter(|entry| keelway_roster::Record::lasting_in(entry).is_some()));
+                }
+            })?;
+        }
+        Ok(found)
+    }
+
     fn read_rights(&mut self, at: usize, copy: &Copy, into: &mut Revocations) -> Result<(), Error> {
+        self.read_past_gaps(at, copy, |data| into.take(data))?;
+        into.fill(&copy.uses);
+        Ok(())
+    }
+
+    fn read_past_gaps(&mut self, at: usize, copy: &Copy, mut see: impl FnMut(&Data)) -> Result<(), Error> {
         let mut unread = copy.clone();
         for _ in 0..=copy.gaps.len() {
             let take = |data| {
-                into.take(&data);
+                see(&data);
                 Ok(())
             };
             self.readers[at].read_on(&mut unread, |why| blame(&self.names[at], why), take)?;
         }
-        into.fill(&copy.uses);
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod decree;
 mod earlier;
 mod file;
 mod inquest;
+mod lasting;
 mod merge;
 mod revocations;
 pub(crate) mod roster;
@@ -25,7 +26,7 @@ use crate::network::{Caller, Held, Network, Patience, named};
 use crate::seed_file::Sources;
 use earlier::Proofs;
 use inquest::Inquest;
-use keelway_format::{Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits};
+use keelway_format::{Action, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits};
 use keelway_marks::rule;
 use merge::Backups;
 use roster::RosterCopy;
@@ -154,10 +155,23 @@ pub fn plan(
         let rotations = succession::lacking(&saved_entries, &accounts, &inquest, &directory);
         let entries = [&saved_entries[..], &rotations].concat();
         let revocations = backups.rosters_revocations(&entries)?;
-        (RosterCopy::new(&entries, &directory).with_repeats(revocations, &directory), rotations)
+        let mut found = backups.rosters_lasting()?;
+        if rule("recover.nodes_show_lasting_records") {
+            found.extend(caller.lasting(&Vec::from_iter(inquest.answering().map(|(node, _)| node)))?);
+        }
+        let (mut roster, stewards) =
+            (RosterCopy::new(&entries, &directory), lasting::stewards_since(&saved.stewards, &rotations));
+        for entry in lasting::lacking(&entries, found, directory.network()) {
+            roster.repeat(lasting::repeat(&entry, &stewards, &roster.fold), &directory);
+        }
+        roster.repeat(revocations.into_iter().map(Action::change), &directory);
+        (roster, rotations)
     } else {
         (live.ok_or(Error::RosterSilent)?, Vec::new())
     };
+    if roster.fold.version() > keelway_roster::version::LATEST {
+        return Err(Error::TooOld(roster.fold.version()));
+    }
     succession::check(&roster, &inquest, &directory)?;
 
     let mut concerned = decree::ever_seated(&decree, &directory);

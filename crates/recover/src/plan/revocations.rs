@@ -181,7 +181,7 @@ fn is_lacking(write: &Write, known: &BTreeSet<Hash>) -> bool {
     is_repeated(write) && !known.contains(&write.hash())
 }
 
-fn is_signed(write: &Write) -> bool {
+pub(super) fn is_signed(write: &Write) -> bool {
     check_writes([Hashed::new(write.clone())].iter()) == [Ok(())]
 }
 

@@ -2,7 +2,7 @@
 
 use keelway_format::{
     Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, LostRevocation, Order,
-    Owners, Prefix, PublicKey, Time, Write, WriteId, decode, limits,
+    Owners, Prefix, PublicKey, Signature, Time, Write, WriteId, decode, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::{Record, Recoveries, Roster};
@@ -25,8 +25,9 @@ pub(crate) struct RosterCopy {
     pub handovers: Vec<Handover>,
     /// Whether it holds any namespace's lost revocations.
     holds_losses: bool,
-    /// Its own lost revocations, which the stewards repeat.
-    repeats: Vec<Change>,
+    is_empty: bool,
+    /// Its own lost revocations and lasting records, which the stewards repeat.
+    repeats: Vec<Action>,
 }
 
 impl RosterCopy {
@@ -42,21 +43,34 @@ impl RosterCopy {
         let Recoveries { rotations, resumed, .. } = fold.admissions.recoveries.clone();
         let mut records = entries.iter().filter_map(|entry| decode(entry.write.payload()?).ok());
         let holds_losses = records.any(|record| matches!(record, Record::Revocations(_)));
-        Self { fold, rotations, stewards, resumed, decrees, handovers, holds_losses, repeats: Vec::new() }
+        Self {
+            fold,
+            rotations,
+            stewards,
+            resumed,
+            decrees,
+            handovers,
+            holds_losses,
+            is_empty: entries.is_empty(),
+            repeats: Vec::new(),
+        }
     }
 
-    /// Folds them in ahead of their time, so that no node which they retire is seated.
-    pub fn with_repeats(mut self, repeats: Vec<Change>, directory: &Directory) -> Self {
-        for (at, change) in repeats.iter().enumerate() {
-            let body =
-                Body::new(directory.network(), id(PublicKey::default(), at), Action::change(change.clone()));
-            self.fold.fold(&Entry {
-                seq: self.fold.size + 1,
-                time: Time(0),
-                write: body.with_shares(Vec::new()),
-            });
+    /// Has the stewards write these again. They are folded in ahead of their time, so that no node which they retire
+    /// is seated.
+    pub fn repeat(&mut self, actions: impl IntoIterator<Item = Action>, directory: &Directory) {
+        for action in actions {
+            let creation =
+                (self.fold.size == 0).then(|| Action::Create(Box::new((**directory.founding()).clone())));
+            for action in creation.into_iter().chain([action.clone()]) {
+                let body =
+                    Body::new(directory.network(), id(PublicKey::default(), self.fold.size as usize), action);
+                let write = body
+                    .with_shares(self.stewards.keys.iter().map(|key| (*key, Signature([0; 64]))).collect());
+                self.fold.fold(&Entry { seq: self.fold.size + 1, time: Time(0), write });
+            }
+            self.repeats.push(action);
         }
-        Self { repeats, ..self }
     }
 
     /// The decrees that it holds. The first for an era is the one that counts.
@@ -83,7 +97,7 @@ impl RosterCopy {
         let is_recovered = self.resumed < era || (era > 0 && !held.contains(&era));
         let mut actions = Vec::new();
         actions.extend((self.resumed < era).then(|| Action::change(Change::Resume { era, open: true })));
-        actions.extend(self.repeats.iter().cloned().map(Action::change));
+        actions.extend(self.repeats.iter().cloned());
         let lacking = directory.decrees().filter(|known| !held.contains(&known.decree.era));
         let (own, others): (Vec<_>, Vec<_>) = lacking.partition(|known| known.decree.era == era);
         let record =
@@ -103,8 +117,8 @@ impl RosterCopy {
         actions.push(decree.action());
 
         let body = |at: usize, action| Body::new(directory.network(), id(decree.courier, at), action);
-        let create = (self.fold.size == 0)
-            .then(|| body(0, Action::Create(Box::new((**directory.founding()).clone()))));
+        let create =
+            self.is_empty.then(|| body(0, Action::Create(Box::new((**directory.founding()).clone()))));
         let mut chained = Vec::from_iter((1..).zip(actions).map(|(at, action): (usize, Action)| {
             let after = (at > 1).then(|| id(decree.courier, at - 1));
             Body {

@@ -270,6 +270,7 @@ impl Nodes {
                 }))
             }
             Step::Charters { .. } => Answer::Charters(Vec::new()),
+            Step::Lasting { .. } => Answer::Lasting(Vec::new()),
             Step::Nodes { .. } => Answer::Nodes(Vec::new()),
             Step::Holdings { committee, keeps, from, digest } => {
                 let (digest, next) =

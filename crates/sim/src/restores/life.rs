@@ -34,6 +34,8 @@ pub enum Step {
     Return,
     /// Applies any plan that was ever signed.
     Reapply,
+    /// An installation of either release, or a raise of the version.
+    Upgrade,
 }
 
 /// How often one seed takes each step.
@@ -52,6 +54,7 @@ pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
         (Cut, 1),
         (Return, 1),
         (Reapply, 1),
+        (Upgrade, 2),
     ];
     let rare = [(Retain, 1), (Flood, 1)].into_iter().zip([0.2, 0.02]);
     let chances = others.into_iter().map(|step| (step, 0.6)).chain(rare);
@@ -107,6 +110,15 @@ impl Run {
                 self.send_via(node, vec![Draft::data(app.ns, &app.owner, vec![0; 200_000]); 6]);
             }
             Step::Reapply => self.reapply(|_| true)?,
+            Step::Upgrade if self.dice.chance(0.5) => {
+                let user = self.world.user(&[node], false);
+                self.world.post_raise(user);
+            }
+            Step::Upgrade => {
+                let latest = self.world.plan.tuning.version;
+                let oldest = keelway_roster::version::founded_at(&self.world.founding);
+                self.world.install(node, self.dice.pick(&[oldest, latest]));
+            }
             Step::Tend if !self.ledger.begun.is_empty() => _ = self.tend(at)?,
             Step::Join if !is_away && self.world.plan.latecomers.contains(&node) => _ = self.join(node)?,
             Step::BackUp => self.back_up()?,

@@ -77,6 +77,7 @@ fn plan(dice: &mut Dice) -> Plan {
     let calm = Plan {
         committees,
         latecomers: (founders..NODES).collect(),
+        old_nodes: dice.shuffled(0..NODES)[..dice.pick(&[0, 0, 1])].to_vec(),
         tickets: dice.chance(0.1),
         own_committees: dice.chance(0.05),
         ..Plan::calm(NODES, &[])

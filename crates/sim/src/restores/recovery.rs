@@ -39,6 +39,8 @@ pub struct Stewards {
     interrupted: BTreeSet<usize>,
     /// The nodes whose disks have changed since that began.
     struck: Nodes,
+    /// Their decrees for which a node was heard that knew of a raise of the version.
+    pub raised: Vec<Decree>,
     /// The chance of a fault before each round of calls.
     hazard: f64,
 }
@@ -331,6 +333,7 @@ impl Run {
                 replace: replace.clone(),
                 ..self.stewards.recall(&answered)
             };
+            let witnesses = self.world.witnesses_of_raise();
             wanted = match self.draft_recovery(inputs)? {
                 Err(Error::NeedsBackups(nodes)) if tries < TRIES => {
                     tries += 1;
@@ -358,6 +361,13 @@ impl Run {
                 Ok(draft) => {
                     let signed = self.world.sign_plan(draft);
                     self.passes_over_no_founder(&signed)?;
+                    let heard = nodes_of(&self.world, signed.plan.nodes().iter().map(|node| node.key));
+                    if (&witnesses & &self.world.witnesses_of_raise())
+                        .iter()
+                        .any(|(node, _)| heard.contains(node))
+                    {
+                        self.stewards.raised.push(signed.plan.decree().clone());
+                    }
                     self.ledger.signed_era = signed.plan.decree().era;
                     self.stewards.plans.push((signed, files));
                     self.stewards.is_unfinished = true;

@@ -158,7 +158,18 @@ impl Run {
             let copies = seated.iter().filter_map(|node| world.status(*node));
             let copies = BTreeSet::from_iter(copies.map(|status| (status.roster_size, status.roster_root)));
             copies.len() == 1 && copies.iter().all(|(known, _)| *known >= size)
-        })
+        })?;
+        let whole = keelway_format::Prefix::whole(self.world.network);
+        let last =
+            self.ledger.begun.iter().filter(|decree| decree.replaces(&whole)).max_by_key(|decree| decree.era);
+        if last.is_some_and(|decree| self.stewards.raised.contains(decree)) {
+            let witnesses =
+                Nodes::from_iter(self.world.witnesses_of_raise().into_iter().map(|(node, _)| node));
+            if seated.iter().any(|node| self.world.is_running(*node) && !witnesses.contains(node)) {
+                return Err(Failure::Tool("a recovery has lost a raise of the version".into()));
+            }
+        }
+        Ok(())
     }
 
     fn await_followers(&mut self) -> Verdict {

@@ -85,7 +85,7 @@ impl Folded {
             Row::RosterRoot => self.history.root = decode(value)?,
             Row::Admission(seq) => {
                 self.admission_rows.insert(seq);
-                roster.admissions.take(&decode(value)?);
+                roster.restore(decode(value)?);
             }
             Row::Fallen => (roster.admissions.fallen, self.refold) = (decode(value)?, None),
             Row::Listing(node) => drop(roster.nodes.insert(node, decode(value)?)),

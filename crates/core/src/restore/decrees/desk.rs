@@ -32,6 +32,7 @@ const KEEPS_PER_CALL: usize = 512;
 const BUSY_RETRY_MS: u32 = 100;
 const HANDOVERS_PER_ANSWER: usize = 256;
 const NODES_PER_ANSWER: usize = 256;
+const ENTRIES_PER_ANSWER: usize = 256;
 
 /// Where an answer goes, and the digest of its call.
 #[derive(Clone, Copy)]
@@ -136,6 +137,11 @@ impl Desk {
                 host.directory.handovers_after(after, HANDOVERS_PER_ANSWER).cloned().collect(),
             ),
             Step::Nodes { after } => Answer::Nodes(host.control.folded.nodes_after(after, NODES_PER_ANSWER)),
+            Step::Lasting { after } => {
+                let all = &host.control.folded.roster.lasting;
+                let later = all[all.partition_point(|entry| entry.seq <= after)..].iter();
+                Answer::Lasting(later.take(ENTRIES_PER_ANSWER).cloned().collect())
+            }
             Step::Decree { era } => {
                 Answer::Decree(host.directory.decree(era).map(|known| known.proof.clone()))
             }

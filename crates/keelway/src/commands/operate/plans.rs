@@ -104,6 +104,7 @@ pub fn describe(plan: &Plan) -> Value {
     json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
            "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
            "revoked": Vec::from_iter(plan.revoked()),
+           "repeated": Vec::from_iter(plan.repeated().filter_map(super::stewards::deed)),
            "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.needed()})
 }
 
@@ -122,6 +123,9 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
     plan.revoked().try_for_each(|key| out.text(format_args!("Revoked again: {}", key.printed())))?;
+    for deed in plan.repeated().filter_map(super::stewards::deed) {
+        out.text(format_args!("Done again: {deed}"))?;
+    }
     plan.signers().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
     out.text(format_args!(
         "It has {} of the {} signatures that it needs",

@@ -326,7 +326,9 @@ fn ask(error: Error, kept: &[(PathBuf, Plan)]) -> anyhow::Error {
 fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
-        Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) => Exit::Local,
+        Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) | Error::TooOld(_) => {
+            Exit::Local
+        }
         Error::NoSuchNode(_)
         | Error::Namesakes(..)
         | Error::NoSuchCommittee(_)

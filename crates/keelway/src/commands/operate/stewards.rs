@@ -17,7 +17,11 @@ fn record_in(action: &Action) -> Option<Record> {
 
 /// What such a record does, for those who sign it. None for any other action.
 pub fn describe(action: &Action) -> Option<String> {
-    match record_in(action)? {
+    deed(record_in(action)?)
+}
+
+pub(super) fn deed(record: Record) -> Option<String> {
+    match record {
         Record::Version(version) => {
             Some(format!("raise the network to version {version}, after which no node can go back"))
         }

@@ -7,6 +7,7 @@ mod freezing;
 mod heirs;
 mod histories;
 mod kept;
+mod lasting;
 mod latecomers;
 mod leftovers;
 mod losses;
