@@ -1,10 +1,13 @@
 //! What `keelway status` and the console both say of a network in trouble.
 
-use crate::survey::{Stall, Survey};
+use crate::survey::{Node, Stall, Survey};
 use keelway_format::Prefix;
+use std::collections::BTreeMap;
 
 /// The most moves that get a warning each.
 const MOVES_NAMED: usize = 8;
+/// The most nodes that are named as slow, or as silent for one reason.
+const NODES_NAMED: usize = 20;
 
 impl Stall {
     pub fn why(&self) -> String {
@@ -64,15 +67,41 @@ impl Stall {
 impl Survey {
     /// The names of the nodes that do not answer, and are needed. A retired one is needed only while it holds a seat.
     pub fn silent(&self) -> Vec<String> {
+        self.missed().into_iter().map(|(name, _)| name).collect()
+    }
+
+    fn missed(&self) -> Vec<(String, &Node)> {
         let is_seated =
             |node| self.committees.values().any(|one| one.everyone().any(|member| member == node));
         let silent = self
             .nodes
             .values()
             .filter(|node| node.seats.is_none() && (!node.retired || is_seated(&node.key)));
-        let mut names = Vec::from_iter(silent.map(|node| self.name(&node.key)));
-        names.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
-        names
+        let mut named = Vec::from_iter(silent.map(|node| (self.name(&node.key), node)));
+        named.sort_by(|(one, _), (other, _)| (one.len(), one).cmp(&(other.len(), other)));
+        named
+    }
+
+    /// Why those of them that `matter` do not answer, with a line for each reason.
+    pub fn silences(&self, matter: impl Fn(&Node) -> bool) -> Vec<String> {
+        let mut by_reason = BTreeMap::<_, Vec<String>>::new();
+        for (name, node) in self.missed().into_iter().filter(|(_, node)| matter(node)) {
+            node.silence.inspect(|why| by_reason.entry(*why).or_default().push(name));
+        }
+        let line = |(why, mut names): (_, Vec<String>)| {
+            let more = names.split_off(names.len().min(NODES_NAMED)).len();
+            let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+            format!("{}{more}: {why}", names.join(", "))
+        };
+        by_reason.into_iter().map(line).collect()
+    }
+
+    /// A line for each slow member.
+    pub fn slowness(&self) -> Vec<String> {
+        let slow = self.slow();
+        let more =
+            slow.len().checked_sub(NODES_NAMED + 1).map(|more| format!("{} more nodes are slow", more + 1));
+        slow.iter().take(NODES_NAMED).map(ToString::to_string).chain(more).collect()
     }
 
     /// The shared committees for which no member answers. Only they know of the children that have never moved.

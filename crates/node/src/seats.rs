@@ -1,5 +1,6 @@
 //! What a node tells anybody about its committees, so that one operator can see another's part in a quorum.
 
+use crate::slowness::Recent;
 use keelway_core::{Charted, ClockFault, ReplicaStatus, Status, Traffic};
 use keelway_format::{Prefix, PublicKey, Time};
 use keelway_roster::version::{self, Version};
@@ -45,6 +46,8 @@ pub struct Seats {
     pub total: usize,
     pub leads: usize,
     pub traffic: Traffic,
+    #[serde(default)]
+    pub recent: Recent,
     /// If they do not all fit, those in trouble come first, and then the shared committees.
     pub seats: Vec<Seat>,
 }
@@ -82,7 +85,7 @@ pub struct Seat {
 }
 
 impl Seats {
-    pub fn of(status: Status, time: Time) -> Self {
+    pub fn of(status: Status, recent: Recent, time: Time) -> Self {
         let Status {
             node,
             version,
@@ -141,6 +144,7 @@ impl Seats {
             total,
             leads,
             traffic,
+            recent,
             seats,
         }
     }
@@ -167,6 +171,7 @@ impl Seats {
             others_stopping: self.others_stopping.clone(),
             set_aside: self.set_aside.clone(),
             traffic: self.traffic.clone(),
+            recent: self.recent.clone(),
             clock_faults: self.clock_faults.clone(),
             answered_ms_ago: self.answered_ms_ago.clone(),
             ..*self

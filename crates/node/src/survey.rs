@@ -4,9 +4,10 @@
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
 use crate::seats::{Seat, Seats};
+use crate::silence::Silence;
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
-use keelway_format::{Charter, Directory, Member, Prefix, PublicKey};
+use keelway_format::{Charter, Directory, Member, NodeInfo, Prefix, PublicKey};
 use keelway_roster::Roster;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,19 @@ pub struct Node {
     /// None if it did not answer.
     #[serde(skip)]
     pub seats: Option<Seats>,
+    #[serde(skip)]
+    pub silence: Option<Silence>,
+}
+
+impl Node {
+    pub fn unasked(NodeInfo { name, key, operator, site, url, .. }: NodeInfo) -> Self {
+        Self { name, key, operator, site, url, retired: false, seats: None, silence: None }
+    }
+
+    #[must_use]
+    pub fn with(self, answer: Result<Seats, Silence>) -> Self {
+        Self { silence: answer.as_ref().err().copied(), seats: answer.ok(), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -4,6 +4,7 @@ use keelway_format::{Prefix, PublicKey};
 use keelway_node::seats::Seats;
 use keelway_node::survey::{Node, Survey, Trial};
 use serde_json::json;
+use std::collections::BTreeMap;
 
 const MEMBERS: [PublicKey; 3] = [PublicKey([1; 32]), PublicKey([2; 32]), PublicKey([3; 32])];
 
@@ -20,6 +21,7 @@ fn member(key: PublicKey, held: u32) -> Node {
                        "seats": Vec::from_iter((0..held).map(seat))});
     let (site, url) = Default::default();
     Node {
+        silence: None,
         name: key.to_string(),
         key,
         operator: key,
@@ -197,4 +199,28 @@ fn members_whose_logs_end_before_a_known_move_are_named_and_offered_no_vouch() {
     let stalls = Survey::new(MEMBERS[..2].iter().copied().map(outrun).collect(), [].iter(), None).stalls(&[]);
     assert_eq!((stalls[0].outrun.len(), stalls[0].vouch.len()), (2, 0));
     assert!(stalls[0].advice()[0].contains("ends before a change of members"));
+}
+
+#[test]
+fn a_member_is_slow_only_beside_a_much_quicker_fellow_and_at_its_first_slow_stage() {
+    let named = |figures: [(u64, u64); 3]| {
+        let mut nodes = MEMBERS.map(|key| member(key, 1));
+        for (node, (stalled_ms, flush_us)) in nodes.iter_mut().zip(figures) {
+            let stages = json!({"node_late": {"count": 100, "mean_us": 0, "stalled_ms": stalled_ms},
+                                "member_flush": {"count": 100, "mean_us": flush_us, "stalled_ms": 0}});
+            node.seats.as_mut().unwrap().recent =
+                serde_json::from_value(json!({"span_ms": 10_000, "stages": stages})).unwrap();
+        }
+        let slow = Survey::new(nodes.into(), [].iter(), None).slow();
+        BTreeMap::from_iter(
+            slow.iter().map(|one| (MEMBERS.iter().position(|key| *key == one.key).unwrap(), one.stage)),
+        )
+    };
+    assert_eq!(named([(0, 500), (0, 5_000), (400, 500)]), [].into());
+    assert_eq!(named([(0, 30_000), (0, 40_000), (0, 50_000)]), [].into());
+    assert_eq!(
+        named([(0, 500), (0, 40_000), (3_000, 40_000)]),
+        [(1, "member_flush"), (2, "node_late")].into()
+    );
+    assert_eq!(named([(0, 500), (u64::MAX, u64::MAX), (0, 500)]), [(1, "node_late")].into());
 }

@@ -5,7 +5,7 @@ use crate::{Http, roster};
 use anyhow::{Context, Result, bail, ensure};
 use keelway_client::{Client, Options, Trust};
 use keelway_format::{Directory, NsId, PublicKey};
-use keelway_node::{Config, founding, keyfile, seats::Seats};
+use keelway_node::{Config, founding, keyfile, seats::Seats, silence::Silence};
 use keelway_roster::{Ignored, Standing};
 use serde::Serialize;
 use std::os::unix::fs::PermissionsExt;
@@ -26,6 +26,8 @@ const URLS: usize = 16;
 pub struct Finding {
     pub check: &'static str,
     pub ok: bool,
+    /// Whether it tells of a trouble that does not keep this node from its part.
+    pub notice: bool,
     /// What was found, and if it is wrong, the cure.
     pub message: String,
 }
@@ -37,8 +39,14 @@ impl Findings {
     fn note<T>(&mut self, check: &'static str, result: Result<(T, String)>) -> Option<T> {
         let (value, message) =
             result.map_or_else(|error| (None, format!("{error:#}")), |(value, text)| (Some(value), text));
-        self.0.push(Finding { check, ok: value.is_some(), message });
+        self.0.push(Finding { check, ok: value.is_some(), notice: false, message });
         value
+    }
+
+    fn tell(&mut self, check: &'static str, troubles: Vec<String>, otherwise: &str) {
+        let none = troubles.is_empty().then(|| (false, otherwise.to_owned()));
+        let lines = troubles.into_iter().map(|trouble| (true, trouble)).chain(none);
+        self.0.extend(lines.map(|(notice, message)| Finding { check, ok: true, notice, message }));
     }
 }
 
@@ -66,6 +74,17 @@ pub async fn examine(config: &Config, timeout: Duration) -> Vec<Finding> {
                 findings.note("clock", clock(&survey, &http, node).await);
                 findings.note("peers", peers(&survey, directory.network(), node, timeout).await);
                 findings.note("committees", committees(&survey, node));
+                let sits_with = |other| {
+                    survey.committees.values().any(|one| one.concerns(&[node]) && one.concerns(&[other]))
+                };
+                let silences = survey.silences(|other| other.key != node && sits_with(other.key));
+                findings.tell("fellows", silences, "all the other members of its committees answer");
+                let slow = survey.slow().into_iter().filter(|slow| sits_with(slow.key));
+                findings.tell(
+                    "speed",
+                    slow.map(|slow| slow.to_string()).collect(),
+                    "no member of its committees is slow",
+                );
             }
             Err(error) => drop(findings.note::<()>("committees", Err(error))),
         }
@@ -113,7 +132,10 @@ fn notes(config: &Config) -> Result<((), String)> {
 
 async fn running(config: &Config, http: &Http, node: Option<PublicKey>) -> Result<((), String)> {
     let url = node.map_or_else(|| config.url(), |node| config.listed_url(node))?;
-    let seats: Seats = http.get(&url, "/v1/seats").await.context("start it, or correct clients.advertise")?;
+    let seats: Seats = http.get(&url, "/v1/seats").await.map_err(|error| match Silence::of(&error) {
+        why @ (Silence::UnknownAuthority | Silence::BadCertificate) => error.context(why),
+        _ => error.context("start it, or correct clients.advertise"),
+    })?;
     ensure!(
         node.is_none_or(|node| node == seats.node),
         "another node answers at {url}: correct clients.advertise"

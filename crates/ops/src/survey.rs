@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use keelway_client::{Client, Options, ReadError};
 use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
-use keelway_node::{children, seats::Seats, survey::Trial};
+use keelway_node::{children, seats::Seats, silence::Silence, survey::Trial};
 use keelway_roster::Standing;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -51,10 +51,7 @@ pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Surve
     let listings = roster.iter().flat_map(|roster| &roster.nodes);
     unbooked.extend(listings.filter(|(_, one)| one.standing != Standing::Retired).map(|(key, _)| key));
     nodes.iter().for_each(|node| _ = unbooked.remove(&node.key));
-    let listed = |key: &PublicKey| {
-        let NodeInfo { name, key, operator, site, url, .. } = roster.as_ref()?.nodes.get(key)?.info.clone();
-        Some(Node { name, key, operator, site, url, retired: false, seats: None })
-    };
+    let listed = |key: &PublicKey| Some(Node::unasked(roster.as_ref()?.nodes.get(key)?.info.clone()));
     let unbooked = unbooked.into_iter().filter_map(listed).collect();
     nodes.extend(visit(http, unbooked).await);
     find_moved(http, &mut nodes, urls).await;
@@ -92,6 +89,7 @@ async fn find_unlisted(client: &Client, http: &Http, known: &[Node], urls: &[Str
             url,
             retired: false,
             seats: Some(seats),
+            silence: None,
         })
     });
     found.collect()
@@ -106,7 +104,7 @@ async fn find_moved(http: &Http, nodes: &mut [Node], urls: &[String]) {
         if let Ok(found) = found
             && let Some(node) = nodes.iter_mut().find(|node| node.key == found.node && node.seats.is_none())
         {
-            (node.url, node.seats) = (url, Some(found));
+            (node.url, node.seats, node.silence) = (url, Some(found), None);
         }
     }
 }
@@ -240,8 +238,8 @@ async fn seats(http: &Http, url: &str) -> Result<Seats> {
 
 async fn visit(http: &Http, nodes: Vec<Node>) -> Vec<Node> {
     let visit = async |node: Node| {
-        let seats = seats(http, &node.url).await.ok();
-        Node { seats: seats.filter(|seats| seats.node == node.key), ..node }
+        let answer = Silence::judge(node.key, seats(http, &node.url).await);
+        node.with(answer)
     };
     futures::stream::iter(nodes).map(visit).buffer_unordered(CALLS_AT_ONCE).collect().await
 }

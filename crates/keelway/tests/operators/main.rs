@@ -20,6 +20,7 @@ mod settings;
 #[allow(dead_code, reason = "the client commands' tests use the rest")]
 #[path = "../cli/shell.rs"]
 mod shell;
+mod slowness;
 mod surroundings;
 mod tls;
 mod twins;

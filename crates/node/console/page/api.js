@@ -9,7 +9,7 @@
  * @typedef {{id: string, name: string | null, points: [second: number, entries: number, p99_us: number | null][]}} Series
  * @typedef {{network: string, node: string, time: number, writes_per_s: number, nodes: NodeRow[],
  *   health: Partial<Record<Health, number>>, committees: Committee[], hottest: Hot[], series: Series[],
- *   warnings: string[]}} Overview
+ *   warnings: string[], silences: string[]}} Overview
  * @typedef {{amount: number, per_ms: number}} Rate
  * @typedef {{max_payload: number | null, writes_per_key: Rate | null, bytes_per_key: Rate | null}} Limits
  * @typedef {Limits & {name: string, last_seq: number, first_seq: number, owners: string[], threshold: number,

@@ -25,7 +25,7 @@ const HEALTH = {
 export function showNetwork(overview) {
   showFigures(overview);
   show("stalls", stalls(overview));
-  showNodes(overview.nodes);
+  showNodes(overview);
   showCommittees(overview);
 }
 
@@ -68,8 +68,8 @@ function showFigures({ nodes, health, writes_per_s }) {
   );
 }
 
-/** @param {NodeRow[]} nodes */
-function showNodes(nodes) {
+/** @param {Overview} overview */
+function showNodes({ nodes, silences }) {
   const sorted = nodes.toSorted(
     (a, b) => natural(a.operator, b.operator) || natural(a.site, b.site) || natural(a.name, b.name),
   );
@@ -105,6 +105,7 @@ function showNodes(nodes) {
     "nodes",
     down.length > 0 &&
       html("p", { class: "bad" }, `No answer from ${down.slice(0, NAMED_ABSENTEES).join(", ")}${more}.`),
+    ...silences.map((why) => html("p", { class: "quiet" }, `${why}.`)),
     table(
       [["Operator"], ...columns.map((site) => /** @type {[string]} */ ([site ?? counted(sites.length, "site")]))],
       rows,

@@ -63,12 +63,13 @@ pub fn render(
     };
     let describe_node = |NodeInfo { key, name, operator, site, .. }: &NodeInfo| {
         let operator = glance.operators.get(operator).cloned().unwrap_or_else(|| short(operator));
-        let (up, seats) = (answers.get(key).map(Option::is_some), answers.get(key).and_then(Option::as_ref));
+        let (up, seats) =
+            (answers.get(key).map(Result::is_ok), answers.get(key).and_then(|answer| answer.as_ref().ok()));
         let (seats, leads) = seats.map_or((0, 0), |seats| (seats.total, seats.leads));
         json!({ "name": name, "operator": operator, "site": site, "up": up, "seats": seats, "leads": leads })
     };
     let is_gone = |node: &NodeInfo| {
-        glance.retired.contains(&node.key) && !answers.get(&node.key).is_some_and(Option::is_some)
+        glance.retired.contains(&node.key) && !answers.get(&node.key).is_some_and(Result::is_ok)
     };
     let rates = answers.values().flatten().map(|seats| seats.traffic.writes_per_s);
     let mut overview = json!({
@@ -80,22 +81,16 @@ pub fn render(
         "hottest": hottest(&answers).into_iter().map(describe_hot).collect::<Value>(),
         "series": series,
         "warnings": [],
+        "silences": [],
         "health": {},
         "committees": [],
     });
 
     // A node that has not been asked yet would pass for absent.
     let answered = |node: &Arc<NodeInfo>| {
-        let NodeInfo { name, key, operator, site, url, .. } = NodeInfo::clone(node);
-        Some(Node {
-            name,
-            key,
-            operator,
-            site,
-            url,
-            retired: glance.retired.contains(&key),
-            seats: answers.remove(&key)?,
-        })
+        let unasked =
+            Node { retired: glance.retired.contains(&node.key), ..Node::unasked(NodeInfo::clone(node)) };
+        Some(unasked.with(answers.remove(&node.key)?))
     };
     let mut parents = Parents::new();
     if let Some((nodes, directory)) =
@@ -106,7 +101,8 @@ pub fn render(
         unseen.iter().for_each(|child| survey.add(child.clone()));
         laggards.mark(&mut survey);
         laggards.mark_unreached(&mut survey, book.len().div_ceil(CALLS_PER_ROUND));
-        overview["warnings"] = json!(survey.warnings());
+        overview["warnings"] = json!([survey.warnings(), survey.slowness()].concat());
+        overview["silences"] = json!(survey.silences(|_| true));
         (overview["health"], overview["committees"]) = committees(&survey);
     }
     (overview.to_string().into(), parents)
@@ -190,7 +186,7 @@ mod tests {
                 "leads": 0, "traffic": keelway_core::Traffic::default(), "seats": [seat]});
             let seats = (key.0[0] < answering).then(|| serde_json::from_value(seats).unwrap());
             let (name, site, url) = (format!("{key:.2}"), String::new(), String::new());
-            Node { name, key, operator: key, site, url, retired: false, seats }
+            Node { name, key, operator: key, site, url, retired: false, seats, silence: None }
         };
         committees(&Survey::new(members.map(node).into(), [].iter(), None)).1[0].clone()
     }

@@ -6,6 +6,7 @@
 use super::{history::History, laggards::Laggards, overview, unseen::Unseen};
 use crate::http::Api;
 use crate::seats::{LISTED_SEATS, Seats};
+use crate::silence::Silence;
 use crate::{Http, contain};
 use bytes::Bytes;
 use keelway_format::{NodeInfo, PublicKey};
@@ -32,8 +33,8 @@ pub const SEATS: usize = 32_768;
 pub const SEAT_BYTES: usize = 2 << 10;
 const OTHER_BYTES: usize = 1 << 20;
 
-/// Each node's latest answer, or `None` if it gave none. One that has not been asked yet is left out.
-pub type Answers = BTreeMap<PublicKey, Option<Seats>>;
+/// Each node's latest answer, or why it gave none. One that has not been asked yet is left out.
+pub type Answers = BTreeMap<PublicKey, Result<Seats, Silence>>;
 
 #[derive(Clone)]
 pub struct Watcher {
@@ -96,14 +97,17 @@ async fn watch(
                 let (api, http, node, turns) = (api.clone(), http.clone(), node.clone(), turns.clone());
                 calls.spawn(async move {
                     let _turn = if is_hot { None } else { turns.acquire().await.ok() };
-                    (node.key, contain(ask(&api, http, &node, seats)).await.flatten())
+                    (
+                        node.key,
+                        contain(ask(&api, http, &node, seats)).await.unwrap_or(Err(Silence::OtherAnswer)),
+                    )
                 });
             }
         }
         let until = time::Instant::now() + GATHER;
         while let Ok(Some(Ok((key, mut answer)))) = time::timeout_at(until, calls.join_next()).await {
             calling.remove(&key);
-            if let Some(Seats { traffic, .. }) = &mut answer {
+            if let Ok(Seats { traffic, .. }) = &mut answer {
                 history.hear(key, traffic, api.driver.clock.now().wall.0 / 1000);
                 traffic.seconds.clear();
             }
@@ -123,14 +127,14 @@ async fn watch(
 }
 
 /// Also has the node ping its fellow members. This node is not called, since it may be unable to reach its own public address.
-async fn ask(api: &Api, http: Http, node: &NodeInfo, limit: usize) -> Option<Seats> {
+async fn ask(api: &Api, http: Http, node: &NodeInfo, limit: usize) -> Result<Seats, Silence> {
     if node.key == api.node {
         _ = api.driver.command(keelway_core::Command::PingColleagues);
-        return Some(api.glance().seats.page(None, limit));
+        return Ok(api.glance().seats.page(None, limit));
     }
     let http = http.reading_at_most(OTHER_BYTES + limit * SEAT_BYTES);
-    let seats: Seats = http.get(&node.url, &format!("/v1/seats?limit={limit}&ping=true")).await.ok()?;
-    (seats.node == node.key).then(|| seats.page(None, limit))
+    let answer = http.get(&node.url, &format!("/v1/seats?limit={limit}&ping=true")).await;
+    Silence::judge(node.key, answer).map(|seats| seats.page(None, limit))
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

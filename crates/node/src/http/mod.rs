@@ -63,6 +63,7 @@ pub struct Api {
     replays: replays::Replays,
     stopping: Stopping,
     set_aside: SetAside,
+    readings: Arc<crate::slowness::Readings>,
 }
 
 /// The part of the core's status that anybody may see.
@@ -83,6 +84,7 @@ impl Api {
             replays: Default::default(),
             stopping: Stopping::default(),
             set_aside: SetAside::default(),
+            readings: Arc::default(),
         }
     }
 
@@ -91,7 +93,8 @@ impl Api {
             let mut status = self.driver.status();
             let operators = std::mem::take(&mut status.operators);
             let retired = std::mem::take(&mut status.retired);
-            let seats = Seats::of(status, self.driver.clock.now().wall);
+            let seats =
+                Seats::of(status, self.readings.recent(&self.driver.trace()), self.driver.clock.now().wall);
             (Arc::new(Glance { seats, operators, retired }), Instant::now())
         };
         let mut last = self.glance.lock();
@@ -108,6 +111,7 @@ pub fn server(
 ) -> anyhow::Result<Server> {
     let api = Api::new(driver.clone(), Trust::founded(founding)?, key.public());
     let api = Arc::new(Api { set_aside: SetAside::find(data), ..api });
+    tokio::spawn(api.readings.clone().keep(driver.clone()));
     let console = if config.console { console::routes(api.clone()) } else { Router::new() };
     let origins = Origins::new(&config.origins)?;
     let router = Router::new()

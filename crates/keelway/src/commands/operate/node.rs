@@ -192,11 +192,15 @@ impl Command {
             }
             Self::Doctor(flags) => {
                 let findings = doctor::examine(&flags.load()?, context.global.timeout).await;
-                for finding @ doctor::Finding { check, ok, message } in &findings {
-                    out.result(
-                        finding,
-                        format_args!("{:5} {check:11} {message}", if *ok { "ok" } else { "WRONG" }),
-                    )?;
+                for finding @ doctor::Finding { check, ok, notice, message } in &findings {
+                    let verdict = if *notice {
+                        "NOTE"
+                    } else if *ok {
+                        "ok"
+                    } else {
+                        "WRONG"
+                    };
+                    out.result(finding, format_args!("{verdict:5} {check:11} {message}"))?;
                 }
                 Ok(if findings.iter().all(|finding| finding.ok) { Exit::Done } else { Exit::Local })
             }

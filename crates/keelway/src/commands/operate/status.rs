@@ -54,7 +54,7 @@ impl Args {
             out.json(
                 &json!({"network": context.network()?, "stalled": stalls, "degraded": degraded, "down": down,
                              "unlisted": unlisted, "unsurveyed": survey.unsurveyed(),
-                             "waiting_moves": survey.waiting_moves(), "version": upgrade,
+                             "waiting_moves": survey.waiting_moves(), "version": upgrade, "slow": survey.slow(),
                              "unfit": survey.unfit(), "clock_faults": Vec::from_iter(survey.clock_faults().values()),
                              "roster_size": survey.roster.as_ref().map(|roster| roster.size),
                              "nodes": rows, "committees": committees.collect::<Value>()}),
@@ -64,12 +64,14 @@ impl Args {
 
         let absent = if down.is_empty() { String::new() } else { format!(". Not: {}", down.join(", ")) };
         out.text(format_args!("{} of {} nodes answer{absent}", answering, answering + down.len()))?;
+        survey.silences(|_| true).iter().try_for_each(|why| out.text(format_args!("  {why}")))?;
         let all = survey.committees.len();
         out.text(format_args!(
             "{} of {all} committees have a quorum, and {degraded} lack a member",
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
+        survey.slowness().iter().try_for_each(|slow| out.text(slow))?;
         upgrade.iter().filter(|upgrade| upgrade.next.is_some()).try_for_each(|upgrade| out.text(upgrade))?;
         for name in &unlisted {
             out.text(format_args!(
@@ -104,6 +106,7 @@ fn describe(node: &Node, survey: &Survey) -> Value {
     let (roster, seats) = (survey.roster.as_ref(), node.seats.as_ref());
     json!({
         "name": node.name, "key": node.key, "site": node.site, "url": node.url, "answers": seats.is_some(),
+        "silence": node.silence,
         "operator": roster.and_then(|roster| roster.operators.get(&node.operator)),
         "standing": roster.and_then(|roster| roster.nodes.get(&node.key)).map(|one| one.standing.to_string()),
         "seats": seats.map(|seats| seats.total),
