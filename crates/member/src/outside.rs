@@ -9,6 +9,8 @@ use std::sync::Arc;
 pub struct View {
     /// The node's copy, which may be stale.
     pub roster: Arc<Roster>,
+    /// By that copy, or by the founding if that is later.
+    pub version: keelway_roster::version::Version,
     /// Whether the node has done what it can to hear of a decree since it started.
     pub may_sign: bool,
     /// Whether the operator has vouched for this disk.

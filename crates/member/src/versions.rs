@@ -8,13 +8,13 @@ use crate::host::Host;
 use crate::messages::record::Row;
 use keelway_format::decode;
 use keelway_marks::rule;
-use keelway_roster::version::{self, Version};
+use keelway_roster::version::Version;
 use keelway_store::StoreError;
 
 impl Host {
     /// The version that every node must speak, as far as this one has heard.
     pub fn version(&self) -> Version {
-        self.view.roster.version().max(version::founded_at(self.directory.founding()))
+        self.view.version
     }
 
     /// Marks the data folder with the roster's version. If this release is too old for that, the node must stop before

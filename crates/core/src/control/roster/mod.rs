@@ -26,6 +26,7 @@ use keelway_marks::{mark, rule};
 use keelway_member::Output;
 use keelway_member::messages::peer::Message;
 use keelway_member::messages::record::Row;
+use keelway_roster::version::{Version, founded_at};
 use keelway_roster::{Listing, Roster, Standing};
 use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,6 +118,11 @@ impl Folded {
 
     pub fn news_of_size(&self) -> Message {
         Message::RosterSize(self.roster.size, self.root_in_use())
+    }
+
+    /// The network's version, which holds before the roster has an entry too.
+    pub fn version(&self, directory: &Directory) -> Version {
+        self.roster.version().max(founded_at(directory.founding()))
     }
 
     /// The address book at a start.
@@ -245,6 +251,7 @@ impl Host {
 
     fn show_roster(&mut self) {
         self.view.roster = self.control.folded.roster.clone();
+        self.view.version = self.control.folded.version(&self.directory);
     }
 
     /// Folds in those of these verified entries that come next.
