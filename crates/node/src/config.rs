@@ -62,6 +62,8 @@ pub struct Peers {
     pub advertise: Option<String>,
     /// The source of this node's own dials, on a host with several addresses.
     pub dial_from: Option<IpAddr>,
+    /// A member that more gateways than this keep busy has them send through hubs.
+    pub most_gateways: usize,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -127,7 +129,12 @@ impl Default for Config {
 
 impl Default for Peers {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::UNSPECIFIED, 7401).into(), advertise: None, dial_from: None }
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 7401).into(),
+            advertise: None,
+            dial_from: None,
+            most_gateways: 32,
+        }
     }
 }
 

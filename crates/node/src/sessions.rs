@@ -266,7 +266,8 @@ impl OpenSession {
         let room = self.driver.inbox.room(Source::Client, bytes).await;
         drop(waiting);
         charge.release();
-        self.driver.inbox.push_all(room, &mut inputs);
+        self.driver.inbox.append(&mut inputs);
+        self.driver.inbox.spend(room);
         self.driver.drive();
     }
 

@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod headers;
 mod http;
+mod hubs;
 mod interruptions;
 mod links;
 mod newcomers;

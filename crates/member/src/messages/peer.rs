@@ -37,6 +37,14 @@ impl PeerMessage {
         }
     }
 
+    /// Whether a gateway and its member may exchange it through a hub.
+    pub fn is_gathered(&self) -> bool {
+        matches!(
+            self.0,
+            Message::ToMember(ToMember::Ask { .. }) | Message::Gateway(ToGateway::Receipts { .. })
+        )
+    }
+
     /// Whether it is large and unhurried, and needs no order with other messages.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

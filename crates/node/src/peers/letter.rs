@@ -1,12 +1,20 @@
 //! A message that waits for a link. Answers for other nodes' clients count in the same budget as those for this node's.
 
+use super::gather::Note;
 use crate::budget::{Budget, Common};
 use crate::outbox::{Message, Outbox};
 use keelway_core::PeerMessage;
 use std::sync::Arc;
 use std::time::Instant;
 
-pub struct Letter<M = PeerMessage> {
+/// What a link carries.
+#[expect(clippy::large_enum_variant, reason = "most are messages")]
+pub enum Frame {
+    Message(PeerMessage),
+    Note(Note),
+}
+
+pub struct Letter<M = Frame> {
     pub message: M,
     pub charge: Option<Common>,
     pub queued_at: Instant,
@@ -15,6 +23,15 @@ pub struct Letter<M = PeerMessage> {
 impl Message for PeerMessage {
     fn encoded_len(&self) -> usize {
         borsh::object_length(self).expect("a message has a length")
+    }
+}
+
+impl Message for Frame {
+    fn encoded_len(&self) -> usize {
+        match self {
+            Self::Message(message) => message.encoded_len(),
+            Self::Note(note) => 1 + borsh::object_length(note).expect("a note has a length"),
+        }
     }
 }
 
@@ -30,11 +47,17 @@ impl<M: Message> Letter<M> {
     }
 
     /// A query's answer, or `busy` if the node has no room for it.
-    pub fn answer(message: M, busy: M, outbox: &Outbox<Self>, budget: &Arc<Budget>) -> Self {
+    pub fn answer(message: M, busy: M, outbox: &Outbox<impl Message>, budget: &Arc<Budget>) -> Self {
         match budget.for_peer(message.encoded_len(), outbox.is_behind()) {
             None => Self::free(busy),
             charge => Self { charge, ..Self::free(message) },
         }
+    }
+}
+
+impl Letter<PeerMessage> {
+    pub fn framed(self) -> Letter {
+        Letter { message: Frame::Message(self.message), charge: self.charge, queued_at: self.queued_at }
     }
 }
 
@@ -53,7 +76,7 @@ mod tests {
     #[test]
     fn slow_links_share_the_budget_and_leave_room_for_a_quick_one() {
         let budget = Arc::<Budget>::default();
-        let answer = |link: &Outbox<_>| Letter::answer(Long(1 << 20), Long(0), link, &budget);
+        let answer = |link: &Outbox<Letter<Long>>| Letter::answer(Long(1 << 20), Long(0), link, &budget);
         let slow = [(); 100].map(|()| Arc::<Outbox<_>>::default());
         for link in &slow {
             (0..24).for_each(|_| drop(link.push(answer(link))));

@@ -9,6 +9,7 @@
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
 mod connection;
+mod gather;
 mod letter;
 mod pulse;
 mod strangers;
@@ -16,6 +17,7 @@ mod tls;
 mod twin;
 
 pub use connection::{call, serve};
+pub use gather::sweep;
 pub use strangers::introduce;
 pub use twin::give_way_to_twin;
 
@@ -82,6 +84,7 @@ pub struct Peers {
     /// Who may talk as a peer, and where to dial them.
     book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
     table: Mutex<Table>,
+    gatherer: gather::Gatherer,
     /// When the log last named a node of another version.
     mismatch_logged_at: Mutex<Option<Instant>>,
 }
@@ -113,6 +116,10 @@ struct Link {
     wants_bulk: Notify,
     /// Held to hand the core this link's messages, and to end the link.
     delivering: Mutex<()>,
+    /// The address that the peer's connections have.
+    host: OnceLock<IpAddr>,
+    /// It may be locked under `delivering`.
+    gathered: Mutex<Option<Box<gather::Gathered>>>,
     ended: CancellationToken,
 }
 
@@ -167,6 +174,7 @@ impl Peers {
             lost_addresses: RwLock::default(),
             book: RwLock::default(),
             table: Mutex::default(),
+            gatherer: gather::Gatherer::new(config.peers.most_gateways),
             mismatch_logged_at: Mutex::default(),
         })
     }
@@ -183,10 +191,28 @@ impl Peers {
             Some(busy) if !busy.is_bulk() => Letter::answer(message, busy, outbox, &driver.sessions.budget),
             _ => Letter::free(message),
         };
-        let channel = channel(&letter.message);
-        let writer = link.way(channel).outbox.push(letter);
+        let (channel, letter) = (channel(&letter.message), letter.framed());
+        let writer = match (channel, link.gathered.lock().as_mut()) {
+            (Channel::Main, Some(gathered)) => {
+                let now = letter.queued_at - driver.clock.origin;
+                gathered.send(&link, letter, now)
+            }
+            _ => link.way(channel).outbox.push(letter),
+        };
         self.open(driver, link, channel);
         writer
+    }
+
+    fn link(&self, peer: PublicKey) -> Option<Arc<Link>> {
+        self.table.lock().links.get(&peer).cloned()
+    }
+
+    /// The link to `peer`, which is dialled if need be. None unless it is another node in the address book.
+    fn reach(&self, driver: &Arc<Driver>, peer: PublicKey) -> Option<Arc<Link>> {
+        self.node(peer).filter(|_| peer != self.me)?;
+        let link = self.table.lock().link(peer);
+        self.open(driver, link.clone(), Channel::Main);
+        Some(link)
     }
 
     /// Dials a channel, unless it has a connection or is being dialled.
@@ -284,6 +310,8 @@ impl Table {
             ways: Default::default(),
             wants_bulk: Notify::new(),
             delivering: Mutex::new(()),
+            host: OnceLock::new(),
+            gathered: Mutex::default(),
             ended: CancellationToken::new(),
         };
         self.links.entry(peer).or_insert_with(|| Arc::new(begin())).clone()

@@ -30,7 +30,8 @@ pub(super) async fn hear(driver: &Arc<Driver>, peer: PublicKey, mut stream: Stre
     let (introduction, bytes): (Box<Introduction>, _) = read(&mut stream, Introduction::MAX_BYTES).await?;
     let room = driver.inbox.room(Source::Client, bytes).await;
     let rebuff = driver.rebuff(peer, &introduction);
-    driver.inbox.push_all(room, &mut vec![Input::Stranger(peer, introduction)]);
+    driver.inbox.push(Input::Stranger(peer, introduction));
+    driver.inbox.spend(room);
     driver.drive();
     stream.write_all(&encode(&rebuff)).await?;
     Ok(stream.shutdown().await?)
