@@ -39,6 +39,9 @@ const SEEKS_AMONG_TRUSTED: u32 = 3;
 /// After this many questions in vain, other nodes are asked too, in case the committee has moved wholly.
 const SEEKS_AMONG_MEMBERS: u32 = 4;
 const STRANGERS_PER_SEEK: usize = 8;
+/// Each new stranger costs a link, and a slow committee may have a thousand gateways. So all of a gateway's routes go
+/// through the nodes in one order, which starts with those that it talks to anyway, and ask each this many times.
+const SEEKS_PER_STRANGER: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -410,7 +413,10 @@ impl Route {
         self.seeks_in_vain = self.seeks_in_vain.saturating_add(1);
         if in_vain >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
             mark("core.asking_strangers");
-            nodes.extend(cx.nodes.keys().copied().sample(&mut out.random, STRANGERS_PER_SEEK));
+            let (mut all, salt) = (Vec::from_iter(cx.nodes.keys().copied()), salt(&out.me.0));
+            all.sort_by_cached_key(|node| scramble(salt, *node));
+            let asked = STRANGERS_PER_SEEK * ((in_vain - SEEKS_AMONG_MEMBERS) / SEEKS_PER_STRANGER) as usize;
+            nodes.extend(all.iter().cycle().skip(asked % all.len().max(1)).take(STRANGERS_PER_SEEK));
         }
         (self.sought_at, self.seeks) = (cx.now, self.seeks + 1);
         nodes.iter().for_each(|node| out.tell_member(*node, ToMember::Who(self.committee)));

@@ -4,7 +4,10 @@
 //! ask. A **round** goes through the address book, in an order of this node's own, until enough peers have answered.
 //!
 //! A decree may have replaced a node's committees while it was off. So its first round is made at once, and it signs no
-//! batch until that is over. Later rounds take one turn in each review, and speed up where peers are silent.
+//! batch until that is over. A node that hears too few asks ever more, and in the end everybody, unless it is itself run
+//! late: nodes that start together on crowded hosts would then all dial each other.
+//!
+//! Later rounds take one turn in each review, and speed up where peers are silent.
 
 use crate::host::Host;
 use keelway_format::{Era, PublicKey};
@@ -20,6 +23,11 @@ use std::time::Duration;
 const ENOUGH: usize = 16;
 /// The first round gives up on silent peers after so many turns. A node that stalls meanwhile loses only one.
 const FIRST_TURNS: u32 = 3;
+/// From the last of those on, each turn asks this many times as many peers for each answer that it lacks.
+const WIDENING: usize = 4;
+/// A turn after which more peers are asked lasts this many times the node's patience, and this many turns at most.
+const PATIENCES_PER_TURN: u32 = 8;
+const LONGEST_TURN: u32 = 20;
 /// It waits longer for a decree that a peer has named, but that peer may be lying.
 const RUMOUR_TURNS: u32 = 30;
 /// The most eras of one peer's that the first round waits for.
@@ -29,6 +37,7 @@ const ERAS_AWAITED: usize = 64;
 pub(crate) struct Canvass {
     has_made_first_round: bool,
     turns: u32,
+    turn_began: Duration,
     due: Duration,
     /// The rest of the round, from last to first.
     unasked: Vec<PublicKey>,
@@ -64,6 +73,12 @@ impl Canvass {
         }
     }
 
+    /// How many of those asked have stayed silent, unless enough others have answered.
+    fn take_unheard(&mut self) -> usize {
+        let unheard = std::mem::take(&mut self.awaited).len() + std::mem::take(&mut self.failures);
+        if self.answers < ENOUGH { unheard } else { 0 }
+    }
+
     fn next(&mut self, count: usize) -> Vec<PublicKey> {
         self.unasked.split_off(self.unasked.len().saturating_sub(count))
     }
@@ -75,8 +90,7 @@ impl Host {
             self.take_later_turn();
         } else if !rule("core.starts_ask_for_decrees") || self.take_first_turn() {
             let (due, turns) = (self.now.elapsed + self.tuning.repair.review_every, self.out.me.0[0].into());
-            let Canvass { awaited, failures, .. } = &self.control.canvass;
-            let failures = failures + awaited.len();
+            let failures = self.control.canvass.take_unheard();
             self.control.canvass =
                 Canvass { has_made_first_round: true, due, turns, failures, ..Canvass::default() };
             self.view.may_sign = true;
@@ -105,6 +119,14 @@ impl Host {
             self.control.canvass.unasked.retain(|node| !peers.contains(node));
         }
         let canvass = &mut self.control.canvass;
+        let (turn, lacking) =
+            (self.member.tuning.listen / FIRST_TURNS, ENOUGH.saturating_sub(canvass.answers));
+        let stretched = (PATIENCES_PER_TURN * self.member.link.strain.patience(now)).min(LONGEST_TURN * turn);
+        let would_ask_more = canvass.turns > 0 && lacking > 0 && !canvass.unasked.is_empty();
+        if canvass.due <= now && would_ask_more && now < canvass.turn_began + stretched {
+            mark("core.starved_start_waits");
+            canvass.due = (canvass.turn_began + stretched).min(now + turn);
+        }
         let is_due = canvass.due <= now;
         let lacks_decree = canvass.rumoured.iter().any(|era| self.member.directory.decree(*era).is_none());
         let last_turn = if lacks_decree { RUMOUR_TURNS } else { FIRST_TURNS.max(canvass.asked_in + 2) };
@@ -112,14 +134,14 @@ impl Host {
             mark("core.start_gives_up_on_silent_peers");
             return true;
         } else if is_due {
-            (canvass.turns, canvass.due) = (canvass.turns + 1, now + self.member.tuning.listen / FIRST_TURNS);
+            (canvass.turns, canvass.turn_began, canvass.due) = (canvass.turns + 1, now, now + turn);
         }
-        let wanted = match ENOUGH.saturating_sub(canvass.answers) {
-            1.. if canvass.turns >= FIRST_TURNS && rule("core.starts_ask_everybody") => usize::MAX,
-            lacking => lacking,
-        };
-        if (is_due && canvass.turns <= FIRST_TURNS) || canvass.awaited.is_empty() {
-            peers.extend(canvass.next(wanted));
+        let goes_on = canvass.turns < FIRST_TURNS || rule("core.starts_ask_everybody");
+        if is_due && goes_on {
+            let width = WIDENING.saturating_pow((canvass.turns + 1).saturating_sub(FIRST_TURNS));
+            peers.extend(canvass.next(lacking.saturating_mul(width)));
+        } else if canvass.awaited.is_empty() {
+            peers.extend(canvass.next(lacking));
         }
         if !peers.is_empty() {
             canvass.asked_in = canvass.turns;
@@ -136,8 +158,9 @@ impl Host {
         (canvass.turns, canvass.due) =
             (canvass.turns.wrapping_add(1), now + self.member.tuning.repair.review_every);
         let turn = canvass.turns as usize;
-        let unheard = std::mem::take(&mut canvass.awaited).len() + std::mem::take(&mut canvass.failures);
-        let count = 1 + 2 * unheard;
+        let (unheard, patience) = (canvass.take_unheard(), self.member.link.strain.patience(now));
+        let is_starved = PATIENCES_PER_TURN * patience > self.member.tuning.repair.review_every;
+        let count = if is_starved { 1 } else { 1 + 2 * unheard };
         if canvass.unasked.is_empty() || canvass.answers >= ENOUGH || count >= self.nodes.len() {
             self.begin_round();
         }

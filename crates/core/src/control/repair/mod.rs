@@ -39,6 +39,7 @@ const SHORTLIST_GROUPS: usize = 16;
 const WITNESSES: usize = 16;
 /// How many listed nodes that it has never heard from a leader tries in one review.
 const STRANGERS_PER_REVIEW: usize = 64;
+const AMPLE_OPERATORS: usize = 2 * keelway_format::limits::MEMBERS;
 /// How many nodes every node asks all the time, so that news of the roster reaches nodes with no seat.
 const GOSSIPS: usize = 2;
 
@@ -53,6 +54,8 @@ struct Census {
     scrambled: Vec<PublicKey>,
     /// The founders, and the nodes that hold any seat. Others may be listed and never have run.
     proven: BTreeSet<PublicKey>,
+    /// Those that have a node which may take a seat.
+    operators: BTreeSet<PublicKey>,
 }
 
 impl Census {
@@ -62,14 +65,16 @@ impl Census {
             charter.members.iter().for_each(|member| *shares.entry(member.node).or_default() += 1);
         }
         let (listings, salt) = (host.control.folded.roster.nodes.values(), salt(&host.out.me.0));
-        let mut by_shares: Vec<_> =
-            listings.filter(|one| one.standing.may_sit()).map(|one| one.info.key).collect();
+        let (mut by_shares, operators): (Vec<_>, _) = listings
+            .filter(|one| one.standing.may_sit())
+            .map(|one| (one.info.key, one.info.operator))
+            .unzip();
         by_shares.sort_by_key(|node| scramble(salt, *node));
         let scrambled = by_shares.clone();
         by_shares.sort_by_cached_key(|node| shares.get(node).copied().unwrap_or(0));
         let seated = host.directory.charters().flat_map(|charter| &charter.members).map(|member| member.node);
         let proven = seated.chain(host.directory.genesis().nodes.iter().map(|node| node.key)).collect();
-        Self { shares, by_shares, scrambled, proven }
+        Self { shares, by_shares, scrambled, proven, operators }
     }
 
     fn has_run(&self, node: &PublicKey, host: &Host) -> bool {
@@ -257,7 +262,9 @@ impl Reviewer {
         let operator = |node: &PublicKey| listings.get(node).map(|listing| listing.info.operator);
         let bereaved =
             BTreeSet::from_iter(colleagues.iter().filter(|node| reports.is_silent(node, host)).map(operator));
-        if !bereaved.is_empty() {
+        // With an operator to spare for every seat it does not, and a large one's failure would have every node dial 80.
+        let others = || census.operators.iter().filter(|one| !bereaved.contains(&Some(**one))).count();
+        if !bereaved.is_empty() && others() < AMPLE_OPERATORS {
             let theirs = census.scrambled.iter().filter(|node| bereaved.contains(&operator(node)));
             review
                 .members

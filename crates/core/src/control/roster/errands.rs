@@ -20,7 +20,8 @@ const ERRAND: Id = Id(0);
 const PAGE_ENTRIES: u32 = 32;
 const READ_AHEAD_BYTES: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A node rests this long between reads for each node in the network, which bounds the reads of all.
+/// A node rests this long between reads for each node in the network, which bounds the reads of all. All hear of a new
+/// entry at once, so each first waits for a random part of that.
 const REST_PER_NODE: Duration = Duration::from_millis(2);
 const RETRY_DOUBLINGS: u32 = 8;
 /// The longest wait after a failure, while a committee cannot go on without the errand.
@@ -50,6 +51,8 @@ pub(crate) struct Errands {
     due: Duration,
     /// The same for an errand that a committee waits for.
     urgent_due: Duration,
+    /// Whether `due` is a wait that was drawn since the node fell behind.
+    has_drawn_wait: bool,
 }
 
 impl Errands {
@@ -84,6 +87,10 @@ impl Errands {
         let (mut inputs, era) = (Vec::new(), host.era_of(host.directory.network()));
         if std::mem::replace(&mut self.era, era) < era && rule("core.decrees_end_the_rosters_back_off") {
             (self.failures, self.due) = (0, self.due.min(host.now.elapsed));
+        }
+        let spread = REST_PER_NODE * host.nodes.len() as u32;
+        if !self.is_open() && is_behind(host) && !std::mem::replace(&mut self.has_drawn_wait, true) {
+            self.due = self.due.max(host.now.elapsed + host.random.random_range(Duration::ZERO..=spread));
         }
         let is_due = self.deadline(host).is_some_and(|due| due <= host.now.elapsed);
         if !is_due && host.out.own_replies.is_empty() {
@@ -122,13 +129,15 @@ impl Errands {
         let sought_size = std::mem::take(&mut self.sought_size);
         let rest = if succeeded {
             self.failures = 0;
-            REST_PER_NODE * host.nodes.len() as u32
+            spread
         } else {
             mark("core.roster_errand_failed");
             host.control.folded.held_size = host.control.folded.held_size.max(sought_size);
             self.failures = RETRY_DOUBLINGS.min(self.failures + 1);
-            host.tuning.roster_retry * (1 << (self.failures - 1))
+            let retry = host.tuning.roster_retry;
+            (retry.max(spread) * (1 << (self.failures - 1))).min(retry * (1 << (RETRY_DOUBLINGS - 1)))
         };
+        self.has_drawn_wait = false;
         self.due = host.now.elapsed + host.random.random_range(rest / 2..=rest);
         let retry_at = host.now.elapsed + URGENT_RETRY;
         self.urgent_due = match succeeded {
