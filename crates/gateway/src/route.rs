@@ -353,7 +353,7 @@ impl Route {
         let (doubted, since) = *self.doubted.get_or_insert((node, cx.now));
         let is_spared = doubted == node && (cx.now < since + DOUBT_FOR || !rule("core.doubt_ends"));
         if self.holds(node) && is_spared && rule("core.silence_resends_nothing") {
-            self.seek(out, cx);
+            self.seek_among(self.members(cx).collect(), out, cx);
         } else {
             self.fail(node, out, cx);
         }
@@ -407,8 +407,22 @@ impl Route {
     }
 
     /// Asks the members who can serve, and in time other nodes where the committee has gone. Returns whom it asked.
+    ///
+    /// A gateway has links to only one or two members of a quiet committee, and may use a thousand such committees.
+    /// So it asks the best member first, and one more each time.
     pub fn seek(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
-        let mut nodes: BTreeSet<PublicKey> = self.members(cx).collect();
+        let mut members = Vec::from_iter(self.members(cx));
+        members.sort_by_cached_key(|node| self.rank(*node, out.me, cx));
+        let count = if self.pace.is_some() { members.len() } else { 1 + self.seeks_in_vain as usize };
+        self.seek_among(members.into_iter().take(count).collect(), out, cx)
+    }
+
+    fn seek_among(
+        &mut self,
+        mut nodes: BTreeSet<PublicKey>,
+        out: &mut Outbox,
+        cx: Context<'_>,
+    ) -> BTreeSet<PublicKey> {
         let in_vain = if rule("gateway.searches_outlast_requests") { self.seeks_in_vain } else { self.seeks };
         self.seeks_in_vain = self.seeks_in_vain.saturating_add(1);
         if in_vain >= SEEKS_AMONG_MEMBERS && rule("core.strangers_are_asked") {
