@@ -11,6 +11,9 @@ use keelway_member::admission::Apps;
 use keelway_member::link::Link;
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+const STAGGER_PER_NODE: Duration = Duration::from_millis(10);
 
 /// It stands in for the member's host. Name `member` where that is borrowed beside another field.
 pub(crate) struct Host {
@@ -43,6 +46,12 @@ impl Host {
         let now = now.elapsed;
         let network = keelway_gateway::Context { now, directory, nodes };
         (View { network, creators: apps }, intake::Context { now, tuning, out, counters })
+    }
+
+    /// A delay of this node's own, so that nodes which start or are written to together do not all do a chore together.
+    /// It reaches `most` only in a large network.
+    pub fn stagger(&self, most: Duration) -> Duration {
+        most.min(STAGGER_PER_NODE * self.nodes.len() as u32) * u32::from(self.out.me.0[1]) / 256
     }
 
     pub fn job(&mut self, work: Work) {

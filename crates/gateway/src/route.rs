@@ -403,7 +403,16 @@ impl Route {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        now >= self.heard_at.max(self.sought_at) + STALL * (1 + self.seeks.min(8) / 2)
+        now >= self.idle_since() + STALL * (1 + self.seeks.min(8) / 2)
+    }
+
+    /// When it was last answered or sought.
+    pub fn idle_since(&self) -> Duration {
+        self.heard_at.max(self.sought_at)
+    }
+
+    pub fn has_sought(&self) -> bool {
+        self.seeks > 0
     }
 
     /// Asks the members who can serve, and in time other nodes where the committee has gone. Returns whom it asked.

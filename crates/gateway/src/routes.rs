@@ -9,6 +9,10 @@ use keelway_marks::mark;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+/// Many routes stall at once only if nodes are slow, and questions about them all would keep them so. A member that has
+/// died or frozen is found without these.
+const QUIET_SEEKS_PER_CHECK: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Routes {
     all: HashMap<Prefix, Route>,
@@ -98,13 +102,22 @@ impl Routes {
             return overdue;
         }
         self.active.retain(|committee| self.all[committee].waiting > 0);
+        let stalled = self.active.iter().map(|committee| (&self.all[committee], *committee));
+        let mut quiet = Vec::from_iter(
+            stalled
+                .filter(|(route, _)| route.pace.is_none() && route.is_stalled(cx.now))
+                .map(|(route, committee)| (route.idle_since(), committee)),
+        );
+        quiet.sort_unstable();
+        quiet.truncate(QUIET_SEEKS_PER_CHECK);
         for committee in &self.active {
             let route = self.all.get_mut(committee).expect("routes stay");
-            if route.is_stalled(cx.now) {
+            let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
+            if has_turn && route.is_stalled(cx.now) {
                 mark("core.route_stalled");
                 overdue.stalled.insert(*committee, route.seek(out, cx));
             }
-            if cx.now >= route.heard_at + give_up / 2 {
+            if route.has_sought() && cx.now >= route.heard_at + give_up / 2 {
                 overdue.doubtful.insert(*committee);
             }
             if cx.now >= route.heard_at + give_up {

@@ -35,7 +35,7 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 /// A checkpoint begins after this much of the journal, which bounds what a restart must check again,
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
-pub(crate) const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
+pub const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 /// A commit waits this long for a flush to ride on, and so many times as long as the last flush took. One that holds
 /// nothing but commits can hold up a write or a vote.
 const COMMIT_LULL: Duration = Duration::from_millis(5);
@@ -403,13 +403,14 @@ impl Storage {
     }
 
     /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
-    pub fn seal(&mut self, now: Duration, pinned: Option<Pos>, unapplied: &BTreeSet<Pos>) {
+    /// A checkpoint that is not yet planned comes later by `stagger`.
+    pub fn seal(&mut self, now: Duration, stagger: Duration, pinned: Option<Pos>, unapplied: &BTreeSet<Pos>) {
         let epoch = self.next.epoch;
         let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
         update.replay_from = self.end();
         update.strays = self.bodies.take_strays(unapplied);
         self.has_strays_at = (!update.strays.is_empty()).then_some(epoch).or(self.has_strays_at);
-        let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER);
+        let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER + stagger);
         if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
             (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);
             self.filed_heads.clear();

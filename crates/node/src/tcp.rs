@@ -26,29 +26,28 @@ pub struct Patience {
     /// The silence before the first probe, and the time between probes.
     idle: Duration,
     interval: Duration,
-    /// Whether data that is not acknowledged, or not read, ends the connection as soon as silence would.
-    limits_sending: bool,
+    /// Whether the kernel holds only [`UNSENT_BYTES`] for it.
+    holds_little: bool,
 }
 
 impl Patience {
-    /// Without its limit, the kernel would be retrying only every few minutes by the time that a long partition heals.
+    /// A link on which anything is sent is watched by its pulse. A node may have a thousand others that are idle, and
+    /// the probes only keep firewalls from forgetting those.
     pub const PEER: Self =
-        Self { idle: Duration::from_secs(12), interval: Duration::from_secs(2), limits_sending: true };
+        Self { idle: Duration::from_secs(120), interval: Duration::from_secs(5), holds_little: false };
     /// A reader may pause for as long as it likes.
     pub const CLIENT: Self =
-        Self { idle: Duration::from_secs(60), interval: Duration::from_secs(15), limits_sending: false };
+        Self { idle: Duration::from_secs(60), interval: Duration::from_secs(15), holds_little: true };
 
     fn apply(self, stream: &TcpStream) -> io::Result<()> {
         let socket = SockRef::from(stream);
-        // Linux counts this limit from the last packet heard, in place of counting probes. If it were shorter
-        // than all of them, the loss of a single one would end the connection.
         #[cfg(target_os = "linux")]
-        socket.set_tcp_user_timeout(self.limits_sending.then(|| self.idle + PROBES * self.interval))?;
-        #[cfg(target_os = "linux")]
-        if !self.limits_sending {
+        if self.holds_little {
             socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
         }
-        let keepalive = TcpKeepalive::new().with_time(self.idle).with_interval(self.interval);
+        // Connections that were opened together must not all be probed together.
+        let idle = rand::random_range(self.idle..self.idle * 3 / 2);
+        let keepalive = TcpKeepalive::new().with_time(idle).with_interval(self.interval);
         socket.set_tcp_keepalive(&keepalive.with_retries(PROBES))?;
         socket.set_tcp_nodelay(true)
     }
@@ -108,8 +107,8 @@ mod tests {
         let listener = bind(([127, 0, 0, 1], 0).into(), "").unwrap();
         let link = connect(&listener.local_addr().unwrap().to_string(), None).await.unwrap();
         let link = SockRef::from(&link);
-        let fourth_probe = link.tcp_keepalive_time().unwrap() + 3 * link.tcp_keepalive_interval().unwrap();
-        assert!(link.tcp_user_timeout().unwrap().unwrap() > fourth_probe);
+        // With such a limit, Linux would end the connection at the first lost probe past it.
+        assert_eq!((link.tcp_keepalive_retries().unwrap(), link.tcp_user_timeout().unwrap()), (4, None));
         let (client, _) = accept(&listener, Patience::CLIENT).await;
         assert_eq!(SockRef::from(&client).tcp_user_timeout().unwrap(), None);
     }

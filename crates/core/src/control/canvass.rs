@@ -89,7 +89,8 @@ impl Host {
         if self.control.canvass.has_made_first_round {
             self.take_later_turn();
         } else if !rule("core.starts_ask_for_decrees") || self.take_first_turn() {
-            let (due, turns) = (self.now.elapsed + self.tuning.repair.review_every, self.out.me.0[0].into());
+            let period = self.tuning.repair.review_every;
+            let (due, turns) = (self.now.elapsed + period + self.stagger(period), self.out.me.0[0].into());
             let failures = self.control.canvass.take_unheard();
             self.control.canvass =
                 Canvass { has_made_first_round: true, due, turns, failures, ..Canvass::default() };

@@ -214,6 +214,11 @@ impl Reports {
         self.nodes.get(node).is_some_and(|neighbour| neighbour.owes_since.is_some())
     }
 
+    /// Whether `node` owes no answer, and either of the two has asked the other within `age`.
+    pub fn has_met(&self, node: &PublicKey, age: Duration, now: Duration) -> bool {
+        self.nodes.get(node).is_some_and(|one| one.owes_since.is_none() && now < one.met_at + age)
+    }
+
     /// The neighbours that owe no answer.
     pub fn answering(&self) -> impl Iterator<Item = PublicKey> {
         self.nodes.iter().filter(|(_, neighbour)| neighbour.owes_since.is_none()).map(|(node, _)| *node)

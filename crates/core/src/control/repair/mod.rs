@@ -145,6 +145,7 @@ pub(crate) struct Reviewer {
     /// Whether the next review looks at the same committees again.
     repeats: bool,
     due: Duration,
+    has_rested: bool,
     evens_leads_from: Duration,
     learners_ask_at: Duration,
     /// How many shared committees this node led at the last review, and how many of one namespace.
@@ -205,6 +206,8 @@ impl Reviewer {
         self.sweep_had_work = hurry && self.cursor != Prefix::default();
         let wait =
             if hurry { repair.soon() } else { repair.soon().max(repair.review_every / parts.max(1) as u32) };
+        let is_first_rest = !hurry && !std::mem::replace(&mut self.has_rested, true);
+        let wait = if is_first_rest { wait + host.stagger(repair.review_every) } else { wait };
         self.due = now + wait + host.random.random_range(Duration::ZERO..=wait / 8);
     }
 
@@ -270,7 +273,9 @@ impl Reviewer {
                 .members
                 .extend(theirs.take(STRANGERS_PER_REVIEW).chain(census.scrambled.iter().take(WITNESSES)));
         }
-        review.members.extend(colleagues);
+        // It needs only a sign of life and of the time, which a colleague's own question is too.
+        let (age, now) = (host.tuning.repair.review_every, host.now.elapsed);
+        review.members.extend(colleagues.into_iter().filter(|node| !reports.has_met(node, age * 3 / 2, now)));
         for committee in led {
             let Some(replica) = committees.touch(committee) else { continue };
             let Some(mut lead) = replica.lead.take() else { continue };
