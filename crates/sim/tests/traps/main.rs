@@ -21,6 +21,7 @@ mod credit;
 mod crowds;
 mod damage;
 mod decrees;
+mod dials;
 mod early_stamps;
 mod elections;
 mod erasure;
