@@ -353,7 +353,7 @@ impl Route {
         let (doubted, since) = *self.doubted.get_or_insert((node, cx.now));
         let is_spared = doubted == node && (cx.now < since + DOUBT_FOR || !rule("core.doubt_ends"));
         if self.holds(node) && is_spared && rule("core.silence_resends_nothing") {
-            self.seek_among(self.members(cx).collect(), out, cx);
+            self.seek_everyone(out, cx);
         } else {
             self.fail(node, out, cx);
         }
@@ -377,7 +377,12 @@ impl Route {
             self.void.get_or_insert_default().push(node);
         }
         if self.member.take_if(|member| *member == node).is_some() && self.open > 0 {
-            self.seek(out, cx);
+            // A member that drops requests has lost its leader, and the others may not have noticed.
+            if self.avoided.contains(&node) {
+                self.seek(out, cx)
+            } else {
+                self.seek_everyone(out, cx)
+            };
         }
     }
 
@@ -424,6 +429,11 @@ impl Route {
         members.sort_by_cached_key(|node| self.rank(*node, out.me, cx));
         let count = if self.pace.is_some() { members.len() } else { 1 + self.seeks_in_vain as usize };
         self.seek_among(members.into_iter().take(count).collect(), out, cx)
+    }
+
+    /// As [`Route::seek`], but with all members at once, which has each of them look after its leader.
+    pub fn seek_everyone(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
+        self.seek_among(self.members(cx).collect(), out, cx)
     }
 
     fn seek_among(

@@ -108,6 +108,7 @@ impl Routes {
                 .filter(|(route, _)| route.pace.is_none() && route.is_stalled(cx.now))
                 .map(|(route, committee)| (route.idle_since(), committee)),
         );
+        let is_rare = quiet.len() <= QUIET_SEEKS_PER_CHECK;
         quiet.sort_unstable();
         quiet.truncate(QUIET_SEEKS_PER_CHECK);
         for committee in &self.active {
@@ -115,7 +116,8 @@ impl Routes {
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
             if has_turn && route.is_stalled(cx.now) {
                 mark("core.route_stalled");
-                overdue.stalled.insert(*committee, route.seek(out, cx));
+                let asked = if is_rare { route.seek_everyone(out, cx) } else { route.seek(out, cx) };
+                overdue.stalled.insert(*committee, asked);
             }
             if route.has_sought() && cx.now >= route.heard_at + give_up / 2 {
                 overdue.doubtful.insert(*committee);
