@@ -12,8 +12,9 @@ use foldhash::HashMap;
 use std::hash::Hash;
 use std::time::Duration;
 
-/// How long work may queue at the receiver. That much keeps it busy between the senders' bursts.
-const TARGET_WAIT: Duration = Duration::from_millis(10);
+/// Work may queue at the receiver for this long, or for a fifth of an answer's time if that is longer. That much keeps it
+/// busy between the senders' bursts.
+const LEAST_TARGET: Duration = Duration::from_millis(10);
 /// What each sender has sent counts half as much after this, or after two answers if they take longer.
 const HALF_LIFE: Duration = Duration::from_millis(250);
 /// No cut leaves a sender less than the first credit over this.
@@ -96,38 +97,44 @@ impl<Sender: Eq + Hash> Pool<Sender> {
         self.round.bytes += bytes;
     }
 
-    /// The batch is made. Its work had waited for `queue` on average because there was no room for it.
-    pub fn end(&mut self, queue: Duration, bounds: Bounds, now: Duration) {
+    /// The batch is made. Its work had waited for `wait` on average, and for `queue` of that because there was no room.
+    pub fn end(&mut self, wait: Duration, queue: Duration, bounds: Bounds, now: Duration) {
+        let service = self.service + wait.saturating_sub(queue);
         let queue = *self
             .round
             .shortest_queue
             .insert(self.round.shortest_queue.map_or(queue, |known| known.min(queue)));
-        let (span, service) = (now.saturating_sub(self.round.began), self.service);
+        let span = now.saturating_sub(self.round.began);
+        let target = LEAST_TARGET.max(service / 5);
         // A round lasts until the senders have heard of the last one, and what they sent then has got through the queue.
-        if span < 2 * service + queue + TARGET_WAIT {
+        if span < 2 * service + queue + target {
             return;
         }
         let taken = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() }).bytes;
         let taken_in = |time: Duration| (taken as f64 * time.div_duration_f64(span)) as usize;
         let (known, largest) = (self.in_use(bounds), bounds.most_bytes.min(2 * self.total));
-        if let Some(excess) = queue.checked_sub(TARGET_WAIT) {
+        if let Some(excess) = queue.checked_sub(target) {
             // The first cut guesses what is outstanding. Later ones take only the queue away, since the guess leaves
             // out the senders' own distance.
             let outstanding =
                 if self.bytes.is_some() { known } else { known.min(taken_in(queue + 2 * service)) };
             self.bytes =
-                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(service + TARGET_WAIT)));
+                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(service + target)));
             (self.calm_rounds, self.inherited) = (0, 0);
         } else if self.bytes.is_some() {
-            let step =
-                taken_in(TARGET_WAIT - queue) << self.calm_rounds.saturating_sub(STEADY_ROUNDS).min(16);
+            let step = taken_in(target - queue) << self.calm_rounds.saturating_sub(STEADY_ROUNDS).min(16);
             self.bytes = Some(known + step + 1).filter(|grown| *grown < largest);
-            self.calm_rounds = if queue < TARGET_WAIT / 2 { self.calm_rounds + 1 } else { 0 };
+            self.calm_rounds = if queue < target / 2 { self.calm_rounds + 1 } else { 0 };
         }
     }
 
     fn in_use(&self, bounds: Bounds) -> usize {
         self.bytes.unwrap_or(bounds.most_bytes).min(2 * self.total)
+    }
+
+    /// Whether so much has lately been sent that a cut could hold a sender back.
+    pub fn is_in_demand(&self, bounds: Bounds) -> bool {
+        self.total >= bounds.first_bytes / FLOOR_DIVISOR
     }
 
     /// What each sender may have outstanding. One that uses it all gets about three times as much a round trip later.
@@ -198,7 +205,8 @@ mod tests {
             let batch: Vec<(u64, usize)> = queue.drain(..ready.min(scene.batch)).collect();
             pool.begin(ms(scene.service_ms), ms(now));
             batch.iter().for_each(|(_, sender)| pool.took(*sender, 1));
-            pool.end(ms(if ready > scene.batch { now - batch[0].0 } else { 0 }), BOUNDS, ms(now));
+            let wait = ms(now - batch[0].0);
+            pool.end(wait, wait * u32::from(ready > scene.batch), BOUNDS, ms(now));
             answers
                 .extend(batch.iter().map(|(_, sender)| (now + scene.trip_ms, *sender, pool.credit(BOUNDS))));
             if counts {

@@ -30,8 +30,9 @@ pub(crate) struct Queue {
     jobs: VecDeque<(usize, Option<Vec<Checked>>)>,
     first_ticket: u64,
     running: usize,
-    /// Whether the last dispatch left requests waiting for their turns, with every worker busy.
-    pub is_full: bool,
+    /// The share of the requests that the last dispatch left beyond the next job. By Little's law, that is also the share
+    /// of a request's time here that is owed to full workers, and not to slow or late ones.
+    pub queued_share: f64,
 }
 
 impl Queue {
@@ -87,7 +88,10 @@ impl Queue {
         prepare: impl FnMut(&mut Unchecked),
     ) -> Vec<Work> {
         let started = self.start_jobs(side, tuning, prepare);
-        self.is_full = self.running == tuning.workers && self.lines.len() > 0;
+        let in_jobs: usize = self.jobs.iter().map(|(bytes, _)| bytes).sum();
+        let beyond_next =
+            self.waiting().saturating_sub(tuning.requests_per_job) as f64 / self.waiting().max(1) as f64;
+        self.queued_share = beyond_next * (self.bytes - in_jobs) as f64 / self.bytes.max(1) as f64;
         started
     }
 

@@ -241,7 +241,7 @@ impl Lead {
         host.out.trace.of(Stage::LeaderQueue).add(&draft.waits);
         self.pacing.proposed(&batch, replica.raft.config().members().count(), host);
         if let Some(wait_us) = draft.waited_byte_us.checked_div(draft.bytes as u64) {
-            self.weigh_queue(Duration::from_micros(wait_us), replica, host);
+            self.weigh_queue(Duration::from_micros(wait_us), host);
         }
         self.announce(draft.answers, draft.stamp.doubt(), replica, host);
         replica.raft.propose(host.now.elapsed, batch.data).expect("the caller asked may_propose");

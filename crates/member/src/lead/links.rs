@@ -1,32 +1,50 @@
 //! Finds the queue that stands on a leader's links to its followers.
 //!
 //! A batch is as late behind a slow disk as behind a full link, and less credit helps only the link. An echo passes the
-//! link and no disk, so it tells the two apart.
+//! link and no disk, so it tells the two apart. A path that has grown longer delays echoes too, and only a cut tells that
+//! from a queue: a delay that outlasts a few round trips of cuts is taken for distance.
 
 use keelway_format::Member;
 use std::time::Duration;
 
-/// An echo that is late by less than this may only have met late threads.
-const LEAST_QUEUE: Duration = Duration::from_millis(50);
+/// An echo that is late by less than the first may have met late threads or a longer path. A queue on a full link soon
+/// grows past that, and then counts until it is under the second.
+const QUEUE_BEGINS: Duration = Duration::from_millis(200);
+const QUEUE_ENDS: Duration = Duration::from_millis(50);
+/// Cuts have this many of the longest round trip to end a queue.
+const TRIPS_TO_DRAIN: u32 = 5;
 
-/// Each follower's last two round trips.
 #[derive(Default)]
-pub(super) struct Links(Vec<(Member, [Duration; 2])>);
+pub(super) struct Links {
+    /// Each follower's last two round trips.
+    trips: Vec<(Member, [Duration; 2])>,
+    /// The round trip to a majority, if it has been found to be longer than the quickest batch with no queue.
+    distance: Duration,
+    /// While there is a queue: since when, and the longest round trip in that time.
+    standing: Option<(Duration, Duration)>,
+    pub queue: Duration,
+}
 
 impl Links {
     pub fn echoed(&mut self, follower: Member, took: Duration) {
-        match self.0.iter_mut().find(|(member, _)| *member == follower) {
+        match self.trips.iter_mut().find(|(member, _)| *member == follower) {
             Some((_, trips)) => *trips = [trips[1], took],
-            None => self.0.push((follower, [Duration::ZERO, took])),
+            None => self.trips.push((follower, [Duration::ZERO, took])),
         }
     }
 
-    /// By how much a round trip to a majority of so many voters has stayed longer than the `quickest` batch.
-    pub fn queue(&self, voters: usize, quickest: Duration) -> Duration {
-        let mut trips = Vec::from_iter(self.0.iter().map(|(_, [one, other])| *one.min(other)));
+    /// Finds by how much a round trip to a majority of so many voters has stayed longer than the `quickest` batch.
+    pub fn review(&mut self, voters: usize, quickest: Duration, now: Duration) {
+        let mut trips = Vec::from_iter(self.trips.iter().map(|(_, [one, other])| *one.min(other)));
         trips.sort_unstable();
-        let majoritys = (voters / 2).checked_sub(1).and_then(|last| trips.get(last));
-        let queue = majoritys.map_or(Duration::ZERO, |trip| trip.saturating_sub(quickest));
-        if queue < LEAST_QUEUE { Duration::ZERO } else { queue }
+        let Some(&trip) = (voters / 2).checked_sub(1).and_then(|last| trips.get(last)) else { return };
+        let has_outlasted =
+            self.standing.is_some_and(|(since, longest)| since + TRIPS_TO_DRAIN * longest <= now);
+        self.distance = if has_outlasted { trip } else { self.distance.min(trip) };
+        let queue = trip.saturating_sub(self.distance.max(quickest));
+        let least = if self.standing.is_some() { QUEUE_ENDS } else { QUEUE_BEGINS };
+        let (since, longest) = self.standing.unwrap_or((now, trip));
+        self.standing = (queue >= least).then_some((since, longest.max(trip)));
+        self.queue = self.standing.map_or(Duration::ZERO, |_| queue);
     }
 }

@@ -70,8 +70,8 @@ pub struct Lead {
     pacing: Pacing,
     /// The credit that it grants to gateways.
     pool: Pool<PublicKey>,
-    /// Whether the latest request left others waiting for the node's workers.
-    workers_are_full: bool,
+    /// The share of the latest request's wait for its check that was owed to full workers.
+    queued_share: f64,
     links: links::Links,
     distances: Distances,
     /// When it may next measure its own round trips between surveys.
@@ -115,7 +115,7 @@ impl Lead {
             flights: VecDeque::new(),
             pacing: Pacing::new(throttle.pace(), now),
             pool: Pool::new(throttle.credit_bytes as usize, now),
-            workers_are_full: false,
+            queued_share: 0.0,
             links: Default::default(),
             distances: Distances::default(),
             echo_at: now,
@@ -137,8 +137,8 @@ impl Lead {
     }
 
     /// Queues a request for a namespace that the committee covers.
-    pub fn ask(&mut self, ask: Ask, workers_are_full: bool, host: &mut Host) {
-        self.workers_are_full = workers_are_full;
+    pub fn ask(&mut self, ask: Ask, queued_share: f64, host: &mut Host) {
+        self.queued_share = queued_share;
         host.link.beat.asked(ask.asker.gateway);
         if matches!(ask.what, What::Write(_)) {
             self.pacing.offered(host);
@@ -227,7 +227,9 @@ impl Lead {
         let now = host.now.elapsed;
         if !self.is_strained(&host.tuning) {
             self.links = Default::default();
-        } else if self.echo_at <= now && (self.pacing.is_busy(now) || self.flights.len() > 1) {
+        } else if self.echo_at <= now
+            && (self.pacing.is_busy(now) || self.pool.is_in_demand(host.tuning.credit()))
+        {
             self.echo_at = now + ECHO_EVERY;
             for voter in replica.raft.config().all_voters().filter(|voter| *voter != replica.seat.member) {
                 host.out.post(replica.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
@@ -311,23 +313,25 @@ impl Lead {
                 replica.wake_by(now + HELD_UP_WAIT);
                 break;
             };
+            self.links.review(
+                replica.raft.config().voters.len(),
+                self.care.quickest.unwrap_or_default(),
+                now,
+            );
             let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
-            self.pool.begin(service.saturating_sub(self.link_queue(replica)), now);
+            self.pool.begin(service.saturating_sub(self.links.queue), now);
             self.cut(time, replica, host);
         }
         self.parked.release(replica.committee, host);
     }
 
-    fn link_queue(&self, replica: &Replica) -> Duration {
-        self.links.queue(replica.raft.config().voters.len(), self.care.quickest.unwrap_or_default())
-    }
-
-    /// A batch has been cut, whose writes had waited here for `wait` on average. That was a queue only if the workers
-    /// or the batch had no room for more.
-    fn weigh_queue(&mut self, wait: Duration, replica: &Replica, host: &Host) {
-        let is_full = self.workers_are_full || self.queues.has_ready() || self.queues.has_aside();
-        let queue = self.link_queue(replica) + if is_full { wait } else { Duration::ZERO };
-        self.pool.end(queue, host.tuning.credit(), host.now.elapsed);
+    /// A batch has been cut, whose writes had waited here for `wait` on average. That was a queue only as far as the
+    /// workers or the batch had no room for more.
+    fn weigh_queue(&mut self, wait: Duration, host: &Host) {
+        let is_full = self.queues.has_ready() || self.queues.has_aside();
+        let queue = if is_full { wait } else { wait.mul_f64(self.queued_share) };
+        let on_links = self.links.queue;
+        self.pool.end(wait + on_links, queue + on_links, host.tuning.credit(), host.now.elapsed);
     }
 
     /// The members' frontends tell the gateways of all that is unanswered.
