@@ -75,3 +75,37 @@ def drive(net, seconds, *clients):
         await asyncio.gather(*(one(*client) for client in clients))
 
     asyncio.run(every())
+
+
+def fill(net, name, count, size):
+    code, _, why = net.text("write", name, "--lines", "--timeout", "60s", stdin=("x" * size + "\n") * count, limit=300)
+    code and give_up(f"{name} was not filled: {why}")
+
+
+def bids_beside(net, bulk, direction):
+    """Limits one direction between a node and its clients to 20 Mbit/s, and bids 20 times a second while `bulk(client)` runs.
+    With --control the bids have a client of their own, on the same link. It finishes the script."""
+    lot, node = net.create("lot"), net.nodes[1]
+    bids, lags = Stream([lot], 20), []
+    sh("ip link set lo gso_max_size 1500 && tc qdisc add dev lo root handle 1: htb")
+    sh("tc class add dev lo parent 1: classid 1:1 htb rate 20mbit quantum 1514")
+    sh("tc qdisc add dev lo parent 1:1 pfifo limit 100")
+    end = {"down": "-s", "up": "-d"}[direction]
+    sh(f"iptables -t mangle -A OUTPUT -p tcp {end} {node.client_ip} -j CLASSIFY --set-class 1:1")
+
+    async def watch(client):
+        async for entry in await client.read(lot, "next", follow=True):
+            lags.append(time.time() - entry.time)
+
+    async def scene():
+        bidder, other = [await python_sdk().connect_async([node.url], net.id, key=own_key(net)) for _ in range(2)]
+        tasks = [asyncio.create_task(work) for work in (watch(bidder), bulk(other if CONTROL else bidder))]
+        await bids.run(bidder, 15)
+        any(task.done() for task in tasks) and give_up(f"the bulk or the follow ended early: {tasks}")
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(bidder.aclose(), other.aclose())
+
+    asyncio.run(scene())
+    lag = sorted(lags)[len(lags) // 2]
+    finish(bids.quantile(0.5) > 0.75, f"bids: {bids.summary()}; live entries came a median of {1000 * lag:.0f} ms late")

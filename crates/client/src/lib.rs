@@ -41,6 +41,7 @@ mod lost;
 mod metered;
 mod names;
 mod options;
+mod outgoing;
 mod proofs;
 mod reader;
 mod roster;

@@ -2,21 +2,18 @@
 
 use crate::dial::{self, DialError, Dialler, NodeUrl};
 use crate::options::ConnectError;
+use crate::outgoing::Outgoing;
 use crate::upgrade::upgrade;
 use futures::future::{BoxFuture, FutureExt, poll_fn};
 use futures::{SinkExt, StreamExt};
 use keelway_format::wire::{Reply, Request};
-use keelway_format::{NsId, decode_all, encode_into, limits};
+use keelway_format::{NsId, decode_all, limits};
 use keelway_protocol::Fault;
-use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::BufReader;
 use tokio_websockets::{ClientBuilder, Limits, MaybeTlsStream, Message, WebSocketStream};
 
-/// A message ends with the request that takes it past this size, so the node can start on a burst
-/// before all of it has come.
-const MESSAGE_BYTES: usize = 64 << 10;
 const HELLO_WITHIN: Duration = Duration::from_secs(5);
 
 type Stream = WebSocketStream<BufReader<dial::Stream>>;
@@ -28,8 +25,7 @@ enum State {
 
 pub(crate) struct Socket {
     state: State,
-    full: VecDeque<Vec<u8>>,
-    filling: Vec<u8>,
+    outgoing: Outgoing,
     unflushed: bool,
     /// The library queues a pong for each ping, so nothing more is read until that has gone.
     owes_pong: bool,
@@ -40,8 +36,7 @@ impl Socket {
         let dial = async move { open(&url, dialler).await.map_err(|error| error.to_string()) };
         Self {
             state: State::Dialling(dial.boxed()),
-            full: VecDeque::new(),
-            filling: Vec::new(),
+            outgoing: Outgoing::default(),
             unflushed: false,
             owes_pong: false,
         }
@@ -82,25 +77,17 @@ impl Socket {
     }
 
     pub fn queue(&mut self, request: &Request) {
-        // Room for a typical write at once, in place of several doublings.
-        self.filling.reserve(512);
-        if *request == Request::STEWARDS {
-            encode_into(&Request::KNOWS_LATER_REASONS, &mut self.filling);
-        }
-        encode_into(request, &mut self.filling);
-        // The question about stewards opens each connection, and the first write begins a message of its own.
-        if self.filling.len() >= MESSAGE_BYTES || *request == Request::STEWARDS {
-            self.full.push_back(std::mem::take(&mut self.filling));
-        }
+        self.outgoing.push(request);
     }
 
     /// Sends all that is queued, in as few messages as it fits.
     pub fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), String>> {
         let State::Open(stream) = &mut self.state else { return Poll::Pending };
-        while !(self.full.is_empty() && self.filling.is_empty()) {
+        while !self.outgoing.is_empty() {
             ready!(stream.poll_ready_unpin(cx)).map_err(|error| error.to_string())?;
-            let bytes = self.full.pop_front().unwrap_or_else(|| std::mem::take(&mut self.filling));
-            stream.start_send_unpin(Message::binary(bytes)).map_err(|error| error.to_string())?;
+            stream
+                .start_send_unpin(Message::binary(self.outgoing.pop()))
+                .map_err(|error| error.to_string())?;
             self.unflushed = true;
         }
         if self.unflushed {

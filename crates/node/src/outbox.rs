@@ -27,6 +27,15 @@ const WRITE_BYTES: usize = 256 << 10;
 const KEPT_SLOTS: usize = 32;
 
 pub trait Message: Send + 'static {
+    /// Whether it brings a range of entries, and whether it goes ahead of those that wait.
+    fn is_range(&self) -> bool {
+        false
+    }
+
+    fn passes_ranges(&self) -> bool {
+        false
+    }
+
     fn encoded_len(&self) -> usize;
 
     /// The namespace and its size, if this is a live page that may be dropped. Those for other nodes are paced instead.
@@ -51,6 +60,7 @@ struct Queue<T> {
     /// Each with its encoded length.
     messages: VecDeque<(T, usize)>,
     bytes: usize,
+    ranges: usize,
     /// Doubles after each sweep, so that sweeping costs a constant for each message.
     sweep_at_bytes: usize,
     end: Option<End>,
@@ -125,6 +135,7 @@ impl<T> Default for Outbox<T> {
         let queue = Queue {
             messages,
             bytes: 0,
+            ranges: 0,
             sweep_at_bytes: LIVE_BYTES,
             end: None,
             writer: None,
@@ -144,7 +155,12 @@ impl<T: Message> Outbox<T> {
         if queue.end.is_some() {
             return None;
         }
-        queue.messages.push_back((message, len));
+        let passes = queue.ranges > 0 && message.passes_ranges();
+        queue.ranges += usize::from(message.is_range());
+        match passes.then(|| queue.messages.iter().position(|(other, _)| other.is_range())).flatten() {
+            Some(at) => queue.messages.insert(at, (message, len)),
+            None => queue.messages.push_back((message, len)),
+        }
         queue.bytes += len + OVERHEAD_BYTES;
         if queue.bytes > queue.sweep_at_bytes {
             queue.sweep();
@@ -197,6 +213,7 @@ impl<T: Message> Outbox<T> {
                 queue.messages.pop_front_if(|next| bytes == 0 || bytes + next.1 <= most_bytes)
             {
                 bytes += next.1 + OVERHEAD_BYTES;
+                queue.ranges -= usize::from(next.0.is_range());
                 taken.push(next);
             }
             queue.bytes -= bytes;
@@ -261,6 +278,20 @@ mod tests {
         }
     }
 
+    impl Message for char {
+        fn is_range(&self) -> bool {
+            self.is_uppercase()
+        }
+
+        fn passes_ranges(&self) -> bool {
+            self.is_numeric()
+        }
+
+        fn encoded_len(&self) -> usize {
+            1
+        }
+    }
+
     fn push(outbox: &Arc<Outbox<Numbered>>, number: u32, live: Option<u8>) {
         drop(outbox.push(Numbered(number, live.map(|ns| NsId([ns; 32])), vec![0; 100_000])));
     }
@@ -278,6 +309,14 @@ mod tests {
         let left = drain(&outbox);
         assert!(left.starts_with(&[0, 1]) && left.ends_with(&[999]) && left.is_sorted() && left.len() < 50);
         assert_eq!(outbox.ended().now_or_never(), None);
+    }
+
+    #[test]
+    fn receipts_pass_waiting_ranges_and_keep_their_own_order() {
+        let outbox = Arc::<Outbox<char>>::default();
+        "a1Bc2D3".chars().for_each(|message| drop(outbox.push(message)));
+        let taken = outbox.take().now_or_never().unwrap();
+        assert_eq!(String::from_iter(taken.into_iter().map(|(message, _)| message)), "a123BcD");
     }
 
     #[test]

@@ -71,6 +71,14 @@ impl Live {
 }
 
 impl Message for Queued {
+    fn is_range(&self) -> bool {
+        matches!(&self.reply, Reply::Page { page, .. } if !page.runs.is_empty())
+    }
+
+    fn passes_ranges(&self) -> bool {
+        matches!(self.reply, Reply::Verdicts(_))
+    }
+
     fn encoded_len(&self) -> usize {
         self.len
     }

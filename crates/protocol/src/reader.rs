@@ -14,14 +14,13 @@ use crate::lineage::Lineage;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
+use crate::window::Window;
 use keelway_format::wire::Tag;
 use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_log::Eras;
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
-/// The most pages that one read asks for at once.
-const PAGES_ASKED: usize = 8;
 /// The most live pages that wait behind a gap.
 const PAGES_EARLY: usize = 1024;
 /// What a full page weighs.
@@ -38,6 +37,7 @@ pub(crate) struct Reader {
     pub opener: Option<Tag>,
     pub asked: BTreeMap<Tag, RangeInclusive<Seq>>,
     pub share: Share,
+    pub window: Window,
     /// Whether a live page has come since the last audit.
     pub lively: bool,
     /// Whether its committee was last said to be down, so that the pages asked for will not come soon.
@@ -80,6 +80,7 @@ impl Reader {
             opener: None,
             asked: BTreeMap::new(),
             share: Share::default(),
+            window: Window::default(),
             lively: true,
             is_stalled: false,
             has_moved: false,
@@ -372,7 +373,7 @@ impl Reader {
     /// The next range to ask for: the start of the first gap, if there is room for it.
     pub fn next_gap(&self, allowance: usize, link: &Link) -> Option<RangeInclusive<Seq>> {
         let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
-        let at_once = if self.measured.is_some() && !link.is_thin() { PAGES_ASKED } else { 1 };
+        let at_once = if self.measured.is_some() && !link.is_thin() { self.window.pages } else { 1 };
         if next > end || self.unconsumed_bytes >= allowance {
             return None;
         }

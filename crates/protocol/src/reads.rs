@@ -641,6 +641,10 @@ impl Reads {
             let waited = self.queries.calls.remove(tag).map_or(Duration::ZERO, |call| call.what.waited);
             reader.asked.remove(&tag);
             reader.measure(&opened);
+            // A follow must gain on its log, whatever waits behind it.
+            if !(reader.read.follow || opened.entries.is_empty()) {
+                reader.window.measure(waited);
+            }
             if let Some(group) = self.groups.get_mut(reader.read.group).filter(|_| !opened.entries.is_empty())
             {
                 group.measure(weight(&opened.page), waited);
