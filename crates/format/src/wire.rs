@@ -13,6 +13,7 @@ use crate::network::NodeInfo;
 use crate::outcome::{Decline, Verdict};
 use crate::page::{Page, PolicyPage};
 use crate::policy::FirstPolicy;
+use crate::prefix::Prefix;
 use crate::proof::Proof;
 use crate::recovery::{Call, SignedAnswer};
 use crate::stewardship::Stewardship;
@@ -65,6 +66,9 @@ impl Request {
     /// Says that this connection's client can decode [`crate::NotYet::ClosesEarly`] and the reasons after it.
     /// It has no answer.
     pub const KNOWS_LATER_REASONS: Self = Self::Cancel { tag: (1 << 53) - 2 };
+
+    /// Answered by [`Reply::Held`], if the node holds any writes back. One that does not know it passes it over.
+    pub const HELD: Self = Self::Cancel { tag: (1 << 53) - 3 };
 }
 
 /// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.
@@ -160,6 +164,8 @@ pub enum Reply {
         answer: Box<SignedAnswer>,
     },
     Stewards(Box<Stewardship>),
+    /// These committees answer the node, and have no room for all its writes. Only [`Request::HELD`] brings this.
+    Held(Vec<Prefix>),
 }
 
 impl Reply {

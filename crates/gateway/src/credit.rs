@@ -8,10 +8,12 @@
 //! overflow the link and break it.
 
 use crate::sessions::{Call, Open};
-use crate::{Limits, Way};
+use crate::{Gateway, Limits, Way};
 use foldhash::HashMap;
 use keelway_format::NsId;
+use keelway_format::wire::Reply;
 use keelway_marks::{mark, rule};
+use keelway_peer::Session;
 use std::collections::{BTreeMap, VecDeque};
 
 /// The checked writes of one namespace that wait at the gateway.
@@ -57,12 +59,12 @@ pub(crate) struct Credit {
 }
 
 fn large(bytes: usize, limits: &Limits) -> usize {
-    if bytes >= limits.large_write_bytes && rule("core.large_writes_have_pipes") { bytes } else { 0 }
+    if bytes >= limits.large_write_bytes { bytes } else { 0 }
 }
 
 impl Credit {
     fn bytes(&self, limits: &Limits) -> usize {
-        match self.granted_bytes.filter(|_| rule("gateway.credit_is_granted")) {
+        match self.granted_bytes {
             _ if !rule("gateway.writes_need_credit") => usize::MAX / 2,
             Some(granted) => granted.max(1),
             None => limits.first_credit_bytes,
@@ -80,7 +82,7 @@ impl Credit {
         let is_large = large(bytes, limits) > 0;
         let is_next = line.held.is_empty()
             && !(is_large && (self.large_bytes >= limits.large_out_bytes || !self.large_turns.is_empty()));
-        let may_overdraw = line.outstanding == 0 && !is_large && rule("gateway.quiet_namespaces_overdraw");
+        let may_overdraw = line.outstanding == 0 && !is_large;
         let way = if is_next && self.turns.is_empty() && self.spent_bytes < credit {
             self.spent_bytes += bytes;
             Way::OnCredit
@@ -159,6 +161,19 @@ impl Credit {
         Stock {
             bytes: self.lines.get(&ns).map_or(0, |line| line.held_bytes),
             ample_bytes: all_bytes.div_ceil(self.turns.len().max(1)),
+        }
+    }
+}
+
+impl Gateway {
+    /// Tells a client which committees' writes wait here only for credit. Another node may reach one that is mute.
+    pub fn tell_what_is_held(&mut self, session: Session) {
+        let answers = |committee: &_| self.routes.get(*committee).is_some_and(|route| !route.is_mute());
+        let held = Vec::from_iter(
+            self.holding.iter().copied().take(keelway_format::limits::HELD_COMMITTEES).filter(answers),
+        );
+        if !held.is_empty() {
+            self.out.reply(session, Reply::Held(held));
         }
     }
 }

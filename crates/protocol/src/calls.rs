@@ -35,6 +35,8 @@ pub(crate) struct Call<T> {
     give_up: Duration,
     /// Since when the present node has owed an answer.
     since: Option<Duration>,
+    /// Until when it may [postpone](Calls::postpone) that.
+    postponed_until: Option<Duration>,
 }
 
 impl<T> Call<T> {
@@ -77,7 +79,15 @@ impl<T> Default for Calls<T> {
 
 impl<T> Calls<T> {
     pub fn insert(&mut self, tag: Tag, what: T, give_up: Duration, stage: Stage) {
-        let call = Call { what, doubt: Doubt::Unreachable, tries: 0, stage, give_up, since: None };
+        let call = Call {
+            what,
+            doubt: Doubt::Unreachable,
+            tries: 0,
+            stage,
+            give_up,
+            since: None,
+            postponed_until: None,
+        };
         self.timers.insert((call.timer(), tag));
         self.open.insert(tag, Box::new(call));
         if stage == Stage::Queued {
@@ -142,6 +152,17 @@ impl<T> Calls<T> {
         self.change(tag, |call| call.since = None);
     }
 
+    /// The waits of the calls that `is_held` picks begin again now. On one connection that ends `most` after the first
+    /// time, or half way from then to the time-out.
+    pub fn postpone(&mut self, now: Duration, most: Duration, is_held: impl Fn(&T) -> bool) {
+        for call in self.open.values_mut().filter(|call| is_held(&call.what)) {
+            let Some(since) = &mut call.since else { continue };
+            let until =
+                *call.postponed_until.get_or_insert(now + most.min(call.give_up.saturating_sub(now) / 2));
+            *since = now.min(until).max(*since);
+        }
+    }
+
     /// Notes that the call is going out now.
     pub fn send(&mut self, tag: Tag, now: Duration) -> Option<&mut T> {
         let call = self.change(tag, |call| {
@@ -175,7 +196,10 @@ impl<T> Calls<T> {
     pub fn rewind(&mut self) {
         self.queue.clear();
         for tag in self.tags() {
-            if self.change(tag, |call| call.since = None).is_some_and(|call| call.stage != Stage::Held) {
+            if self
+                .change(tag, |call| (call.since, call.postponed_until) = (None, None))
+                .is_some_and(|call| call.stage != Stage::Held)
+            {
                 self.set(tag, Stage::Queued);
             }
         }

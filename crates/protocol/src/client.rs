@@ -315,6 +315,7 @@ impl Client {
             Reply::Stewards(told) if let url @ Some(_) = link.nodes.current_if_given() => {
                 link.trust.learn_stewards(url, *told).map_err(Fault::lie)?
             }
+            Reply::Held(committees) => self.writes.held(link, &committees),
             Reply::Stewards(_) | Reply::Recovered { .. } => {}
         }
         Ok(())
@@ -340,6 +341,7 @@ impl Client {
             | Reply::Located { .. }
             | Reply::Decree { .. }
             | Reply::Stewards(_)
+            | Reply::Held(_)
             | Reply::Recovered { .. } => None,
         }
     }

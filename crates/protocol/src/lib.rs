@@ -21,6 +21,7 @@ mod cursor;
 mod drafted;
 mod eras;
 mod groups;
+mod held;
 mod job;
 mod lineage;
 mod link;
@@ -37,6 +38,7 @@ mod receipt;
 mod stewards;
 mod trust;
 mod view;
+mod window;
 mod writer;
 mod writes;
 

@@ -8,6 +8,7 @@ use crate::brakes::{Brakes, FULL_HINTS_MS};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::drafted::Drafted;
 use crate::eras::Height;
+use crate::held::Held;
 use crate::job::Work;
 use crate::link::{Fault, Link};
 use crate::outcome::{Doubt, Outcome, Written};
@@ -17,8 +18,8 @@ use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_flow::{Room, Size};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Receipt, Refusal, Time, Verdict, Write, WriteId,
-    check_writes,
+    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Prefix, Receipt, Refusal, Time, Verdict, Write,
+    WriteId, check_writes, limits,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +62,7 @@ pub(crate) struct Writes {
     /// The namespaces whose eras are yet to be asked for, each with the time at which to give that up.
     pub era_questions: Vec<(NsId, Duration)>,
     brakes: Brakes,
+    held: Held,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
     given_up: BTreeMap<Tag, (NsId, Hash)>,
     /// A namespace's data is one flow, and its changes of policy are another.
@@ -225,7 +227,7 @@ impl Writes {
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
             Decline::Busy { retry_ms } => {
-                let is_full = FULL_HINTS_MS.contains(&retry_ms) && rule("client-brakes-for-a-full-node");
+                let is_full = FULL_HINTS_MS.contains(&retry_ms);
                 if let Some(ns) = sent.and_then(|call| call.what.brakable()).filter(|_| is_full) {
                     self.brakes.refused(link, ns);
                 }
@@ -235,6 +237,18 @@ impl Writes {
             _ => return Err(Fault::lie("it answered a write as if it were a read")),
         }
         Ok(())
+    }
+
+    /// The node says that these committees are full.
+    pub fn held(&mut self, link: &Link, committees: &[Prefix]) {
+        let is_held = |ns| {
+            // A child that the client knows of is not its parent.
+            let known = link.trust.committee(ns);
+            committees.iter().take(limits::HELD_COMMITTEES).any(|one| one.covers(ns) && !one.is_above(&known))
+        };
+        self.held.hear(link, &mut self.calls, |open| {
+            open.signed.as_ref().is_some_and(|(write, _)| is_held(write.body.ns))
+        });
     }
 
     /// Gives every open write the outcome `Unknown`, with its bytes if it was signed.
@@ -278,6 +292,7 @@ impl Writes {
         }
         self.calls.rewind();
         self.brakes.rewind();
+        self.held = Held::default();
     }
 
     pub fn poll(&mut self, link: &mut Link) {
@@ -311,11 +326,17 @@ impl Writes {
             }
             false
         });
+        self.held.poll(link, &self.calls);
     }
 
     pub fn deadline(&self) -> Duration {
         let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
-        pauses.min().unwrap_or(NEVER).min(self.calls.deadline()).min(self.brakes.deadline())
+        pauses
+            .min()
+            .unwrap_or(NEVER)
+            .min(self.calls.deadline())
+            .min(self.brakes.deadline())
+            .min(self.held.deadline())
     }
 
     fn only_asks(&self, tag: Tag) -> bool {
@@ -464,7 +485,7 @@ impl Writes {
         let call = self.calls.remove(tag)?;
         if call.stage() == Stage::Sent && receipt.is_none() {
             link.send(Request::Cancel { tag });
-            let signed = call.what.signed.as_ref().filter(|_| rule("client-remembers-given-up-writes"));
+            let signed = call.what.signed.as_ref();
             self.given_up.extend(signed.map(|(write, hash)| (tag, (write.body.ns, *hash))));
             if self.given_up.len() > MOST_GIVEN_UP {
                 self.given_up.pop_first();

@@ -68,6 +68,12 @@ export class Brakes<T extends { ns: string }> {
     brake.allowance += 1 + brake.surplus;
   }
 
+  /** A write has yet to be answered. Its answer will let out another, so no probe is needed. */
+  awaits(write: T): void {
+    const brake = this.on(write);
+    if (brake) brake.probeAt = performance.now() + PROBE_EVERY_MS;
+  }
+
   /** Takes a write that is due to be sent, if it must wait for `release`. */
   holds(write: T, wasSent: boolean): boolean {
     const lines = this.on(write)?.lines;

@@ -91,6 +91,8 @@ export interface OpenWrite {
   sentAt: number | undefined;
   /** Since when this node has been turning it away. */
   declinedAt?: number | undefined;
+  /** When this node last said that it holds the write back, and until when that counts. */
+  excuse?: { at: number; until: number } | undefined;
   doubt: Doubt;
 }
 

@@ -197,6 +197,8 @@ export class Session implements Party {
       case "declined":
         this.queries.declined(reply.tag, reply.why);
         return this.writes.declined(reply.tag, reply.why);
+      case "held":
+        return this.writes.held(reply.committees);
       case "live":
         return this.queries.live(reply.page);
       case "located":

@@ -31,6 +31,7 @@ import {
   signedAs,
   type Signer,
 } from "./format/write.js";
+import { Held } from "./held.js";
 import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutcome } from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
@@ -111,6 +112,7 @@ export class Writes {
   );
   /** The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others. */
   private readonly givenUp = new Map<number, { ns: string; write: Signed["hash"] }>();
+  private readonly holds: Held;
   private readonly room = new Room<OpenWrite>();
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   isClosed = false;
@@ -121,7 +123,9 @@ export class Writes {
     private readonly clock: Clock,
     private readonly outbox: Outbox | undefined,
     private readonly ownKey: Signer | undefined,
-  ) {}
+  ) {
+    this.holds = new Held(link);
+  }
 
   /** `isWriters` says that later writes may follow the first. */
   lane(isWriters = false): Lane {
@@ -196,21 +200,34 @@ export class Writes {
   }
 
   disconnected(): void {
-    for (const write of this.open.values()) write.sentAt = write.declinedAt = undefined;
+    for (const write of this.open.values()) write.sentAt = write.declinedAt = write.excuse = undefined;
     for (const lane of this.lanes) lane.rewind();
     this.brakes.rewind();
   }
 
   /** Gives up on the writes that are out of time, and lists those for which an answer is owed. */
   tick(owed: Owed): void {
-    if (this.link.isUp) this.brakes.release();
     const now = performance.now();
+    let oldest = Infinity;
     for (const write of this.open.values()) {
       if (write.held) continue;
+      const excused = (since: number) => Math.max(since, write.excuse?.at ?? since);
       if (write.giveUpAt <= now) this.finish(write, { outcome: "unknown", reason: write.doubt });
-      else if (write.sentAt !== undefined) owed.write(write.sentAt, write.signed!.bytes.length);
-      owed.declined(write.declinedAt);
+      else if (write.sentAt !== undefined) {
+        owed.write(excused(write.sentAt), write.signed!.bytes.length);
+        oldest = Math.min(oldest, excused(write.sentAt));
+        this.brakes.awaits(write);
+      }
+      if (write.declinedAt !== undefined) owed.declined(excused(write.declinedAt));
     }
+    if (!this.link.isUp) return;
+    this.brakes.release();
+    this.holds.tick(oldest);
+  }
+
+  /** The node says that these committees are full. */
+  held(committees: string[]): void {
+    this.holds.hear(committees, this.open.values());
   }
 
   close(): void {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { connect, saved } from "keelway";
 import { folderStore } from "keelway/node";
 import type { Reply } from "../src/format/types.js";
@@ -216,10 +216,13 @@ test("a chain of handovers that comes in parts is put together", async (t) => {
   assert.deepEqual([left, parts], [[], 4]);
 });
 
-test("a backlog for a full node waits in the client", async (t) => {
+/** Sends so many writes to a node that has room for 20, and whose receipts come `slowMs` late. */
+async function sendBacklog(t: TestContext, count: number, slowMs: number) {
   let [open, requests] = [0, 0];
+  let deliver: (reply: Reply) => void;
   const { bus, ns } = await behind(t, {
     request(request, answer) {
+      deliver = answer;
       if (request.kind !== "write") return [request];
       requests++;
       if (open < 20) return (open++, [request]);
@@ -227,14 +230,37 @@ test("a backlog for a full node waits in the client", async (t) => {
       return [];
     },
     reply(reply) {
-      if (reply.kind === "verdicts") open -= reply.verdicts.length;
       if (reply.kind === "declined") open--;
-      return [reply];
+      if (reply.kind !== "verdicts") return [reply];
+      setTimeout(() => ((open -= reply.verdicts.length), deliver(reply)), slowMs);
+      return [];
     },
   });
-  // It takes 50 round trips, however long the real node needs for each. Meanwhile the client may probe 40 times a second.
-  const [patient, began] = [{ timeoutMs: 280_000, lifetimeMs: 280_000 }, performance.now()];
-  (await Promise.all(Array.from({ length: 1000 }, () => bus.write(ns, "bid", patient)))).forEach(saved);
-  const probes = (40 * (performance.now() - began)) / 1000;
-  assert(requests - probes < 2900, `${requests} requests`);
+  (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid")))).forEach(saved);
+  assert(requests < 3 * count, `${requests} requests`);
+}
+
+test("a backlog for a full node waits in the client", (t) => sendBacklog(t, 1000, 0));
+
+test("a slow node that owes answers is not probed for room", (t) => sendBacklog(t, 60, 2000));
+
+/** A node that drops every write, and says whenever it is asked that it holds those of this committee. */
+const holding = (committee: string, asked: () => void): Meddler => ({
+  request(request, answer) {
+    if (request.kind === "write") return [];
+    if (request.kind !== "cancel" || request.tag !== Number.MAX_SAFE_INTEGER - 2) return [request];
+    answer({ kind: "held", committees: [committee] });
+    return (asked(), []);
+  },
+});
+
+test("a client stays with a node that holds its write, until half of its time-out is gone", async (t) => {
+  let questions = 0;
+  const { bus, ns, left } = await behind(
+    t,
+    holding("", () => questions++),
+  );
+  saved(await bus.write(ns, "bid", { timeoutMs: 20_000 }));
+  assert(questions > 8, `${questions} questions`);
+  assert.match(left[0]!, /waiting too long/);
 });

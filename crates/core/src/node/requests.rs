@@ -63,6 +63,7 @@ impl Node {
                 Desk::show_decree((session, tag), era, host)
             }
             request if request == Request::STEWARDS => Desk::show_stewards(session, host),
+            request if request == Request::HELD => edge.gateway.tell_what_is_held(session),
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }
@@ -110,7 +111,7 @@ impl Node {
             Some(_) if !committee.covers(ask.ns()) => {
                 host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
             }
-            Some(lead) => lead.ask(ask, self.intake.queue.is_full, host),
+            Some(lead) => lead.ask(ask, self.intake.queue.queued_share, host),
             // The follower that forwarded it will learn that the term is over, and tell its gateways.
             None if ask.asker.via.is_some() => {}
             None => {

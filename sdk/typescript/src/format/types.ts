@@ -357,6 +357,7 @@ export const Reply = variants({
   /** Only the stewards' tools ask for this. */
   recovered: {},
   stewards: { rotations: list(encoded(Write)), decrees: list(hex(32, "a hash")) },
+  held: { committees: list(Prefix) },
 });
 export type Reply = Value<typeof Reply>;
 export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;
