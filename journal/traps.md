@@ -100,8 +100,7 @@ The other files in that folder hold scripts of the same form for self-repair, ov
 | `traffic.rs` | The leader's messages do not grow from 15 gateways to 75 | `gateway.busy_writes_use_a_member` | They double, and grow |
 | | The lead goes to the shortest path, and stays | `core.leaders_take_the_shortest_path`, `core.jitter_moves_no_leader` | It stays far away; it changes twice a second |
 | `credit.rs` | A gateway has the same credit after each of eight faults | `gateway.writes_need_credit` | It sends all that it has |
-| | A quiet neighbour and a revocation pass a flood | `gateway.quiet_namespaces_overdraw`, `core.revocation_goes_first` | They wait behind it |
-| | A follower bounds what it forwards | `core.forwarding_needs_credit` | Its link takes all that gateways send |
+| | A quiet neighbour and a revocation pass a flood | `core.revocation_goes_first` | They wait behind it |
 
 [Scripts for members](scripts-for-members.md) says what these found and which promises are still open. [Senders](senders.md) covers messages from nodes that may not send them.
 

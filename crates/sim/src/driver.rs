@@ -103,7 +103,8 @@ impl World {
     }
 
     pub(crate) fn wake(&mut self, node: usize, wait: Duration) {
-        let Some(process) = &mut self.hosts[node].process else { return };
+        let Host { process: Some(process), processors, .. } = &mut self.hosts[node] else { return };
+        let wait = wait.max(processors.wait_for_turn(self.now));
         if process.poll_at.is_none_or(|at| self.now + wait < at) {
             process.poll_at = Some(self.now + wait);
             let life = process.life;
@@ -121,7 +122,8 @@ impl World {
     pub(crate) fn poll(&mut self, node: usize) {
         let (now, mut outputs) = (self.clock(node), Vec::new());
         self.truth.see_clock(node, self.hosts[node].clock_ms, false);
-        let Host { process: Some(process), lacks, .. } = &mut self.hosts[node] else { return };
+        let Host { process: Some(process), lacks, processors, .. } = &mut self.hosts[node] else { return };
+        processors.end_turn(self.dice.of(Source::Turns(node)), self.now);
         self.has_faulty_build |= lacks.is_some();
         as_built(*lacks, || process.node.poll(now, &mut outputs));
         if let Some(deadline) = process.node.deadline() {
@@ -166,7 +168,10 @@ impl World {
                     Lane::Cpu => self.plan.cpu,
                 };
                 let dice = self.dice.of(Source::Jobs(node, job.lane()));
-                let (wait, life) = (dice.around(usual, self.plan.stray), process.life);
+                let (mut wait, life) = (dice.around(usual, self.plan.stray), process.life);
+                if job.lane() == Lane::Cpu {
+                    wait += host.processors.check(job.signatures(), dice, self.now);
+                }
                 process.jobs_issued += 1;
                 process.jobs.insert(process.jobs_issued, (self.now + wait, job));
                 self.after(wait, Event::RunJobs(life));

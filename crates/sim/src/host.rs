@@ -3,6 +3,7 @@
 use crate::dice::{Source, ms};
 use crate::driver::{Process, as_built, is_ordered};
 use crate::net::Party;
+use crate::processors::Processors;
 use crate::trace::say;
 use crate::witness::Witness;
 use crate::world::{Event, Failure, World};
@@ -25,6 +26,7 @@ pub struct Host {
     /// How far its wall clock is ahead.
     pub clock_ms: i64,
     pub flush: Duration,
+    pub processors: Processors,
     /// The disk has a fault, so the node may rightly stop.
     pub(crate) may_stop: bool,
     /// The disk has lost or changed what was flushed, so nobody may vouch for it.
@@ -76,6 +78,7 @@ impl Host {
             process,
             clock_ms,
             flush,
+            processors: Processors::default(),
             may_stop,
             is_damaged,
             provenance: Provenance::Original,

@@ -115,7 +115,6 @@ impl Edge {
     fn defers(&self, session: Session, write: &Write, view: &View) -> bool {
         (self.deferred.has(write.body.ns) || self.gateway.is_stocked(write.body.ns, view.network))
             && !(may_be_urgent(write) || is_errand(session))
-            && rule("core.herds_are_checked_late")
     }
 
     /// Gives the gateway the requests whose checks are back.

@@ -10,7 +10,6 @@ use crate::intake::Unchecked;
 use keelway_flow::Rota;
 use keelway_format::NsId;
 use keelway_format::wire::Request;
-use keelway_marks::rule;
 use keelway_peer::{is_long_list, may_be_urgent};
 use std::collections::VecDeque;
 
@@ -34,9 +33,6 @@ pub(crate) struct Place(Sender, Topic);
 impl Place {
     pub fn of(sender: Sender, request: &Request) -> Self {
         match request {
-            _ if !rule("core.intake_takes_turns") => {
-                Self(Sender::Client(keelway_peer::Session(0)), Topic::Queries)
-            }
             Request::Write { write, .. } if may_be_urgent(write) => {
                 let topic = if is_long_list(write) { Topic::LongRevocations } else { Topic::Changes };
                 Self(sender, topic(write.body.ns))

@@ -7,7 +7,7 @@ use super::Forward;
 use keelway_flow::Bundle;
 use keelway_format::wire::Request;
 use keelway_format::{Decline, PublicKey, Refusal, limits};
-use keelway_marks::{mark, rule};
+use keelway_marks::mark;
 use keelway_peer::{Forwarded, OVERHEAD_BYTES, request_bytes};
 use keelway_raft::Term;
 use std::time::Duration;
@@ -39,7 +39,7 @@ impl Forwarder {
         }
         let is_ticket = matches!(request.request, Request::Ticket(_));
         let is_owed = self.tickets > 0 && (!is_ticket || self.tickets < TICKETS_PAST_CREDIT);
-        if self.taken - self.confirmed >= credit as u64 && !is_owed && rule("core.forwarding_needs_credit") {
+        if self.taken - self.confirmed >= credit as u64 && !is_owed {
             mark("core.forwarder_full");
             return Err(Decline::Busy { retry_ms: FULL_RETRY_MS });
         }

@@ -8,7 +8,6 @@ use super::Lead;
 use super::queue::Queue;
 use crate::Tuning;
 use keelway_format::NsId;
-use keelway_marks::rule;
 use std::time::Duration;
 
 /// The room grows by its first size for each this much of the quickest flight, so that distance does not cap
@@ -34,7 +33,7 @@ impl Company {
         }
         let (count, bytes) = queue.size();
         let is_long = now < self.until && bytes >= tuning.bulk_flight_bytes / LONG_QUEUE_DIVISOR;
-        (is_long || bytes >= count * tuning.large_write_bytes) && rule("core.bulk_waits")
+        is_long || bytes >= count * tuning.large_write_bytes
     }
 }
 

@@ -116,7 +116,6 @@ impl Queue {
         if let What::Write(write) = &ask.what
             && !self.added.is_empty()
             && let Entry::Occupied(mut added) = self.added.entry(write.author())
-            && rule("core.shares_are_given_back")
         {
             match added.get().saturating_sub(ask.bytes) {
                 0 => drop(added.remove()),
@@ -211,8 +210,7 @@ impl Queues {
         let held = queue.map_or(0, |queue| queue.bytes);
         let (is_new, app) = match &queue {
             Some(queue) => (false, queue.app),
-            None if rule("core.apps_take_turns") => (true, app().unwrap_or_else(|| stand_in(&ask))),
-            None => (true, PublicKey::default()),
+            None => (true, app().unwrap_or_else(|| stand_in(&ask))),
         };
         let write = write_of(&ask);
         let change = write.filter(|write| may_be_urgent(write));
@@ -277,12 +275,7 @@ impl Queues {
 
     /// Has a queue that waited for `ns` to wake take its app's turns from now on.
     fn rehome(&mut self, ns: NsId, spaces: &Spaces) {
-        let is_due = |queue: &&mut Queue| {
-            queue.blocked
-                && queue.asks().next().is_some()
-                && rule("core.apps_take_turns")
-                && rule("core.woken_namespaces_join_their_app")
-        };
+        let is_due = |queue: &&mut Queue| queue.blocked && queue.asks().next().is_some();
         let Some((queue, policy)) = self.queues.get_mut(&ns).filter(is_due).zip(spaces.policy(ns)) else {
             return;
         };

@@ -202,13 +202,8 @@ fn a_node_that_only_declines_or_swallows_is_left_and_alone_gives_unknown() {
 }
 
 #[test]
-fn a_proof_shared_with_a_write_that_timed_out_is_asked_for_again_only_if_that_is_forgotten() {
+fn a_proof_shared_with_a_write_that_timed_out_is_not_asked_for_again() {
     assert_eq!(proofs_for_a_hasty_and_a_patient_write(), 1);
-    let forgetful = keelway_marks::without_rule(
-        "client-remembers-given-up-writes",
-        proofs_for_a_hasty_and_a_patient_write,
-    );
-    assert_eq!(forgetful, 2);
 }
 
 fn proofs_for_a_hasty_and_a_patient_write() -> usize {

@@ -56,7 +56,7 @@ fn a_key_may_write_again_to_a_queue_that_stays_long() {
         stage.end()
     };
     holds(script);
-    needs("core.shares_are_given_back", "nothing is turned away", || heedless(script));
+    holds(|| heedless(script));
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn flood_steadily(stage: &mut Stage, user: usize, count: usize) -> Result<Vec<Id
 
 #[test]
 fn a_bid_passes_another_connections_backlog_in_its_own_namespace() {
-    needs("core.herds_are_checked_late", "the bid passes", || {
+    holds(|| {
         let mut stage = Stage::with(trickling())?;
         let user = stage.via(D);
         let flooded = flood_steadily(&mut stage, user, 400)?;
@@ -135,7 +135,7 @@ fn a_bid_passes_another_connections_backlog_in_its_own_namespace() {
 
 #[test]
 fn a_client_keeps_the_backlog_that_its_node_has_no_room_for() {
-    needs("client-brakes-for-a-full-node", "a write is sent about once", || {
+    holds(|| {
         let mut plan = trickling();
         plan.tuning.session_bytes = 32 * 512;
         let mut stage = Stage::with(plan)?;

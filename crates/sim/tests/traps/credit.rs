@@ -80,7 +80,7 @@ fn no_credit_is_lost_or_made_up_by_a_failover_a_move_or_a_broken_link() {
 
 #[test]
 fn a_quiet_neighbour_overdraws_by_one_write() {
-    needs("gateway.quiet_namespaces_overdraw", "one write passes", || {
+    holds(|| {
         let mut stage = Stage::with(scarce())?;
         let (app, user) = (neighbour(&mut stage)?, stage.via(D));
         stage.run_for(ms(10))?;
@@ -131,7 +131,7 @@ fn a_follower_puts_only_so_much_on_its_link_to_the_leader() {
         expect(bids.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "all are saved")?;
         stage.end()
     };
-    needs("core.forwarding_needs_credit", "five bids", || heedless(script));
+    holds(|| heedless(script));
 }
 
 /// No client asks again, and steady traffic keeps the gateways from giving up on the committee as a whole.

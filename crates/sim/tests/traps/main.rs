@@ -38,6 +38,7 @@ mod idle;
 mod invitations;
 mod late_seats;
 mod leaps;
+mod level;
 mod members;
 mod moves;
 mod newcomers;

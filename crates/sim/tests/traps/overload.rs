@@ -121,7 +121,7 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
 fn a_steady_writer_keeps_its_rate_when_its_gateways_link_gets_slower() {
     // Both rates need more than the first credit, and the second far more.
     for (per_tick, within_ms) in [(1, 1_000), (6, 4_000)] {
-        needs("gateway.credit_is_granted", "no backlog builds up", || {
+        holds(|| {
             let mut plan = plan();
             plan.tuning.first_credit_bytes = 4 * 512;
             let mut stage = Stage::with(plan)?;
@@ -164,7 +164,7 @@ fn a_slow_leader_does_not_spend_itself_on_writes_that_were_given_up() {
 
 #[test]
 fn an_app_with_many_namespaces_gets_one_apps_share() {
-    needs("core.apps_take_turns", "the bid overtakes", || {
+    holds(|| {
         let mut plan = plan();
         (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1 << 10, 1);
         let mut stage = Stage::with(plan)?;
@@ -209,7 +209,7 @@ fn an_app_that_wakes_many_namespaces_with_as_many_keys_gets_one_apps_share() {
         outcomes(&mut stage, bids)?;
         expect(unanswered(&stage, &writes) > 300, "the bids overtake most of the other app's writes")
     };
-    needs("core.woken_namespaces_join_their_app", "the bids overtake", || heedless(script));
+    holds(|| heedless(script));
 }
 
 /// Another app's namespace, in the auction's committee.
@@ -281,12 +281,12 @@ fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_l
         stage.world.judge(&[stage.app, app]).map(drop)
     };
     holds(script);
-    needs("core.intake_takes_turns", "the neighbour overtakes", || heedless(script));
+    holds(|| heedless(script));
 }
 
 #[test]
 fn a_revocation_and_a_neighbour_have_room_in_an_intake_that_a_flood_has_filled() {
-    needs("core.intake_takes_turns", "neither is turned away", || {
+    holds(|| {
         let mut plan = slow_checks();
         plan.tuning.intake_bytes = 512 << 10;
         let mut stage = Stage::with(plan)?;
@@ -306,7 +306,7 @@ fn a_revocation_and_a_neighbour_have_room_in_an_intake_that_a_flood_has_filled()
 
 #[test]
 fn a_gateway_checks_a_herd_only_as_fast_as_the_leader_takes_it() {
-    needs("core.herds_are_checked_late", "most of the herd is still unchecked", || {
+    holds(|| {
         let mut plan = plan();
         (plan.tuning.first_credit_bytes, plan.tuning.requests_per_job) = (4 * 512, 8);
         (plan.tuning.batch_bytes, plan.tuning.batches_in_flight, plan.flush) = (1, 1, ms(5));
@@ -349,7 +349,7 @@ fn large_writes_before_a_bid(plan: Plan, via: usize) -> Result<u64, Failure> {
 
 #[test]
 fn large_writes_wait_at_their_gateway_whatever_their_namespaces() {
-    needs("core.large_writes_have_pipes", "few are ahead", || {
+    holds(|| {
         let mut plan = plan();
         (plan.tuning.large_out_bytes, plan.flush) = (100_000, ms(50));
         // Credit for all of them, as a busy committee with no queue would grant.
@@ -366,5 +366,5 @@ fn large_writes_wait_in_their_queues_and_not_in_flight() {
         expect((1..=6).contains(&large_writes_before_a_bid(plan, A)?), "few are ahead of the bid")
     };
     holds(script);
-    needs("core.bulk_waits", "few are ahead", || heedless(script));
+    holds(|| heedless(script));
 }
