@@ -108,6 +108,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 ### Overload
 
 - [Credit from the leader](credit.md)
+- [Credit that cannot collapse](credit-that-cannot-collapse.md)
+- [Where a bid waits between sites](waits-between-sites.md)
 - [Overload, herds and crowds on credit](overload-on-credit.md)
 - [Staying level past the peak](staying-level.md)
 - [Urgency comes from rights, and only the leader knows them](urgency.md) (partly replaced since)

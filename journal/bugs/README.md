@@ -94,6 +94,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery, the example's auctioneer sold to a lost bid, or failed at its start](auctioneer-sells-to-lost-bid.md) | `auctioneer-sells-to-lost-bid`, `resumed-prices-stop-auctioneer` |
 | [A returning member's backlog overflowed its link](backlog-breaks-link.md) | `backlog-breaks-link` |
 | [A worker's own backlog makes it miss its lease, or exit](backlog-buries-workers-lease.md) | `backlog-buries-workers-lease` |
+| [A client's own read or upload held up its bids](backlog-holds-up-own-bids.md) | `backlog-holds-up-own-bids`, `upload-holds-up-own-bids` |
 | [A backlog stops a group for good if its webhook limits bodies to 1 MiB](backlog-is-too-large-for-webhook.md) | `backlog-is-too-large-for-webhook` |
 | [Backups that had no mark were taken for originals](backup-before-first-start-forks.md) | `backup-before-first-start-forks` |
 | [A backup follows another user's link, and replaces the node's journal](backup-follows-another-users-link.md) | `backup-follows-another-users-link` |
@@ -673,6 +674,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Disks that were all slow made gateways move and leaders hand over](slow-disks-upset-a-committee.md) |  |
 | [With flushes of 3 s or more on every member, the lead does not rest](slow-flushes-pass-the-lead.md) | `slow-flushes-pass-the-lead` |
 | [A committee whose flushes all took over 2 s answered nothing](slow-flushes-save-nothing.md) | `slow-flushes-save-nothing` |
+| [A slow disk in the majority starved gateways of credit](slow-member-starves-credit.md) | `slow-member-starves-credit` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Approvers lose what they need to judge a move](slow-reviews-never-shrink.md) | `slow-reviews-never-shrink`, `repair-waits-twice-dead-after`, `refused-move-stops-consented-move` |
 | [`pipe` never books a backlog in a slow table](slow-table-never-books-backlog.md) | `slow-table-never-books-backlog` |
