@@ -14,13 +14,15 @@
 //! drops a publication, it first tells [`Publication::gateways`] to ask again.
 //!
 //! Pages go to the first few gateways, which relay them to the rest. Those get pulses, by which to judge their relays.
-//! [`Watchers`] lets other members' gateways judge those members.
+//! [`Watchers`] lets other members' gateways judge those members. [`Backlogs`] puts what a gateway has missed before its pages.
 
+mod backlogs;
 mod pulses;
 mod subscribers;
 mod tree;
 mod watchers;
 
+pub use backlogs::{BacklogId, Backlogs, Grant};
 pub use watchers::Watchers;
 
 use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey, Seq};
@@ -38,6 +40,7 @@ pub struct Feed {
     namespaces: BTreeMap<NsId, Subscribers>,
     pulses: Pulses,
     deserted: Vec<NsId>,
+    pub backlogs: Backlogs,
 }
 
 /// What a namespace's subscribers may have of its earlier entries.
@@ -121,10 +124,12 @@ impl Feed {
 
     pub fn unsubscribe(&mut self, gateway: PublicKey, ns: NsId) {
         self.retain(ns..=ns, |subscribers| subscribers.remove(gateway));
+        self.backlogs.unsubscribe(gateway, ns);
     }
 
     pub fn remove_gateway(&mut self, gateway: PublicKey) {
         self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| subscribers.remove(gateway));
+        self.backlogs.remove_gateway(gateway);
     }
 
     /// Removes the namespaces under `ids`, and returns their gateways.
@@ -171,8 +176,9 @@ impl Feed {
         (outlook, pulse_at): (Outlook, Duration),
         mut send: impl FnMut(PublicKey, ToGateway),
     ) {
+        let ns = end.head.item.ns;
         for (gateway, readers) in ended {
-            send(gateway, ToGateway::Ended { ns: end.head.item.ns, readers });
+            self.backlogs.pass(gateway, ns, ToGateway::Ended { ns, readers }, &mut send);
         }
         if copies.iter().any(|(_, part)| matches!(part, Part::Relay(leaves) if !leaves.is_empty())) {
             self.pulses.add(end.clone(), pulse_at);
@@ -194,7 +200,12 @@ impl Feed {
                 Part::Leaf(relay, key) => Part::Leaf(relay, key),
                 Part::Same => Part::Same,
             };
-            send(gateway, ToGateway::Page { page: page.clone(), terms, part, outlook });
+            self.backlogs.pass(
+                gateway,
+                ns,
+                ToGateway::Page { page: page.clone(), terms, part, outlook },
+                &mut send,
+            );
         }
     }
 
@@ -207,8 +218,11 @@ impl Feed {
         mut send: impl FnMut(PublicKey, ToGateway),
     ) -> Option<Duration> {
         while let Some(page) = self.pulses.pop(now, every) {
-            for gateway in self.gateways_of(page.head.item.ns) {
-                send(gateway, ToGateway::Pulse(page.clone()));
+            let ns = page.head.item.ns;
+            for gateway in
+                self.namespaces.get(&ns).into_iter().flat_map(|subscribers| subscribers.gateways.all())
+            {
+                self.backlogs.pass(gateway, ns, ToGateway::Pulse(page.clone()), &mut send);
             }
         }
         self.pulses.deadline()

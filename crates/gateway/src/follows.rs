@@ -10,6 +10,7 @@ use crate::fills::Fills;
 use crate::outbox::Outbox;
 use crate::recent::Recent;
 use crate::relay::Relay;
+use crate::resumes::Resumes;
 use crate::sessions::{Call, Open};
 use crate::{Context, Way};
 use foldhash::HashMap;
@@ -55,7 +56,7 @@ pub(crate) struct Follows {
     periods: HashMap<NsId, Period>,
     /// The follows that have been refused, and whose arrears are being read.
     pub refused: BTreeSet<(NsId, Call)>,
-    /// The largest head that each namespace's granted follows have been sent.
+    /// How far each namespace's granted follows have been sent entries, or told of them.
     sizes: HashMap<NsId, Seq>,
     /// The follows that went to a member, by the tags that they went under. A client chooses its tags and may use one
     /// twice, so the page that answers one query could otherwise pass for the grant of another.
@@ -72,6 +73,7 @@ pub(crate) struct Follows {
     pub relays: BTreeMap<NsId, Relay>,
     pub recent: Recent,
     pub fills: Fills,
+    pub resumes: Resumes,
 }
 
 impl Follows {
@@ -108,6 +110,7 @@ impl Follows {
             self.periods.remove(&ns);
             self.relays.remove(&ns);
             self.recent.forget(ns);
+            self.resumes.end(ns);
         }
         was_last
     }
@@ -116,10 +119,11 @@ impl Follows {
         self.sizes.get(&ns).copied()
     }
 
-    /// Notes a head that goes to a followed namespace's readers.
+    /// Notes a page that goes to a followed namespace's readers.
     pub fn tell(&mut self, page: &Page) {
         let size = self.sizes.entry(page.head.item.ns).or_default();
-        *size = page.head.item.size.max(*size);
+        *size = page.last().max(*size);
+        self.resumes.reached(page.head.item.ns, *size);
     }
 
     pub fn has(&self, ns: NsId) -> bool {
@@ -166,7 +170,12 @@ impl Follows {
         self.send_digest(ns, out, now);
     }
 
-    pub fn send_digests(&mut self, out: &mut Outbox, now: Duration) {
+    /// Sends what has come due.
+    pub fn poll(&mut self, out: &mut Outbox, now: Duration) {
+        self.resumes.tell_members(out);
+        while let Some(head) = self.resumes.pop_overdue(now) {
+            self.publish(&head, out, now);
+        }
         while let Some(&(due, ns)) = self.digests.first().filter(|(due, _)| *due <= now) {
             self.digests.remove(&(due, ns));
             self.send_digest(ns, out, now);
@@ -174,7 +183,13 @@ impl Follows {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.digests.first().map(|(due, _)| *due).into_iter().chain(self.recent.deadline()).min()
+        self.digests
+            .first()
+            .map(|(due, _)| *due)
+            .into_iter()
+            .chain(self.recent.deadline())
+            .chain(self.resumes.deadline())
+            .min()
     }
 
     fn send_digest(&mut self, ns: NsId, out: &mut Outbox, now: Duration) {

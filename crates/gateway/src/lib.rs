@@ -9,6 +9,7 @@
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
+//! - `resumes` carries their stream across a change of member or leader.
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
@@ -27,6 +28,7 @@ mod pages;
 mod passes;
 mod recent;
 mod relay;
+mod resumes;
 mod route;
 mod routes;
 mod scrutiny;
@@ -348,7 +350,7 @@ impl Gateway {
         };
         self.witnesses.dismiss(is_gone, cx.now);
         let has_moved = |open: &Open| cx.directory.owner(open.ask.ns()).committee != open.committee;
-        self.move_on(self.sessions.select(has_moved), cx);
+        self.resume(self.sessions.select(has_moved), cx);
         self.void_abandoned(has_moved, cx);
         self.check_unproved(committees, cx);
     }
@@ -386,7 +388,7 @@ impl Gateway {
         self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
-        self.follows.send_digests(&mut self.out, cx.now);
+        self.follows.poll(&mut self.out, cx.now);
         self.out.send_bundles(cx.now);
     }
 
@@ -444,6 +446,9 @@ impl Gateway {
             }
             return;
         };
+        if let Some(had) = open.start.and_then(|_| self.follows.size(open.ask.ns())) {
+            self.follows.resumes.ask(open.ask.ns(), (open.committee, member), had);
+        }
         let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
         open.way = match open.ask.what {
             What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits),
@@ -593,7 +598,8 @@ impl Gateway {
             open.start = Some(open.start.map_or(size, |start| start.min(size)));
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
             let ns = open.ask.ns();
-            open.arrears.take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0), cx.now));
+            open.arrears
+                .take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0).max(size), cx.now));
             self.follows.set(open, true);
             self.cut_arrears_short(ns, call.0);
             return true;
@@ -644,7 +650,7 @@ impl Gateway {
         for (node, committee, ns) in left {
             self.out.tell_member(node, ToMember::Unfollow { committee, ns });
         }
-        self.move_on(calls, cx);
+        self.resume(calls, cx);
         self.void_abandoned(is_lost, cx);
     }
 

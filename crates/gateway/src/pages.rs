@@ -48,10 +48,12 @@ impl Gateway {
             let Head { ns, size, .. } = page.head.item;
             let is_alone = self.follows.audience(ns).next().is_none();
             self.follows.recent.grant_at(ns, size, is_alone);
-            if self.follows.has(ns) {
+            let had = self.follows.size(ns).unwrap_or(size);
+            if self.follows.has(ns) && !self.follows.resumes.granted(from.1, page, had, cx.now) {
                 self.follows.tell(page);
             }
             if self.follows.has(ns) && is_alone {
+                let size = if self.follows.resumes.is_behind(ns) { had } else { size };
                 self.witnesses.start(ns, from, size, &mut self.out, cx.now);
             }
         }
@@ -62,9 +64,36 @@ impl Gateway {
             self.on_answer(from, call.0, reply, cx);
             return;
         };
-        if self.settle(from, call, Answer::Page(page.head.item.size), cx) {
-            self.out.reply(call.0, reply);
+        self.grant(from, call, page, cx);
+    }
+
+    /// False if `from` was not asked. A follow that is being resumed gets the head with the entries before it.
+    fn grant(
+        &mut self,
+        from: (Prefix, PublicKey),
+        call @ (session, tag): Call,
+        head: &Arc<Page>,
+        cx: Context<'_>,
+    ) -> bool {
+        let ns = head.head.item.ns;
+        let had = self.follows.size(ns).filter(|_| self.follows.resumes.is_behind(ns));
+        let is_resumed = |open: &Open| open.start.is_some_and(|start| Some(start) <= had);
+        let is_resumed = self.sessions.get(call).is_some_and(is_resumed);
+        let is_granted = self.settle(from, call, Answer::Page(head.head.item.size), cx);
+        if is_granted && !is_resumed {
+            self.out.reply(session, Reply::Page { tag, page: head.clone() });
         }
+        is_granted
+    }
+
+    /// Sends requests again because their member has changed. The follows among them go on where they were.
+    pub(crate) fn resume(&mut self, calls: Vec<Call>, cx: Context<'_>) {
+        for open in
+            calls.iter().filter_map(|call| self.sessions.get(*call)).filter(|open| open.start.is_some())
+        {
+            self.follows.resumes.broke(open.ask.ns());
+        }
+        self.move_on(calls, cx);
     }
 
     fn on_scout(&mut self, from: (Prefix, PublicKey), reply: Reply, cx: Context<'_>) {
@@ -78,10 +107,9 @@ impl Gateway {
         for call in self.follows.crowds[&ns].waiting.clone() {
             let open = self.sessions.get(call).expect("a rider leaves its crowd when it is closed");
             let came_before = open.order < tag || !rule("core.riders_get_fresh_heads");
-            if came_before && self.settle(from, call, Answer::Page(page.head.item.size), cx) {
+            if came_before && self.grant(from, call, &page, cx) {
                 mark("core.rider_granted");
                 self.follows.leave_crowd(ns, call);
-                self.out.reply(call.0, Reply::Page { tag: call.1, page: page.clone() });
             } else {
                 self.follows.restless.insert(ns);
             }
@@ -96,7 +124,7 @@ impl Gateway {
         if !is_source {
             self.out.tell_member(from, ToMember::Unfollow { committee, ns });
         } else if from != self.out.me {
-            self.witnesses.brought(ns, page.head.item.size, cx.now);
+            self.witnesses.brought(ns, page.last(), cx.now);
             self.out.outputs.push(Output::Expect(from));
         }
         is_source

@@ -9,9 +9,10 @@ use crate::messages::batch::{Batch, Header, Op, Section, Writes};
 use crate::messages::copies::End;
 use crate::messages::peer::{Envelope, Got, Span};
 use crate::upkeep::grounds::{self, Unapplied};
+use keelway_feed::BacklogId;
 use keelway_format::wire::{Query, Reply};
 use keelway_format::{
-    Certified, Decline, Frontier, Hash, Head, NsId, Page, PolicyPage, Retention, Seq, Time,
+    Certified, Decline, Frontier, Hash, Head, NsId, Page, PolicyPage, Prefix, Retention, Seq, Time,
 };
 use keelway_log::Policy;
 use keelway_marks::rule;
@@ -45,7 +46,7 @@ pub struct Range {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reason {
     Read,
-    /// See [`arrears`]. They hold no old entry.
+    /// See [`arrears`] and [`keelway_feed::Backlogs`]. They hold no old entry.
     Arrears,
     /// No leader has judged it, so an entry that seems to have aged out may not have.
     Fill,
@@ -62,17 +63,40 @@ pub(crate) fn arrears(question: &Question, policy: Option<&Policy>, floor: Seq) 
     Some(Query::Read { from, limit: left.min(limit.into()) as u32 })
 }
 
+/// Why a range's first entry is not served.
+enum Bar {
+    Aged,
+    /// See [`ARREARS_MS`].
+    Old,
+}
+
 impl Range {
-    fn read(self, disk: &Disk) -> Result<Arc<Page>, StoreError> {
-        let Self { head, tree, from, limit, .. } = self;
+    fn read(self, disk: &Disk) -> Result<Result<Arc<Page>, Bar>, StoreError> {
+        let Self { head, tree, from, limit, reason, aged } = self;
         let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
-        Ok(Arc::new(Page { left, runs: runs.iter().map(keelway_feed::detached).collect(), right, head }))
+        let is_old =
+            |time: Time| time.plus_ms(ARREARS_MS) < head.item.time && rule("core.arrears_are_recent");
+        Ok(match runs.first() {
+            Some(run) if run.time < aged => Err(Bar::Aged),
+            Some(run) if reason == Reason::Arrears && is_old(run.time) => Err(Bar::Old),
+            _ => Ok(Arc::new(Page {
+                left,
+                runs: runs.iter().map(keelway_feed::detached).collect(),
+                right,
+                head,
+            })),
+        })
     }
 }
 
 pub enum Reading {
     Page {
         to: Recipient,
+        range: Range,
+    },
+    Backlog {
+        committee: Prefix,
+        id: BacklogId,
         range: Range,
     },
     Policy {
@@ -152,6 +176,8 @@ pub enum Served {
     Reader(Recipient, Reply),
     /// The range begins with an entry that has aged out.
     Overdue(Recipient, NsId),
+    /// None if the entries may not be read.
+    Backlog(Prefix, BacklogId, Option<Arc<Page>>),
     Member(Fetcher, Got),
     /// A part of some remains, and the tokens under which the next ones are wanted.
     Part(Fetcher, Got, Span, Vec<u64>),
@@ -228,9 +254,9 @@ impl Reads {
 
     pub fn push(&mut self, epoch: u64, reading: Reading) {
         let ns = match &reading {
-            Reading::Page { range: Range { head, .. }, .. } | Reading::Policy { head, .. } => {
-                Some(head.item.ns)
-            }
+            Reading::Page { range: Range { head, .. }, .. }
+            | Reading::Backlog { range: Range { head, .. }, .. }
+            | Reading::Policy { head, .. } => Some(head.item.ns),
             _ => None,
         };
         let takes_turns = rule("core.ranges_take_turns") && rule("core.catch_up_has_its_own_reads");
@@ -254,7 +280,8 @@ impl Reads {
     }
 
     pub fn done(&mut self, served: &Served) {
-        self.queue(matches!(served, Served::Reader(..) | Served::Overdue(..))).running -= 1;
+        self.queue(matches!(served, Served::Reader(..) | Served::Overdue(..) | Served::Backlog(..)))
+            .running -= 1;
         if let Served::Part(fetch, Got::Remains(part, _), span, further) = served
             && let Some((cursor, (token, further))) = part.next.clone().zip(further.split_first())
         {
@@ -280,6 +307,7 @@ impl Reading {
             | Self::Explained { fetch, .. }
             | Self::Entries { fetch, .. }
             | Self::Remains { fetch, .. } => Err(Served::Member(*fetch, Got::Withdrawn)),
+            Self::Backlog { committee, id, .. } => Err(Served::Backlog(*committee, *id, None)),
             Self::Witness(..) => return self.read(disk),
         };
         let why = match self.read(disk) {
@@ -300,23 +328,17 @@ impl Reading {
                 Served::Part(fetch, Got::Remains(Box::new(remains), None), span, further)
             }
             Self::Page { to, range } => {
-                let (reason, aged, page) = (range.reason, range.aged, range.read(disk)?);
-                if page.runs.first().is_some_and(|run| run.time < aged) {
-                    return Ok(match reason {
-                        Reason::Fill => {
-                            Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::Unavailable })
-                        }
-                        Reason::Read | Reason::Arrears => Served::Overdue(to, page.head.item.ns),
-                    });
-                }
-                let is_old =
-                    page.runs.first().is_some_and(|run| run.time.plus_ms(ARREARS_MS) < page.head.item.time);
-                if reason == Reason::Arrears && is_old && rule("core.arrears_are_recent") {
-                    Served::Reader(to, Reply::Declined { tag: to.tag, why: Decline::NotReader })
-                } else {
-                    Served::Reader(to, Reply::Page { tag: to.tag, page })
+                let (tag, ns, reason) = (to.tag, range.head.item.ns, range.reason);
+                match range.read(disk)? {
+                    Ok(page) => Served::Reader(to, Reply::Page { tag, page }),
+                    Err(Bar::Aged) if reason == Reason::Fill => {
+                        Served::Reader(to, Reply::Declined { tag, why: Decline::Unavailable })
+                    }
+                    Err(Bar::Aged) => Served::Overdue(to, ns),
+                    Err(Bar::Old) => Served::Reader(to, Reply::Declined { tag, why: Decline::NotReader }),
                 }
             }
+            Self::Backlog { committee, id, range } => Served::Backlog(committee, id, range.read(disk)?.ok()),
             Self::Policy { to, head, from } => {
                 let (entries, more) = store::read_policy(disk, head.item.ns, from, head.item.size)?;
                 Served::Reader(

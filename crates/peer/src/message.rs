@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// How many of a silent committee's namespaces one [`ToMember::Whose`] asks after.
 pub const NAMESPACES_PER_SEEK: usize = 32;
-/// How many namespaces one [`ToMember::Watch`] or [`ToGateway::Grown`] names.
+/// How many namespaces one [`ToMember::Watch`], [`ToMember::Resume`] or [`ToGateway::Grown`] names.
 pub const NAMESPACES_PER_WATCH: usize = 4096;
 
 /// A reader's key, or None for those who showed no token.
@@ -59,6 +59,11 @@ pub enum ToMember {
         committee: Prefix,
         ns: NsId,
         relay: Option<PublicKey>,
+    },
+    /// The sender has had these namespaces up to these entries. Its next grant for each is followed by the rest.
+    Resume {
+        committee: Prefix,
+        cursors: Vec<(NsId, Seq)>,
     },
 }
 

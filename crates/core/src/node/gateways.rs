@@ -106,6 +106,11 @@ impl Node {
                     replica.frontend.watchers.add(gateway, namespaces);
                 }
             }
+            ToMember::Resume { committee, cursors } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.feed.backlogs.resume(gateway, cursors, host.now.elapsed);
+                }
+            }
             ToMember::Unwatch { committee, ns } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.frontend.watchers.remove(gateway, ns);

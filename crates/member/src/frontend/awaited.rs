@@ -7,7 +7,7 @@ use crate::messages::batch::Batch;
 use crate::messages::manifest::{Answer, Routed};
 use crate::messages::peer::Message;
 use crate::reads::{Range, Reading, Reason};
-use keelway_feed::{Feed, Publication};
+use keelway_feed::{Feed, Grant, Publication};
 use keelway_flow::Stage;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
@@ -131,6 +131,7 @@ impl Awaited {
             self.send_receipts(group, certificate, outlook, host);
         }
         let (mut challenged, mut told) = (BTreeSet::new(), BTreeSet::new());
+        let mut grants = Vec::new();
         for Routed { gateway, session, tag, answer } in answers {
             let to = Recipient { committee: self.statement.committee, gateway, session, tag };
             match answer {
@@ -143,6 +144,10 @@ impl Awaited {
                     if query == Query::Follow && told.insert((gateway, section)) {
                         host.out
                             .send(gateway, Message::Gateway(ToGateway::Terms(head.item.ns, stated.terms)));
+                        if let Some(end) = feed.past(head.item.ns).and_then(|past| past.end.clone()) {
+                            let grant = Grant { end, terms: stated.terms, outlook, aged };
+                            grants.push((gateway, grant));
+                        }
                     }
                     let shows_entries =
                         matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });
@@ -165,6 +170,11 @@ impl Awaited {
                     answer_query(to, (query, reader, aged), head.clone(), &stated.tree, locator, host);
                 }
             }
+        }
+        for (gateway, grant) in grants {
+            feed.backlogs.granted(gateway, grant, host.now.elapsed, |gateway, message| {
+                host.out.send(gateway, Message::Gateway(message));
+            });
         }
         // A grant does not say in which period its challenge holds, and a page does.
         for (gateway, section) in challenged.into_iter().filter(|_| rule("core.grants_tell_their_period")) {

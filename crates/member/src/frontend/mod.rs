@@ -6,9 +6,10 @@
 //! members, and not with the gateways or the readers.
 //!
 //! All of it holds for one leader and one term. When either changes, or when anything may have been lost, it is dropped
-//! and the gateways are told to ask again.
+//! and the gateways are told to ask again. A stream then goes on where it broke off, here or at another member.
 
 mod awaited;
+mod backlogs;
 mod fills;
 mod forwarder;
 mod lag;
@@ -176,6 +177,7 @@ impl Frontend {
         self.forwarder.reset();
         self.doubted = self.doubted.map(|(doubted, _)| (doubted, false));
         self.feed.take(self.committee.ids());
+        self.feed.backlogs.reset();
         (self.manifests, self.awaited, self.parked, self.locator, self.fills) = Default::default();
     }
 

@@ -33,7 +33,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),
-    (Anybody, &["Watch", "Unwatch"], &[]),
+    (Anybody, &["Watch", "Unwatch", "Resume"], &[]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),

@@ -2,10 +2,15 @@
 
 use crate::audience::*;
 use crate::stage::*;
-use keelway_protocol::{Id, Outcome};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_core::Lane;
+use keelway_format::Change;
+use keelway_protocol::{Id, Outcome, ReadError};
+use keelway_sim::{Failure, Plan, World, ms};
+use std::cell::Cell;
 
 const KEEP_UP: &str = "readers wait at most a quarter longer than writers, and 20 ms";
+const RESUMED: &str = "gateway.streams_resume_at_their_cursor";
+const NO_GAP: &str = "no reader has a gap to fill";
 const NODES: usize = 12;
 const SERVED: std::ops::Range<usize> = 5..IDLE;
 /// A gateway with no writers.
@@ -86,5 +91,107 @@ fn a_frozen_gateway_holds_up_no_other_reader() {
             3_900 => stage.thaw(IDLE),
             _ => {}
         })
+    });
+}
+
+fn member_fails(member: usize, fail: fn(&mut World, usize)) {
+    needs(RESUMED, NO_GAP, || {
+        let fills = Cell::new(0);
+        let verdict = readers_keep_up(auction()?, |stage, now| {
+            if now == 1_000 {
+                stage.take_letters();
+                fail(stage, member);
+            } else if now > 1_000 {
+                fills.set(
+                    fills.get() + stage.take_letters().iter().filter(|one| one.kind == "HowFar").count(),
+                );
+            }
+        });
+        expect(fills.get() == 0, NO_GAP).and(verdict)
+    });
+}
+
+#[test]
+fn readers_keep_up_when_the_leader_is_killed() {
+    member_fails(A, World::kill);
+}
+
+#[test]
+fn readers_keep_up_when_the_leader_freezes() {
+    member_fails(A, World::freeze);
+}
+
+#[test]
+fn readers_keep_up_when_their_member_is_killed() {
+    member_fails(C, World::kill);
+}
+
+#[test]
+fn readers_keep_up_when_their_member_freezes() {
+    member_fails(C, World::freeze);
+}
+
+/// D follows through B, which dies. `meanwhile` happens before D can reach another member.
+fn resumed_after(meanwhile: impl Fn(&mut Stage) -> Verdict) -> Result<(Stage, Id), Failure> {
+    let mut stage = Stage::with(plan().near(B, [D]))?;
+    stage.keep_pages();
+    let (_, reader) = new_reader(&mut stage, D)?;
+    stage.cut(&[D], &[A, B, C]);
+    stage.kill(B);
+    meanwhile(&mut stage)?;
+    Ok((stage, reader))
+}
+
+#[test]
+fn a_stream_does_not_resume_below_a_trim() {
+    const TRIMMED: &str = "the reader is told of the trim";
+    needs("core.backlogs_stop_at_a_trim", TRIMMED, || {
+        let (mut stage, reader) = resumed_after(|stage| {
+            let floor = stage.bid(A, "a secret")? + 1;
+            stage.change(Change::Trim { floor }).map(drop)
+        })?;
+        let had = stage.reading(reader).at;
+        stage.mend();
+        stage.run_for(ms(3_000))?;
+        let reading = stage.reading(reader);
+        expect(reading.at == had && matches!(reading.end, Some(Err(ReadError::Trimmed { .. }))), TRIMMED)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_revocation_waits_behind_the_backlog() {
+    holds(|| {
+        let mut stage = Stage::with(plan().near(B, [D]))?;
+        stage.keep_pages();
+        let (key, reader) = new_reader(&mut stage, D)?;
+        stage.cut(&[D], &[A, B, C]);
+        stage.kill(B);
+        [A, C].into_iter().for_each(|member| stage.hold(member, Lane::Read));
+        large_bids(&mut stage, 3)?;
+        stage.mend();
+        stage.run_for(ms(400))?;
+        stage.bid(A, "the last that it may read")?;
+        let revoked = revoke(&mut stage, &key)?;
+        stage.bid(A, "a secret")?;
+        [A, C].into_iter().for_each(|member| stage.release(member));
+        stage.run_for(ms(2_000))?;
+        let reading = stage.reading(reader);
+        let end = (reading.at, reading.end.clone());
+        expect(end == (revoked - 1, Some(Err(ReadError::NotReader))), "it has all before, and no more")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_reader_is_not_left_waiting_for_a_backlog_that_never_comes() {
+    holds(|| {
+        let (mut stage, reader) = resumed_after(|stage| stage.bid(A, "the last bid").map(drop))?;
+        let had = stage.reading(reader).at;
+        stage.hosts[D].withholds = vec!["Resume"];
+        stage.mend();
+        let has_it = stage.run_until(ms(3_000), |world| world.reading(reader).at > had)?;
+        expect(has_it, "it learns of the bid, and asks for it")?;
+        stage.end()
     });
 }
