@@ -13,9 +13,13 @@ use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
 
 /// Past this, live pages that a later one supersedes are dropped.
 const LIVE_BYTES: usize = 4 << 20;
+/// A connection that had caught up may first be this far behind for this long, as after a failover or a stall.
+const BURST_BYTES: usize = 16 << 20;
+const BURST_LASTS: Duration = Duration::from_secs(1);
 /// Past this with nothing left to drop, the connection is given up. Up to twice as much can wait.
 const QUEUE_BYTES: usize = 32 << 20;
 /// What a message costs beyond its encoding.
@@ -63,6 +67,8 @@ struct Queue<T> {
     ranges: usize,
     /// Doubles after each sweep, so that sweeping costs a constant for each message.
     sweep_at_bytes: usize,
+    /// Until when no page is dropped. None if it has not been far behind since it was last empty.
+    burst_until: Option<Instant>,
     end: Option<End>,
     writer: Option<Waker>,
     pump: Option<Arc<Pump>>,
@@ -137,6 +143,7 @@ impl<T> Default for Outbox<T> {
             bytes: 0,
             ranges: 0,
             sweep_at_bytes: LIVE_BYTES,
+            burst_until: None,
             end: None,
             writer: None,
             pump: None,
@@ -162,7 +169,7 @@ impl<T: Message> Outbox<T> {
             None => queue.messages.push_back((message, len)),
         }
         queue.bytes += len + OVERHEAD_BYTES;
-        if queue.bytes > queue.sweep_at_bytes {
+        if queue.bytes > queue.sweep_at_bytes && !queue.is_in_a_burst() {
             queue.sweep();
             if queue.bytes > QUEUE_BYTES {
                 self.give_up(&mut queue, End::Overflowed);
@@ -199,7 +206,7 @@ impl<T: Message> Outbox<T> {
         std::future::poll_fn(|context| {
             let mut queue = self.queue.lock();
             if queue.messages.is_empty() {
-                queue.sweep_at_bytes = LIVE_BYTES;
+                (queue.sweep_at_bytes, queue.burst_until) = (LIVE_BYTES, None);
                 queue.writer = Some(context.waker().clone());
                 return Poll::Pending;
             }
@@ -244,6 +251,15 @@ impl<T: Message> Outbox<T> {
 }
 
 impl<T: Message> Queue<T> {
+    fn is_in_a_burst(&mut self) -> bool {
+        let now = Instant::now();
+        let until = self.burst_until.get_or_insert(now + BURST_LASTS);
+        if self.bytes > BURST_BYTES {
+            *until = now;
+        }
+        now < *until
+    }
+
     fn sweep(&mut self) {
         // A pulse, or a page that came another way, can be older than the one before it.
         let mut largest_later = HashMap::default();
@@ -317,6 +333,18 @@ mod tests {
         "a1Bc2D3".chars().for_each(|message| drop(outbox.push(message)));
         let taken = outbox.take().now_or_never().unwrap();
         assert_eq!(String::from_iter(taken.into_iter().map(|(message, _)| message)), "a123BcD");
+    }
+
+    #[test]
+    fn a_reader_that_had_caught_up_loses_no_page_of_a_burst() {
+        let outbox = Arc::<Outbox<Numbered>>::default();
+        outbox.queue.lock().burst_until = Some(Instant::now() + Duration::from_secs(3600));
+        (0..150).for_each(|number| push(&outbox, number, Some(1)));
+        assert_eq!(drain(&outbox), Vec::from_iter(0..150));
+        assert_eq!(outbox.queue.lock().burst_until, None);
+        outbox.queue.lock().burst_until = Some(Instant::now());
+        (0..150).for_each(|number| push(&outbox, number, Some(1)));
+        assert!(drain(&outbox).len() < 50);
     }
 
     #[test]
