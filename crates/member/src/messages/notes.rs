@@ -71,18 +71,13 @@ pub struct Word {
 pub struct Sounding {
     /// By the sender's own clock.
     pub(crate) sent_us: u64,
-    pub(crate) is_bare: bool,
     /// It takes the connection that ranges take, to a gateway.
     pub(crate) follows_range: bool,
 }
 
 impl Sounding {
-    pub fn new(now: Duration, is_bare: bool) -> Self {
-        Self { sent_us: now.as_micros() as u64, is_bare, follows_range: false }
-    }
-
-    pub(crate) fn behind_range(now: Duration) -> Self {
-        Self { follows_range: true, ..Self::new(now, false) }
+    pub(crate) fn new(now: Duration, follows_range: bool) -> Self {
+        Self { sent_us: now.as_micros() as u64, follows_range }
     }
 }
 

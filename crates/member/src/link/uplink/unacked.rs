@@ -68,8 +68,7 @@ impl Unacked {
             return None;
         }
         let (bytes, out_bytes) = (std::mem::take(&mut self.unsounded_bytes), self.bytes);
-        let sounding =
-            if parcel.message.is_bulk() { Sounding::behind_range(now) } else { Sounding::new(now, false) };
+        let sounding = Sounding::new(now, parcel.message.is_bulk());
         let debt = self.debts.entry(parcel.to).or_default();
         debt.sent.push_back(Sent { sounding, at: now, bytes, out_bytes });
         debt.bytes += bytes;
@@ -127,5 +126,54 @@ impl Unacked {
             self.debts.remove(&gateway);
         }
         bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PeerMessage;
+    use crate::messages::peer::Message;
+
+    fn page_for(gateway: u8) -> Parcel {
+        Parcel {
+            to: PublicKey([gateway; 32]),
+            message: PeerMessage(Message::Ping),
+            bytes: 1 << 20,
+            since: Duration::ZERO,
+        }
+    }
+
+    #[test]
+    fn pages_that_take_seconds_on_a_thin_link_soon_go_one_at_a_time() {
+        let (mut unacked, takes) = (Unacked::default(), Duration::from_secs(2));
+        let (mut link, mut free_at, mut gateways) =
+            (VecDeque::<(Duration, _, _)>::new(), Duration::ZERO, (0..12).cycle());
+        for now in (0..1_200).map(|tenths| Duration::from_millis(100 * tenths)) {
+            while let Some((_, from, sounding)) = link.pop_front_if(|(at, ..)| *at <= now) {
+                unacked.acknowledged(from, sounding, now);
+            }
+            unacked.lapse(now);
+            while let Some(page) =
+                gateways.by_ref().take(12).map(page_for).find(|page| unacked.has_room(page))
+            {
+                free_at = free_at.max(now) + takes;
+                link.push_back((free_at, page.to, unacked.send(&page, now).unwrap()));
+            }
+            assert!((1..=2).contains(&link.len()), "{now:?}");
+        }
+    }
+
+    #[test]
+    fn a_gateways_pages_count_again_though_one_sounding_never_came_back() {
+        let (mut unacked, s) = (Unacked::default(), Duration::from_secs);
+        unacked.send(&page_for(1), s(0));
+        unacked.lapse(s(5));
+        assert!(!unacked.has_room(&page_for(1)) && unacked.has_room(&page_for(2)));
+        let next = unacked.send(&page_for(1), s(5)).unwrap();
+        unacked.acknowledged(page_for(1).to, next, s(6));
+        assert!(unacked.has_room(&page_for(1)));
+        unacked.send(&page_for(1), s(6));
+        assert!(!unacked.has_room(&page_for(2)));
     }
 }
