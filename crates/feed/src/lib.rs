@@ -19,6 +19,7 @@
 mod backlogs;
 mod pulses;
 mod subscribers;
+mod traffic;
 mod tree;
 mod watchers;
 
@@ -41,6 +42,25 @@ pub struct Feed {
     pulses: Pulses,
     deserted: Vec<NsId>,
     pub backlogs: Backlogs,
+}
+
+#[derive(Clone, Copy)]
+pub struct Gateway {
+    pub key: PublicKey,
+    pub site: SiteId,
+    /// Whether it is on the member's own node.
+    pub is_own: bool,
+}
+
+/// It only groups gateways, so two sites that share one cost no more than some bytes between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SiteId(u32);
+
+impl SiteId {
+    pub fn of(name: &str) -> Self {
+        let letters = name.trim().chars().flat_map(char::to_lowercase);
+        Self(letters.fold(0, |sum: u32, letter| sum.wrapping_mul(31).wrapping_add(letter.into())))
+    }
 }
 
 /// What a namespace's subscribers may have of its earlier entries.
@@ -99,10 +119,10 @@ impl Feed {
 
     /// Adds a reader from the section after `tree` on. For one with no key, the gateway may grant any reader until it
     /// is told that this one has ended.
-    pub fn subscribe(&mut self, gateway: PublicKey, is_own: bool, ns: NsId, reader: Reader, tree: &Frontier) {
+    pub fn subscribe(&mut self, gateway: Gateway, ns: NsId, reader: Reader, tree: &Frontier) {
         let subscribers = self.namespaces.entry(ns).or_insert_with(|| Subscribers::new(tree.clone()));
         assert_eq!(subscribers.tree.size(), tree.size(), "a feed is shown every section");
-        subscribers.add(gateway, is_own, reader);
+        subscribers.add(gateway, reader);
     }
 
     /// None unless the gateway follows for this reader.
@@ -168,20 +188,24 @@ impl Feed {
         Some(Publication { left, ended, copies })
     }
 
-    /// Sends a section's entries, after which `end` is an empty page. A pulse, if it needs one, goes out at `pulse_at`.
+    /// Sends a section's entries, after which `end` is an empty page. A pulse, if it needs one, follows within `pulse_every`.
     pub fn publish(
         &mut self,
         Publication { left, ended, copies }: Publication,
         (entries, end, terms): (Run, &Arc<Page>, Terms),
-        (outlook, pulse_at): (Outlook, Duration),
+        (outlook, pulse_every, now): (Outlook, Duration, Duration),
         mut send: impl FnMut(PublicKey, ToGateway),
     ) {
         let ns = end.head.item.ns;
         for (gateway, readers) in ended {
             self.backlogs.pass(gateway, ns, ToGateway::Ended { ns, readers }, &mut send);
         }
+        let is_heavy = self.namespaces.get_mut(&ns).is_some_and(|Subscribers { gateways, .. }| {
+            gateways.traffic.note(entries.writes.len(), gateways.remote(), now);
+            gateways.is_heavy()
+        });
         if copies.iter().any(|(_, part)| matches!(part, Part::Relay(leaves) if !leaves.is_empty())) {
-            self.pulses.add(end.clone(), pulse_at);
+            self.pulses.add(end.clone(), pulse_every / if is_heavy { 4 } else { 1 }, now);
         }
         if copies.is_empty() {
             return;
@@ -210,14 +234,15 @@ impl Feed {
     }
 
     /// Sends the pulses that are due, and returns when the next is. A gateway that is served from here gets them too,
-    /// since it may have had a relay when the page went out.
+    /// since it may have had a relay when the page went out. Pages take `lag` to leave this node and arrive, which is no
+    /// relay's fault.
     pub fn pulse(
         &mut self,
         now: Duration,
-        every: Duration,
+        lag: Duration,
         mut send: impl FnMut(PublicKey, ToGateway),
     ) -> Option<Duration> {
-        while let Some(page) = self.pulses.pop(now, every) {
+        while let Some(page) = self.pulses.pop(now, lag) {
             let ns = page.head.item.ns;
             for gateway in
                 self.namespaces.get(&ns).into_iter().flat_map(|subscribers| subscribers.gateways.all())
@@ -225,7 +250,7 @@ impl Feed {
                 self.backlogs.pass(gateway, ns, ToGateway::Pulse(page.clone()), &mut send);
             }
         }
-        self.pulses.deadline()
+        self.pulses.deadline(lag)
     }
 
     /// Changes the subscribers of some namespaces, and drops those that are left with none.

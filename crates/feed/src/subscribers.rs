@@ -1,7 +1,7 @@
 //! One namespace's subscribers.
 
-use crate::Past;
 use crate::tree::Tree;
+use crate::{Gateway, Past};
 use keelway_format::{Frontier, PublicKey};
 use keelway_marks::rule;
 use keelway_peer::Reader;
@@ -20,11 +20,11 @@ impl Subscribers {
         Self { tree, past: Past::default(), gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
-    pub fn add(&mut self, gateway: PublicKey, is_own: bool, reader: Reader) {
-        if !self.has(gateway) {
-            self.gateways.add(gateway, is_own);
+    pub fn add(&mut self, gateway: Gateway, reader: Reader) {
+        if !self.has(gateway.key) {
+            self.gateways.add(gateway);
         }
-        self.readers.insert((gateway, reader));
+        self.readers.insert((gateway.key, reader));
     }
 
     pub fn serves(&self, gateway: PublicKey, reader: Reader) -> bool {

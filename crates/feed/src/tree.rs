@@ -1,30 +1,41 @@
 //! Which gateway passes a namespace's pages to which.
 //!
 //! The first few gateways are relays, which get each page from the member with a list of their leaves. So a relay keeps
-//! nothing, and a gateway that has lost its last reader is in no later list.
+//! nothing, and a gateway that has lost its last reader is in no later list. While the pages are many bytes, the relays
+//! are fewer, and each serves its own site.
 //!
 //! A relayed page could overtake the member's news that a reader has ended. So a leaf gets a page straight from the
 //! member, behind that news, and takes later ones from its relay only if they are sealed with the new key that came
 //! with that page. The same page tells it of a new relay.
 
+use crate::traffic::Traffic;
+use crate::{Gateway, SiteId};
 use keelway_format::{PublicKey, SealKey};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_peer::Part;
+use std::collections::BTreeMap;
+
+/// Heavy pages go to this many relays at most, or to the square root of the gateways.
+const HEAVY_RELAYS: usize = 4;
+/// While pages are heavy, only one relay that has failed and its leaf are served apart.
+const HEAVY_APART: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Tree {
     /// The member's own gateway, which would relay over the member's link.
     own: Option<PublicKey>,
-    /// The relays, and then the leaves, which are dealt to them in turn.
+    /// The earliest are the relays.
     places: Vec<Place>,
     /// The last few relays that have failed, and the leaves that said so. The member serves them, and they serve nobody.
-    apart: Vec<PublicKey>,
+    apart: Vec<Place>,
     /// How many leaves have taken the place of a relay that failed.
     promoted: usize,
+    pub traffic: Traffic,
 }
 
 struct Place {
     gateway: PublicKey,
+    site: SiteId,
     /// The relay that it was last told of, and the key.
     told: Option<(PublicKey, SealKey)>,
 }
@@ -35,24 +46,33 @@ impl Tree {
     }
 
     fn alone(&self) -> impl Iterator<Item = PublicKey> {
-        self.own.iter().chain(&self.apart).copied()
+        self.own.into_iter().chain(self.apart.iter().map(|place| place.gateway))
+    }
+
+    /// How many gateways get pages over a link.
+    pub fn remote(&self) -> usize {
+        self.places.len() + self.apart.len()
+    }
+
+    pub fn is_heavy(&self) -> bool {
+        self.traffic.is_heavy && rule("feed.heavy_pages_are_relayed")
     }
 
     /// `gateway` must be new to the tree.
-    pub fn add(&mut self, gateway: PublicKey, is_own: bool) {
+    pub fn add(&mut self, Gateway { key: gateway, site, is_own }: Gateway) {
         if is_own {
             self.own = Some(gateway);
         } else {
             // Most namespaces have one gateway.
             self.places.reserve_exact(usize::from(self.places.is_empty()));
-            self.places.push(Place { gateway, told: None });
+            self.places.push(Place { gateway, site, told: None });
         }
     }
 
     /// Only the last gateway changes its place.
     pub fn remove(&mut self, gateway: PublicKey) {
         self.own.take_if(|own| *own == gateway);
-        self.apart.retain(|one| *one != gateway);
+        self.apart.retain(|one| one.gateway != gateway);
         if let Some(at) = self.place_of(gateway) {
             self.places.swap_remove(at);
         }
@@ -68,17 +88,45 @@ impl Tree {
     /// If `relay` still serves `leaf`, both are set apart, since either may be at fault. The leaves take turns as the
     /// heir, so that none can choose to relay.
     pub fn demote(&mut self, relay: PublicKey, leaf: PublicKey, fan_out: usize) {
-        if self.place_of(leaf).is_some_and(|at| at >= fan_out && self.places[at % fan_out].gateway == relay)
-            && let Some(at) = self.place_of(relay)
-        {
-            let heir = fan_out + self.promoted % (self.places.len() - fan_out);
-            self.places.swap(at, heir);
-            self.promoted += 1;
-            [relay, leaf].into_iter().for_each(|gateway| self.remove(gateway));
-            self.apart.extend([leaf, relay]);
-            let back = self.apart.drain(..self.apart.len().saturating_sub(fan_out));
-            self.places.extend(back.map(|gateway| Place { gateway, told: None }));
+        let relays = self.deal(fan_out);
+        let Some((at, _)) = self
+            .place_of(relay)
+            .zip(self.place_of(leaf))
+            .filter(|&(at, leaf)| relays[leaf] == at && at != leaf)
+        else {
+            return;
+        };
+        let leaves = Vec::from_iter((0..relays.len()).filter(|place| relays[*place] != *place));
+        self.places.swap(at, leaves[self.promoted % leaves.len()]);
+        self.promoted += 1;
+        let [relay, leaf] =
+            [relay, leaf].map(|gateway| self.place_of(gateway).map(|at| self.places.swap_remove(at)));
+        self.apart.extend(leaf.into_iter().chain(relay).map(|place| Place { told: None, ..place }));
+        let most = if self.is_heavy() { HEAVY_APART } else { fan_out };
+        self.places.extend(self.apart.drain(..self.apart.len().saturating_sub(most)));
+    }
+
+    /// The place of each place's relay. A relay's is its own.
+    fn deal(&self, fan_out: usize) -> Vec<usize> {
+        let all = 0..self.places.len();
+        if !self.is_heavy() {
+            return all.map(|at| at % fan_out).collect();
         }
+        let mut sites: BTreeMap<SiteId, Vec<usize>> = BTreeMap::new();
+        all.clone().for_each(|at| sites.entry(self.places[at].site).or_default().push(at));
+        // Each site's first relay comes before any site's second.
+        let of_site = |places: &Vec<usize>| {
+            Vec::from_iter(places.iter().copied().enumerate().take(places.len().isqrt()))
+        };
+        let mut chosen = Vec::from_iter(sites.values().flat_map(of_site));
+        chosen.sort_unstable();
+        chosen.truncate(all.len().isqrt().max(HEAVY_RELAYS).min(fan_out));
+        let mut relays = Vec::from_iter(all.map(|at| chosen[at % chosen.len()].1));
+        for places in sites.values() {
+            let own = &places[..chosen.iter().filter(|(_, at)| places.binary_search(at).is_ok()).count()];
+            places.iter().zip(own.iter().cycle()).for_each(|(at, relay)| relays[*at] = *relay);
+        }
+        relays
     }
 
     /// The gateways to which the member sends the next page.
@@ -87,28 +135,59 @@ impl Tree {
         fan_out: usize,
         mut new_key: impl FnMut() -> SealKey,
     ) -> Vec<(PublicKey, Part<SealKey>)> {
-        let mut copies = Vec::new();
-        for (at, Place { gateway, told }) in self.places.iter_mut().enumerate() {
-            let Some((relay, Part::Relay(leaves))) = copies.get_mut(at % fan_out) else {
+        let (mut leaves, mut newcomers) = (BTreeMap::<usize, Vec<_>>::new(), Vec::new());
+        for (at, relay_at) in self.deal(fan_out).into_iter().enumerate() {
+            let (relay, its_leaves) = (self.places[relay_at].gateway, leaves.entry(relay_at).or_default());
+            let Place { gateway, told, .. } = &mut self.places[at];
+            if at == relay_at {
                 *told = None;
-                copies.push((*gateway, Part::Relay(Vec::new())));
-                continue;
-            };
-            let relay = *relay;
-            if let Some((_, key)) = told.filter(|(known, _)| *known == relay) {
-                leaves.push((*gateway, key));
+            } else if let Some((_, key)) = told.filter(|(known, _)| *known == relay) {
+                its_leaves.push((*gateway, key));
             } else {
                 mark("feed.source_full");
                 let key = new_key();
                 *told = Some((relay, key));
-                copies.push((*gateway, Part::Leaf(relay, key)));
+                newcomers.push((*gateway, Part::Leaf(relay, key)));
             }
         }
-        copies.extend(self.alone().map(|gateway| (gateway, Part::Relay(Vec::new()))));
-        copies
+        let relays = leaves.into_iter().map(|(at, leaves)| (self.places[at].gateway, Part::Relay(leaves)));
+        relays
+            .chain(newcomers)
+            .chain(self.alone().map(|gateway| (gateway, Part::Relay(Vec::new()))))
+            .collect()
     }
 
     fn place_of(&self, gateway: PublicKey) -> Option<usize> {
         self.places.iter().position(|place| place.gateway == gateway)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_pages_enter_each_site_through_few_relays_and_reach_every_gateway() {
+        for (sites, expected) in [(&[7][..], 2), (&[7, 6], 4), (&[1, 1, 3], 3), (&[1; 12], 4), (&[240], 15)] {
+            let mut tree = Tree::default();
+            let all = Vec::from_iter(
+                (0..).zip(sites).flat_map(|(site, count)| std::iter::repeat_n(SiteId(site), *count)),
+            );
+            for (number, site) in (0..).zip(&all) {
+                tree.add(Gateway { key: PublicKey([number; 32]), site: *site, is_own: false });
+            }
+            tree.traffic.is_heavy = true;
+            assert_eq!(tree.route(16, || SealKey(0)).len(), all.len());
+            let (copies, mut reached) = (tree.route(16, || unreachable!()), Vec::new());
+            assert_eq!(copies.len(), expected);
+            for (relay, part) in copies {
+                let Part::Relay(leaves) = part else { panic!("every leaf has been told") };
+                let site = |gateway: &PublicKey| all[usize::from(gateway.0[0])];
+                assert!(sites.len() > expected || leaves.iter().all(|(leaf, _)| site(leaf) == site(&relay)));
+                reached.extend(leaves.iter().map(|(leaf, _)| *leaf).chain([relay]));
+            }
+            reached.sort();
+            assert_eq!(reached, Vec::from_iter(tree.all()));
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! arrivals cost the committee a few queries.
 
 use crate::digest::{Digest, join};
+use crate::early::Early;
 use crate::fills::Fills;
 use crate::outbox::Outbox;
 use crate::recent::Recent;
@@ -71,6 +72,7 @@ pub(crate) struct Follows {
     digests: BTreeSet<(Duration, NsId)>,
     /// The namespaces of which this gateway is a leaf.
     pub relays: BTreeMap<NsId, Relay>,
+    pub early: Early,
     pub recent: Recent,
     pub fills: Fills,
     pub resumes: Resumes,
@@ -173,6 +175,7 @@ impl Follows {
     /// Sends what has come due.
     pub fn poll(&mut self, out: &mut Outbox, now: Duration) {
         self.resumes.tell_members(out);
+        self.early.thin(now);
         while let Some(head) = self.resumes.pop_overdue(now) {
             self.publish(&head, out, now);
         }
@@ -189,6 +192,7 @@ impl Follows {
             .into_iter()
             .chain(self.recent.deadline())
             .chain(self.resumes.deadline())
+            .chain(self.early.deadline())
             .min()
     }
 

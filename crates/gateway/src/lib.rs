@@ -8,7 +8,7 @@
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
-//! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
+//! - `follows`, `pages`, `relay` and `early` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `resumes` carries their stream across a change of member or leader.
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
@@ -20,6 +20,7 @@ mod barred;
 mod canaries;
 mod credit;
 mod digest;
+mod early;
 mod fills;
 mod follows;
 mod goodwill;

@@ -142,6 +142,9 @@ impl Gateway {
             self.pass_on(page, terms, part, cx);
             self.take_part(from, page.head.item.ns, part);
             self.hand_out(from, page, terms, cx);
+            if let Part::Leaf(relay, _) = part {
+                self.take_early(page.head.item.ns, *relay, cx);
+            }
             let committee = cx.directory.owner(page.head.item.ns).committee;
             self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
         }

@@ -20,6 +20,10 @@ const PAGE_BYTES: usize = 1536;
 const RUN_BYTES: usize = 96;
 const MOST_JOINED: usize = 256;
 
+pub(crate) fn memory_bytes(page: &Page) -> usize {
+    PAGE_BYTES + RUN_BYTES * page.runs.len() + page.payload_bytes()
+}
+
 /// What a followed namespace's source has said.
 struct Stream {
     origin: (PublicKey, Era),
@@ -99,7 +103,7 @@ impl Recent {
         if self.is_of_this_era(page) && self.pages.get(&key).map_or(page.left.size(), |kept| kept.last) < last
         {
             self.drop_page(key);
-            let bytes = PAGE_BYTES + RUN_BYTES * page.runs.len() + page.payload_bytes();
+            let bytes = memory_bytes(page);
             self.pages.insert(key, Kept { page: page.clone(), last, index: None, bytes, came_at: now });
             self.by_age.insert((now, key));
             self.bytes += bytes;

@@ -7,6 +7,7 @@
 //! whose relay dies, forges a page or is behind a pulse asks the member for another. Its readers have the pulse, and fetch
 //! what they lack.
 
+use crate::early::Relayed;
 use crate::scrutiny::check_page;
 use crate::{Context, Gateway};
 use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Seal, SealKey};
@@ -46,6 +47,14 @@ impl Gateway {
         };
     }
 
+    /// Takes up the pages of a relay that the source has just named.
+    pub(crate) fn take_early(&mut self, ns: NsId, relay: PublicKey, cx: Context<'_>) {
+        for Relayed { from, page, terms, seal } in self.follows.early.take(ns, relay) {
+            mark("gateway.relayed_page_was_early");
+            self.on_relayed(from, &page, terms, seal, cx);
+        }
+    }
+
     pub(crate) fn on_relayed(
         &mut self,
         from: PublicKey,
@@ -57,11 +66,18 @@ impl Gateway {
         let ns = page.head.item.ns;
         let Some(source) = self.routes.source_of(ns, cx) else { return };
         let is_named = |relay: &&mut Relay| (relay.node, relay.source) == (from, source);
-        let Some(relay) = self.follows.relays.get_mut(&ns).filter(is_named) else { return };
-        let is_sealed = terms.seal(page, relay.key) == seal || !rule("gateway.relayed_pages_are_sealed");
-        if !is_sealed || page.payload_bytes() == 0 || page.last() <= self.follows.recent.streamed(ns) {
+        let is_sealed = |relay: &&mut Relay| {
+            terms.seal(page, relay.key) == seal || !rule("gateway.relayed_pages_are_sealed")
+        };
+        if page.payload_bytes() == 0 || page.last() <= self.follows.recent.streamed(ns) {
             return;
         }
+        let Some(relay) = self.follows.relays.get_mut(&ns).filter(is_named).filter(is_sealed) else {
+            if self.follows.has(ns) && rule("gateway.early_relayed_pages_wait") {
+                self.follows.early.keep(Relayed { from, page: page.clone(), terms, seal }, cx.now);
+            }
+            return;
+        };
         match check_page(page, cx) {
             // A move is no forgery. If the member knows of no such charter either, its next pulse ends the wait.
             Err(ProofError::UnknownCharter { .. }) if rule("gateway.relayed_pages_wait_for_charters") => {

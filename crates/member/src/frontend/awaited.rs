@@ -7,7 +7,7 @@ use crate::messages::batch::Batch;
 use crate::messages::manifest::{Answer, Routed};
 use crate::messages::peer::Message;
 use crate::reads::{Range, Reading, Reason};
-use keelway_feed::{Feed, Grant, Publication};
+use keelway_feed::{Feed, Gateway, Grant, Publication, SiteId};
 use keelway_flow::Stage;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
@@ -87,8 +87,14 @@ impl Awaited {
             let publication =
                 feed.advance(ns, tree, changed.contains(&ns), (host.tuning.fan_out, new_key), may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {
+                let site = host.nodes.get(gateway).map(|info| SiteId::of(&info.site));
+                let gateway = Gateway {
+                    key: *gateway,
+                    site: site.unwrap_or_default(),
+                    is_own: *gateway == host.out.me,
+                };
                 for reader in [*reader].into_iter().chain(is_public.then_some(None)) {
-                    feed.subscribe(*gateway, *gateway == host.out.me, ns, reader, tree);
+                    feed.subscribe(gateway, ns, reader, tree);
                 }
             }
             if let Some(past) = feed.past(ns) {
@@ -193,7 +199,7 @@ impl Awaited {
         feed: &mut Feed,
         host: &mut Host,
     ) -> BTreeMap<u32, Certified<Head>> {
-        let (mut heads, pulse_at) = (BTreeMap::new(), host.now.elapsed + host.tuning.pulse_every);
+        let (mut heads, when) = (BTreeMap::new(), (outlook, host.tuning.pulse_every, host.now.elapsed));
         let sections: Vec<_> =
             if self.heads.is_empty() { Vec::new() } else { self.batch.sections().collect() };
         for (at, Stated { head, position, tree, terms, publication }) in &mut self.heads {
@@ -212,7 +218,7 @@ impl Awaited {
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
                 let section = (self.batch.entries(sections[*at as usize]), &end, *terms);
-                feed.publish(publication, section, (outlook, pulse_at), |gateway, message| {
+                feed.publish(publication, section, when, |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });
             }

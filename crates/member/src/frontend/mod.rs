@@ -425,7 +425,7 @@ impl Frontend {
         self.parked.release(self.committee, host);
         self.locator.answer(leader.node, config, host);
         let mut send = |gateway, message| host.out.send(gateway, Message::Gateway(message));
-        let pulse_at = self.feed.pulse(now, host.tuning.pulse_every, &mut send);
+        let pulse_at = self.feed.pulse(now, host.link.uplink.lag(now), &mut send);
         let report_at = self.watchers.report(now, send);
 
         let oldest = self.awaited.front().and_then(|awaited| awaited.due.0).into_iter();

@@ -71,11 +71,14 @@ fn readers_keep_up((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut S
 
 #[test]
 fn a_delay_on_every_path_is_not_taken_for_a_full_link() {
+    // The writers' own credit must not slow the pages down first.
     needs("core.windows_start_ample", KEEP_UP, || {
-        readers_keep_up(auction()?, |stage, now| {
-            if now == 1_000 {
-                delay(stage, 60)
-            }
+        heedless(|| {
+            readers_keep_up(auction()?, |stage, now| {
+                if now == 1_000 {
+                    delay(stage, 60)
+                }
+            })
         })
     });
 }
@@ -94,20 +97,24 @@ fn a_frozen_gateway_holds_up_no_other_reader() {
     });
 }
 
+/// As [`readers_keep_up`], and no member is asked for entries that a reader has missed.
+fn without_a_gap((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut Stage, u64)) -> Verdict {
+    let fills = Cell::new(0);
+    stage.take_letters();
+    let verdict = readers_keep_up((stage, readers), |stage, now| {
+        fills.set(fills.get() + stage.take_letters().iter().filter(|one| one.kind == "HowFar").count());
+        fault(stage, now)
+    });
+    expect(fills.get() == 0, NO_GAP).and(verdict)
+}
+
 fn member_fails(member: usize, fail: fn(&mut World, usize)) {
     needs(RESUMED, NO_GAP, || {
-        let fills = Cell::new(0);
-        let verdict = readers_keep_up(auction()?, |stage, now| {
+        without_a_gap(auction()?, |stage, now| {
             if now == 1_000 {
-                stage.take_letters();
-                fail(stage, member);
-            } else if now > 1_000 {
-                fills.set(
-                    fills.get() + stage.take_letters().iter().filter(|one| one.kind == "HowFar").count(),
-                );
+                fail(stage, member)
             }
-        });
-        expect(fills.get() == 0, NO_GAP).and(verdict)
+        })
     });
 }
 
@@ -192,6 +199,59 @@ fn a_reader_is_not_left_waiting_for_a_backlog_that_never_comes() {
         stage.mend();
         let has_it = stage.run_until(ms(3_000), |world| world.reading(reader).at > had)?;
         expect(has_it, "it learns of the bid, and asks for it")?;
+        stage.end()
+    });
+}
+
+/// Twelve readers whose gateways all use B. Together they take 24 MB a second.
+fn heavy_auction() -> Result<(Stage, Vec<Id>), Failure> {
+    let mut stage = Stage::with(busy(Plan::calm(GATEWAYS.end, &[&[A, B, C]]).near(B, GATEWAYS)))?;
+    stage.keep_pages();
+    gather(stage, GATEWAYS)
+}
+
+#[test]
+fn a_member_whose_link_carries_half_of_its_readers_has_them_relay() {
+    needs("feed.heavy_pages_are_relayed", KEEP_UP, || {
+        readers_keep_up(heavy_auction()?, |stage, now| match now {
+            1_000 => stage.hosts[B].link_rate = Some(12_000_000),
+            4_000 => stage.hosts[B].link_rate = None,
+            _ => {}
+        })
+    });
+}
+
+#[test]
+fn a_new_leaf_misses_no_page_that_overtakes_the_word_of_its_relay() {
+    needs("gateway.early_relayed_pages_wait", NO_GAP, || {
+        let (mut stage, readers) = heavy_auction()?;
+        stage.slow_down(B, GATEWAYS.end - 1, ms(12));
+        without_a_gap((stage, readers), |_, _| {})
+    });
+}
+
+#[test]
+fn the_leaves_of_a_frozen_relay_of_heavy_pages_soon_go_on() {
+    holds(|| {
+        let (mut stage, readers) = heavy_auction()?;
+        let user = stage.via(A);
+        stage.take_letters();
+        let bid_for = |stage: &mut Stage, span_ms| {
+            (0..span_ms / BID_EVERY_MS).try_for_each(|_| {
+                send_bid(stage, user, vec![7; BID_BYTES]);
+                stage.run_for(ms(BID_EVERY_MS))
+            })
+        };
+        bid_for(&mut stage, 1_000)?;
+        let relayed = stage.take_letters().into_iter().rfind(|letter| letter.kind == "Relayed");
+        let relay = relayed.ok_or(Failure::Unexpected("a gateway relays"))?.from;
+        stage.freeze(relay);
+        bid_for(&mut stage, 300)?;
+        let others = Vec::from_iter(
+            GATEWAYS.zip(readers).filter(|(node, _)| *node != relay).map(|(_, reader)| reader),
+        );
+        expect(is_live(&mut stage, &others)?, "the other readers are live within 300 ms")?;
+        stage.thaw(relay);
         stage.end()
     });
 }

@@ -37,6 +37,8 @@ pub struct Uplink {
     passed_bytes: usize,
     review_at: Duration,
     slow_until: Duration,
+    /// How long the last parcel that went had waited.
+    waited: Duration,
     pub waits: keelway_flow::Waits,
 }
 
@@ -106,6 +108,11 @@ impl Uplink {
         self.waiting.since().map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// About how long a page takes to reach a gateway that is well.
+    pub fn lag(&self, now: Duration) -> Duration {
+        self.waited + if self.is_slow(now) { self.unacked.window.queue() } else { Duration::ZERO }
+    }
+
     pub fn deadline(&self) -> Option<Duration> {
         (!self.waiting.is_empty()).then_some(self.review_at)
     }
@@ -128,7 +135,8 @@ impl Uplink {
     }
 
     fn send<J>(&mut self, parcel: Parcel, sent: &mut Vec<Output<J>>, now: Duration) {
-        self.waits.note(now.saturating_sub(parcel.since));
+        self.waited = now.saturating_sub(parcel.since);
+        self.waits.note(self.waited);
         let (to, sounding) = (parcel.to, self.unacked.send(&parcel, now));
         sent.push(Output::Peer(to, parcel.message));
         sent.extend(sounding.map(|sounding| Output::Peer(to, PeerMessage(Message::Sound(sounding)))));
