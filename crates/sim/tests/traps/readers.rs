@@ -122,7 +122,7 @@ fn a_reader_that_is_revoked_during_a_change_of_members_gets_every_entry_before()
 #[test]
 fn so_does_one_that_is_revoked_just_after_its_follow_is_granted_again() {
     for rule in ["gateway.arrears_outlast_a_grant", "gateway.refused_ranges_wait_for_arrears"] {
-        needs(rule, "every entry before", || {
+        needs_beside("gateway.streams_resume_at_their_cursor", rule, "every entry before", || {
             (0..16).try_for_each(|step| {
                 let (mut stage, _) = audience(Plan { read: ms(5), ..three_sites() }, [])?;
                 let (key, reader) = new_reader(&mut stage, E)?;

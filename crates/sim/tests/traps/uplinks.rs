@@ -303,7 +303,9 @@ fn reads_beside_an_archive(mut stage: Stage, bytes: usize) -> Verdict {
 
 #[test]
 fn readers_of_one_namespace_do_not_shut_out_those_of_another() {
-    needs("core.ranges_take_turns", IN_TURN, || reads_beside_an_archive(archive(&[A, B, C], 200)?, LARGE));
+    needs("core.ranges_take_turns", IN_TURN, || {
+        reads_beside_an_archive(archive(&[A, B, C], 200)?, 5 * LARGE)
+    });
 }
 
 #[test]
