@@ -3,14 +3,17 @@
 //! A node with a committee for each of many namespaces could start tens of thousands of elections at
 //! once. They would overflow its links, and each broken link would start them all again.
 
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Prefix, PublicKey};
 use keelway_raft::Vacancy;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Far more committees than a node shares, so an ordinary failover is never held back.
-const PER_STEP: usize = 128;
-const STEP: Duration = Duration::from_millis(40);
+/// The burst is more committees than two nodes share, so an ordinary failover is never held back. The rate leaves most
+/// of the core's thread to the committees that are in use.
+const DOUBTS: Rate = Rate::new(1600, 32);
+/// A node that has nothing else to wake for lets the doubts of this much time share a turn, and so a flush.
+const STEP: Duration = Duration::from_millis(8);
 
 /// Members act in the order of prefixes, so they come to each election at about the same time.
 #[derive(Default)]
@@ -21,8 +24,7 @@ pub struct Doubts {
     links: BTreeSet<(Prefix, PublicKey)>,
     /// Where the turn goes on among `links`, which a dead node fills again and again.
     next_link: (Prefix, PublicKey),
-    step_ends: Duration,
-    left: usize,
+    budget: Budget,
 }
 
 pub enum Doubt {
@@ -44,11 +46,7 @@ impl Doubts {
     }
 
     pub fn next(&mut self, now: Duration) -> Option<(Doubt, Prefix, PublicKey)> {
-        self.deadline().filter(|at| *at <= now)?;
-        if self.step_ends <= now {
-            (self.step_ends, self.left) = (now + STEP, PER_STEP);
-        }
-        self.left -= 1;
+        self.deadline().filter(|_| self.budget.take(DOUBTS, now))?;
         if let Some(((committee, node), why)) = self.leaders.pop_first() {
             return Some((Doubt::Leader(why), committee, node));
         }
@@ -58,7 +56,7 @@ impl Doubts {
 
     pub fn deadline(&self) -> Option<Duration> {
         let any = !(self.leaders.is_empty() && self.links.is_empty());
-        any.then_some(if self.left > 0 { Duration::ZERO } else { self.step_ends })
+        any.then_some(self.budget.ready_at(DOUBTS) + STEP)
     }
 }
 
@@ -74,11 +72,14 @@ mod tests {
             doubts.add(Doubt::Leader(Vacancy::Silence), Prefix::nth(at, 16), node);
         }
         assert!(doubts.take_leader(Prefix::nth(199, 16), node).is_some());
-        let mut steps = Vec::new();
-        while let Some(now) = doubts.deadline() {
-            let step: Vec<Doubt> = std::iter::from_fn(|| doubts.next(now)).map(|(doubt, ..)| doubt).collect();
-            steps.push((step.len(), step.iter().filter(|doubt| matches!(doubt, Doubt::Leader(_))).count()));
+        let (mut due, mut steps, mut are_elections) = (Some(Duration::from_secs(1)), Vec::new(), Vec::new());
+        while let Some(now) = due {
+            let step = Vec::from_iter(std::iter::from_fn(|| doubts.next(now)));
+            are_elections.extend(step.iter().map(|(doubt, ..)| matches!(doubt, Doubt::Leader(_))));
+            steps.push(step.len());
+            due = doubts.deadline();
         }
-        assert_eq!(steps, [(128, 128), (128, 71), (128, 0), (15, 0)]);
+        assert_eq!(steps, [&[32][..], &[13; 28], &[3]].concat());
+        assert_eq!(are_elections, [&[true; 199][..], &[false; 200]].concat());
     }
 }

@@ -34,6 +34,7 @@ mod read;
 mod read_ahead;
 mod reader;
 mod reads;
+mod rhythm;
 mod receipt;
 mod stewards;
 mod trust;

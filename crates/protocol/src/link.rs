@@ -11,6 +11,7 @@ use crate::calls::{NEVER, Owed};
 use crate::clock::Clock;
 use crate::job::{Job, Work};
 use crate::nodes::Nodes;
+use crate::rhythm::{Limits, Rhythm};
 use crate::trust::Trust;
 use keelway_format::wire::{self, Location, Request, Tag};
 use keelway_format::{Era, NsId, ProofError, PublicKey, Ticket, Time};
@@ -156,6 +157,7 @@ pub(crate) struct Link {
     open_pings: u32,
     backlog: Backlog,
     lag: Duration,
+    rhythm: Rhythm,
     stall_check_at: Duration,
     /// The oldest open request at the last check for a stall, and since when it has been the oldest.
     front: (Tag, Duration),
@@ -190,6 +192,7 @@ impl Link {
             open_pings: 0,
             backlog: Backlog::default(),
             lag: Duration::ZERO,
+            rhythm: Rhythm::default(),
             stall_check_at: NEVER,
             front: (0, Duration::ZERO),
         }
@@ -237,6 +240,7 @@ impl Link {
     /// Does nothing unless the connection is up.
     pub fn send(&mut self, request: Request) {
         if self.node().is_some() {
+            self.rhythm.sent(&request);
             self.out.push(Output::Send(self.conn, request));
         }
     }
@@ -259,6 +263,7 @@ impl Link {
         let now = self.now.elapsed;
         let remembered = self.lag.saturating_sub(now.saturating_sub(self.quiet_since) / LAG_DECAY);
         self.lag = remembered.max(self.pinged_at.map_or(Duration::ZERO, |at| now.saturating_sub(at)));
+        self.pinged_at.inspect(|_| self.rhythm.interrupt());
         (self.quiet_since, self.pinged_at) = (now, None);
     }
 
@@ -307,6 +312,8 @@ impl Link {
 
     /// The node has given an answer that was proved.
     pub fn progressed(&mut self) {
+        let gap = (self.need != Need::Answers).then(|| self.now.elapsed.saturating_sub(self.progress_at));
+        self.rhythm.answered(gap, &self.tuning);
         (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
     }
 
@@ -378,7 +385,7 @@ impl Link {
             self.nodes.try_another();
         }
         self.emit(Event::Disconnected { url, why });
-        (self.open_pings, self.backlog) = (0, Backlog::default());
+        (self.open_pings, self.backlog, self.rhythm) = Default::default();
         (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
     }
 
@@ -472,10 +479,16 @@ impl Link {
         (limit * (1 << doublings.min(DOUBLINGS))).max(self.lag * LAG_FACTOR).min(limit * (1 << DOUBLINGS))
     }
 
+    /// A client that knows no other node gains nothing by leaving sooner.
+    fn brisk_limits(&self) -> Option<Limits> {
+        self.rhythm.limits(self.lag, &self.tuning).filter(|_| self.nodes.count() > 1)
+    }
+
     /// When the ping that is under way is missed.
     fn ping_deadline(&self) -> Duration {
         let since = |at: Duration| self.carried_at.clamp(at, at + LONGEST_CROSSING);
-        self.pinged_at.map_or(NEVER, |at| since(at) + self.stretch(self.tuning.answer_within))
+        let within = self.brisk_limits().map_or(self.tuning.answer_within, |brisk| brisk.answer_within);
+        self.pinged_at.map_or(NEVER, |at| since(at) + self.stretch(within))
     }
 
     pub fn deadline(&self) -> Duration {
@@ -488,6 +501,9 @@ impl Link {
             }
             State::Up { .. } => {
                 let quiet = match self.need {
+                    Need::Answers | Need::Watching if let Some(brisk) = self.brisk_limits() => {
+                        brisk.ping_after
+                    }
                     Need::Answers => ping_after,
                     Need::Watching if self.quiet_since < self.progress_at + LIVELY => 2 * ping_after,
                     Need::Watching => idle_ping_after / 4,

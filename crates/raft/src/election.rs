@@ -94,6 +94,7 @@ impl<M> Seeker<M> {
 impl<M: Member> Raft<M> {
     /// The host distrusts the leader. Forgets it, and campaigns as soon as this member's turn comes.
     pub fn suspect(&mut self, now: Duration, why: Vacancy) {
+        let head_start = if self.stands_last { self.timing.election } else { Duration::ZERO };
         let Role::Follower(follower) = &mut self.role else { return };
         self.vacancy = why;
         let (leader, denied) = (follower.leader, follower.denied.take());
@@ -103,7 +104,7 @@ impl<M: Member> Raft<M> {
         let mut turns = voters.iter().cycle().skip(after_leader).take(voters.len());
         let turn = turns.position(|voter| *voter == self.me).unwrap_or(voters.len());
         self.await_leader(now);
-        self.retry_by(now + self.timing.stagger() * turn as u32);
+        self.retry_by(now + head_start + self.timing.stagger() * turn as u32);
         if let Role::Seeker(seeker) = &mut self.role {
             seeker.is_under_way = false;
         }
@@ -112,6 +113,11 @@ impl<M: Member> Raft<M> {
             self.on_pre_vote(now, denied.from, denied.ballot);
         }
         self.tick_seeker(now);
+    }
+
+    /// Whether this member gives the others a head start when its leader fails, because they are better placed.
+    pub fn stand_last(&mut self, stands_last: bool) {
+        self.stands_last = stands_last;
     }
 
     /// Campaigns at once, unless there is a leader. In term 0 there is none to disturb, so it skips the pre-vote.

@@ -68,7 +68,8 @@ export class Pace {
     return Math.max(SHORTEST_LIMIT_MS, MARGIN * this.slowestMs);
   }
 
-  private get slowestMs(): number {
+  /** The slowest recent round trip. */
+  get slowestMs(): number {
     return this.slowest.ms / 2 ** ((performance.now() - this.slowest.at) / FADE_MS);
   }
 }

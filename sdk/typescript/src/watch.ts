@@ -14,6 +14,11 @@ import { BULK_BYTES, type Pace, SLOWEST_BYTES_PER_MS } from "./pace.js";
 
 /** The time between pings: while a request waits, while a follow is silent, and at most. */
 const PING_AFTER_MS = { waiting: 250, following: 2000, always: 20_000 };
+/**
+ * A near node that has proved so many answers in a row with no pause is brisk. Its sudden silence most likely means a
+ * failure, so it is pinged and suspected sooner.
+ */
+const BRISK = { answers: 16, roundTripMs: 30, pingAfterMs: 100, limitMs: 250 };
 /** How long a request waits on a node that answers pings and nothing else. */
 const PATIENCE_MS = 2000;
 /** A request may wait this many times as long on a node that is answering others. */
@@ -64,6 +69,8 @@ export class Watch {
   private logAheadMs = -Infinity;
   /** The limit that the first ping has missed, if it has. */
   private missedMs = 0;
+  /** The proved answers since the last pause. */
+  private answersInARow = 0;
   /** The last ping that was answered, or the greeting. */
   private last: Reading;
   /** The oldest request, and by when it is known to have reached the node. */
@@ -100,6 +107,8 @@ export class Watch {
 
   /** Takes a proved answer to a request of that time. Only one that went before a ping can have held it up. */
   progressed(askedAt: number): void {
+    const hasPaused = askedAt === Infinity && performance.now() - this.progressAt >= BRISK.pingAfterMs;
+    this.answersInARow = hasPaused ? 0 : this.answersInARow + 1;
     this.progressAt = performance.now();
     for (const ping of this.pings) if (askedAt <= ping.sentAt) ping.movedAt = this.progressAt;
   }
@@ -112,14 +121,16 @@ export class Watch {
     if (ping.isAhead) this.carryingAt = this.heardAt;
     // A round trip that falls in the program's pauses is not measured, but this one was at least so long.
     this.pace.roundTrip(this.missedMs);
-    this.missedMs = 0;
+    this.missedMs = this.answersInARow = 0;
     return this.last;
   }
 
   /** Pings if it is time to. `wokeAt` is the end of this program's last pause, which may have moved its clock. */
   tick(now: number, owed: Owed, wokeAt: number): void {
     const { askedAt, heardAt } = this.last;
+    const quietSince = Math.max(this.heardAt, owed.isFollowing ? 0 : owed.since);
     const isDue =
+      (this.isBrisk(owed) && now - quietSince > BRISK.pingAfterMs) ||
       now - Math.max(owed.since, heardAt) > PING_AFTER_MS.waiting ||
       (owed.isFollowing && now - this.heardAt > PING_AFTER_MS.following) ||
       now - askedAt > (askedAt < wokeAt ? PING_AFTER_MS.following : PING_AFTER_MS.always);
@@ -127,10 +138,12 @@ export class Watch {
   }
 
   /** By how long the node's silence has passed its limit. It is negative if it has not. */
-  silenceMs(now: number, { bulkSince, largestWrite, hasPage }: Owed): number {
+  silenceMs(now: number, owed: Owed): number {
+    const { bulkSince, largestWrite, hasPage } = owed;
     const [ping] = this.pings;
     if (!ping) return -1;
-    const { limitMs, up, down } = this.pace;
+    const { up, down } = this.pace;
+    const limitMs = this.isBrisk(owed) ? BRISK.limitMs : this.pace.limitMs;
     // A ping goes ahead of a large request. Any other small reply may have left before the node froze.
     const isInTransit = this.carryingAt > bulkSince;
     const bulkMs = isInTransit ? up.limitMs(largestWrite) + down.limitMs(hasPage ? LIMITS.pageBytes : 0) : 0;
@@ -149,6 +162,11 @@ export class Watch {
     const servesOthers = now - this.progressAt < patience;
     const waitedMs = Math.max(askedAt - this.oldest.arrivedAt, this.talkedPastPingMs(owed));
     return waitedMs > patience * (servesOthers ? BUSY_NODE_FACTOR : 1);
+  }
+
+  private isBrisk({ bulkSince }: Owed): boolean {
+    const isNear = this.pace.slowestMs <= BRISK.roundTripMs;
+    return this.answersInARow >= BRISK.answers && isNear && bulkSince === Infinity;
   }
 
   /** How long the node has sent other replies in place of a ping's, beyond what a slow link explains. */

@@ -57,3 +57,22 @@ test("entries that fill the link excuse an unanswered ping only if they are olde
   };
   assert.deepEqual([() => now, () => now - 60_000].map(suspectedAt), [3500, Infinity]);
 });
+
+test("a near node that falls silent is suspected sooner if it has never paused", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const suspectedAt = ({ answers = 20, roundTripMs = 1, writeBytes = 100, hasPaused = false }) => {
+    now = 0;
+    const [pace, owed] = [new Pace(), new Owed()];
+    const watch = new Watch({ time: 0, askedAt: 0, heardAt: 0 }, pace, () => {});
+    pace.roundTrip(roundTripMs);
+    for (let count = 0; count < answers; count++) watch.progressed(0);
+    if (hasPaused) watch.ping();
+    watch.hello(0);
+    owed.write(now, writeBytes);
+    while (watch.silenceMs(++now, owed) <= 0) watch.tick(now, owed, 0);
+    return now;
+  };
+  const cases = [{}, { answers: 3 }, { roundTripMs: 80 }, { writeBytes: 1 << 20 }, { hasPaused: true }];
+  assert.deepEqual(cases.map(suspectedAt), [352, 1252, 1252, 1252, 1252]);
+});

@@ -196,6 +196,11 @@ impl Frontend {
         self.askers.extend(rule("core.askers_hear_of_the_next_leader").then_some(gateway));
     }
 
+    /// For a while, its offers to serve say that any other member would be better.
+    pub(crate) fn be_reluctant(&mut self, now: Duration) {
+        self.lag.be_reluctant(now);
+    }
+
     /// Whether a leader that has been a suspect for this long may be kept for now.
     pub(crate) fn can_wait(&self, suspected_for: Duration) -> bool {
         !self.is_wanted

@@ -599,6 +599,7 @@ impl Replica {
         let is_spared = !reset && suspected_for.is_some_and(|time| self.frontend.can_wait(time));
         if self.raft.leader().is_some_and(|leader| leader.node == node) && !is_spared {
             let why = if reset { Vacancy::BrokenLink } else { Vacancy::Silence };
+            crate::steering::heirs::yield_if_unfit(self, host);
             doubts.add(Doubt::Leader(why), self.committee, node);
         }
         if reset {

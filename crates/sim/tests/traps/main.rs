@@ -26,6 +26,7 @@ mod early_stamps;
 mod elections;
 mod erasure;
 mod false_floors;
+mod failovers;
 mod false_offers;
 mod fills;
 mod floods;

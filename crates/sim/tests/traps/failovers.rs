@@ -1,0 +1,149 @@
+//! What a leader's failure costs the writers and readers of a busy auction over three sites.
+
+use crate::audience::{busy, gather, send_bid};
+use crate::stage::*;
+use keelway_core::Lane;
+use keelway_format::Change;
+use keelway_protocol::{Command, Id, Outcome, Read};
+use keelway_sim::{Failure, Plan, World, ms, us};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+const GATEWAYS: Range<usize> = 5..8;
+
+#[derive(Debug, Default)]
+struct Longest {
+    writer: Duration,
+    reader: Duration,
+}
+
+/// An auction with a closing time, and a writer and a reader in each site and on the leader itself.
+struct Rush {
+    stage: Stage,
+    users: Vec<usize>,
+    readers: Vec<Id>,
+    /// When each bid was sent.
+    unanswered: Vec<(Id, u64)>,
+    sent_at: BTreeMap<u64, u64>,
+    /// When all readers had come this far.
+    read_at: BTreeMap<u64, u64>,
+    longest: Longest,
+}
+
+impl Rush {
+    /// Five members take the sites in turn, whose round trips are 20, 28 and 35 ms. A gateway's first credit covers
+    /// 20 ms of its bids, as it does with six gateways at 40,000 a second.
+    fn led_by(leader: usize) -> Result<Self, Failure> {
+        let mut plan = busy(Plan { sites: 3, ..Plan::calm(GATEWAYS.end, &[&[A, B, C, D, E]]) });
+        plan.tuning.first_credit_bytes = 4 * 512;
+        let mut stage = Stage::with(plan)?;
+        stage.make_leader(root(), leader)?;
+        stage.remove_jitter();
+        for (from, to) in stage.nodes().flat_map(|from| (0..GATEWAYS.end).map(move |to| (from, to))) {
+            let (one, other) = (stage.plan.site_of(from), stage.plan.site_of(to));
+            if one != other {
+                stage.slow_down(from, to, us([10_000, 14_000, 17_500][one + other - 1]));
+            }
+        }
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(3_600_000))))?;
+        let (mut stage, mut readers) = gather(stage, GATEWAYS)?;
+        let mut users = Vec::from_iter(GATEWAYS.map(|node| stage.via(node)));
+        let [writer, reader] = [(); 2].map(|()| stage.user(&[leader, GATEWAYS.start], false));
+        let read = Read::new(stage.app.ns).key(&stage.app.owner).follow();
+        users.push(writer);
+        readers.push(stage.call(reader, Command::Read(read)));
+        let (unanswered, sent_at, read_at, longest) = Default::default();
+        let mut rush = Self { stage, users, readers, unanswered, sent_at, read_at, longest };
+        rush.go_on(500)?;
+        Ok(rush)
+    }
+
+    /// Bids through each gateway every 5 ms. Returns the longest of the waits that end meanwhile.
+    fn go_on(&mut self, span_ms: u64) -> Result<Longest, Failure> {
+        let Self { stage, users, readers, unanswered, sent_at, read_at, longest } = self;
+        for step in 0..span_ms {
+            for user in users.iter().filter(|_| step % 5 == 0) {
+                unanswered.push((send_bid(stage, *user, "a price"), stage.time().0));
+            }
+            stage.run_for(ms(1))?;
+            let now = stage.time().0;
+            for (bid, at) in unanswered.extract_if(.., |(bid, _)| stage.outcome(*bid).is_some()) {
+                let Some(Outcome::Saved(seq)) = stage.outcome(bid) else {
+                    return Err(Failure::Unexpected("every bid is saved"));
+                };
+                longest.writer = longest.writer.max(ms(now - at));
+                sent_at.insert(seq, at);
+            }
+            read_at.entry(readers.iter().map(|id| stage.reading(*id).at).min().unwrap_or(0)).or_insert(now);
+        }
+        let now = stage.time().0;
+        longest.writer = unanswered.iter().map(|(_, at)| ms(now - at)).fold(longest.writer, Ord::max);
+        for (seq, at) in std::mem::take(sent_at) {
+            let read = read_at.range(seq..).next().map_or(now, |(_, read)| *read);
+            longest.reader = longest.reader.max(ms(read - at));
+        }
+        Ok(std::mem::take(longest))
+    }
+}
+
+fn cost(fault: fn(&mut World, usize), leader: usize) -> Result<Longest, Failure> {
+    let mut rush = Rush::led_by(leader)?;
+    fault(&mut rush.stage, leader);
+    let longest = rush.go_on(700)?;
+    println!("{longest:?}");
+    rush.stage.end().map(|()| longest)
+}
+
+#[test]
+fn a_failed_leader_costs_no_writer_or_reader_more_than_its_target() {
+    let script = |fault: fn(&mut World, usize), leader, target_ms| {
+        let Longest { writer, reader } = cost(fault, leader)?;
+        expect(writer.max(reader) <= ms(target_ms), "every wait is within the target")
+    };
+    holds(|| [A, B, C, D, E].into_iter().try_for_each(|leader| script(World::kill, leader, 250)));
+    needs("client-watches-brisk-nodes-closely", "within the target", || script(World::freeze, A, 600));
+}
+
+#[test]
+fn a_client_keeps_a_node_whose_pauses_grow() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let user = stage.user(&[D, E], false);
+        for pause_ms in [0; 40].into_iter().chain([150, 0, 0, 700]) {
+            stage.freeze(D);
+            let bid = send_bid(&mut stage, user, "a price");
+            stage.run_for(ms(pause_ms))?;
+            stage.thaw(D);
+            stage.await_outcome(bid)?;
+        }
+        expect(crate::overload::counters(&stage, E).requests == 0, "it stays")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn the_only_member_of_a_site_leaves_the_election_to_the_others() {
+    needs("core.outliers_stand_last", "another leads", || {
+        [A, B, D, E].into_iter().try_for_each(|leader| {
+            let Rush { mut stage, .. } = Rush::led_by(leader)?;
+            stage.kill(leader);
+            stage.demand("an election", |world| world.leader(root()).is_some())?;
+            expect(stage.leader(root()) != Some(C), "another leads")?;
+            stage.end()
+        })
+    });
+}
+
+#[test]
+fn a_member_whose_disk_hangs_adds_nothing_to_a_failover() {
+    needs("core.lagging_disks_yield", "it adds nothing", || {
+        let mut rush = Rush::led_by(A)?;
+        rush.stage.hold(B, Lane::Journal);
+        rush.go_on(150)?;
+        rush.stage.kill(A);
+        let Longest { writer, reader } = rush.go_on(700)?;
+        expect(writer.max(reader) <= ms(300), "it adds nothing")?;
+        rush.stage.end()
+    });
+}
