@@ -31,7 +31,7 @@ pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use early_close::{CLOSE_SLACK_MS, closing_at, may_move_close, saved_as};
 pub use eras::Eras;
 pub use grants::{GRANTS_PER_ROLE, Right};
-pub use log::Log;
+pub use log::{Log, Savepoint};
 pub use policy::Policy;
 pub use repeats::repeats;
 pub use replay::{BadEntry, Fault};

@@ -3,8 +3,8 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Entry, Frontier, Hash, Hashed, Head, NsId, Refusal, Seq, Signers, Subtree, Time, Verdict, Write,
-    leaf_hash, next_policy_hash,
+    Action, Closing, Entry, Frontier, Hash, Hashed, Head, NsId, Refusal, Seq, Signers, Subtree, Time,
+    Verdict, Write, leaf_hash, next_policy_hash,
 };
 use std::borrow::Cow;
 
@@ -21,6 +21,21 @@ pub struct Log {
     old_through: Seq,
     /// The stamp of the last data entry, if there is one.
     pub(crate) data_time: Time,
+}
+
+/// All of a [`Log`] that data entries change.
+#[derive(Clone, Debug)]
+pub struct Savepoint {
+    tree: Frontier,
+    policy_hash: Hash,
+    closing: Option<Closing>,
+    data_time: Time,
+}
+
+impl Savepoint {
+    pub fn size(&self) -> Seq {
+        self.tree.size()
+    }
 }
 
 impl Log {
@@ -158,6 +173,24 @@ impl Log {
     fn fold(&mut self, write: &Write, seq: Seq, leaf: &Hash) {
         self.policy_hash = next_policy_hash(&self.policy_hash, leaf);
         Policy::fold(&mut self.policy, write, seq);
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let (tree, closing) = (self.tree.clone(), self.policy().map(|policy| policy.closing));
+        Savepoint { tree, policy_hash: self.policy_hash, closing, data_time: self.data_time }
+    }
+
+    /// Takes back the entries since `savepoint`, planted or not. If any was a policy entry, it does nothing and says so.
+    #[must_use]
+    pub fn roll_back(&mut self, savepoint: Savepoint) -> bool {
+        if savepoint.policy_hash != self.policy_hash {
+            return false;
+        }
+        (self.tree, self.unplanted, self.data_time) = (savepoint.tree, 0, savepoint.data_time);
+        if let Some((policy, closing)) = self.policy.as_mut().zip(savepoint.closing) {
+            policy.closing = closing;
+        }
+        true
     }
 
     pub fn head(&self, time: Time) -> Head {

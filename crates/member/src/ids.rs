@@ -86,6 +86,21 @@ impl Tables {
         self.len += 1;
     }
 
+    /// Removes the rows of entries after `size`, which are the last.
+    fn truncate(&mut self, size: Seq, tag: impl Fn(Fingerprint) -> u32) {
+        while let Some(chunk) = self.chunks.last_mut()
+            && let Some((fingerprint, _)) = chunk.pop_if(|(_, seen)| seen.seq > size)
+        {
+            self.chunks.pop_if(|chunk| chunk.is_empty());
+            self.len -= 1;
+            let gone = Slot { tag: tag(fingerprint), row: self.len as u32 };
+            let at = self.place(gone);
+            let filed = self.tables[at].find_entry(gone.hash(), |slot| slot.row == gone.row);
+            filed.ok().expect("every row is filed").remove();
+        }
+        self.last = self.last.min(size);
+    }
+
     fn file(&mut self, slot: Slot) {
         let at = self.place(slot);
         self.tables[at].insert_unique(slot.hash(), slot, Slot::hash);
@@ -105,6 +120,10 @@ enum Other {
     Known(Option<Seen>),
 }
 
+fn tag(hasher: &impl BuildHasher, fingerprint: Fingerprint) -> u32 {
+    hasher.hash_one(u128::from_le_bytes(fingerprint.0)) as u32
+}
+
 impl Ids {
     pub fn new(horizon: Bucket, recent: Vec<(IdKey, Seen)>) -> Self {
         let mut ids = Self { horizon, recent: BTreeMap::new(), others: HashMap::default() };
@@ -114,7 +133,7 @@ impl Ids {
 
     /// Writers choose their IDs, so the hash is keyed.
     fn tag(&self, key: &IdKey) -> u32 {
-        self.others.hasher().hash_one(u128::from_le_bytes(key.fingerprint.0)) as u32
+        tag(self.others.hasher(), key.fingerprint)
     }
 
     fn recent_bucket(&self, key: &IdKey) -> Option<Bucket> {
@@ -186,6 +205,14 @@ impl Ids {
         }
     }
 
+    /// Forgets the IDs of the entries after `size`, which have been taken back.
+    pub fn truncate(&mut self, size: Seq) {
+        for tables in self.recent.values_mut() {
+            tables.truncate(size, |fingerprint| tag(self.others.hasher(), fingerprint));
+        }
+        self.others.retain(|_, other| !matches!(other, Other::Known(Some(seen)) if seen.seq > size));
+    }
+
     /// Forgets what was looked up, and the other IDs of the first `indexed` entries.
     pub fn forget_others(&mut self, indexed: Seq) {
         // A write may need one ID that is here and one that is being looked up. They must meet.
@@ -222,6 +249,25 @@ mod tests {
         for seq in 1..=100 {
             let is_kept = seq > 80 || seq % 10 >= 6;
             assert_eq!(ids.knows(&key(seq)).then(|| ids.get(&key(seq))), is_kept.then_some(Some(seen(seq))));
+        }
+    }
+
+    #[test]
+    fn ids_that_are_taken_back_are_gone_and_their_numbers_can_be_used_again() {
+        let key = |id: u64| IdKey {
+            bucket: (id % 7 > 0).then_some(Bucket(id % 2)),
+            fingerprint: Fingerprint(u128::from(id).to_le_bytes()),
+        };
+        let seen = |seq| Seen { seq, content: [0; 24] };
+        let (mut ids, mut log, mut fresh) = (Ids::new(Bucket(0), Vec::new()), Vec::new(), 0..);
+        for (grown, kept) in [(5, 0), (3000, 2990), (9000, 2389), (2500, 1), (6000, 0), (4000, 3999)] {
+            for id in fresh.by_ref().take(grown - log.len()) {
+                log.push(id);
+                ids.insert(key(id), seen(log.len() as Seq));
+            }
+            ids.truncate(kept as Seq);
+            assert!(log.drain(kept..).all(|id| ids.get(&key(id)).is_none()));
+            assert!((1..).zip(&log).all(|(seq, id)| ids.get(&key(*id)) == Some(seen(seq))));
         }
     }
 

@@ -1,8 +1,8 @@
 //! The namespaces that are awake.
 //!
 //! A namespace in memory is its tip: batches change it as they are checked. It is loaded from the
-//! index on first use, loaded again if a batch in it is cut, and dropped once it is indexed and has
-//! gone unused. A sleeping namespace costs no memory at all.
+//! index on first use, and dropped once it is indexed and has gone unused. If a batch in it is cut, its
+//! data is rolled back, and only a change of policy has it loaded again. A sleeping namespace costs no memory at all.
 
 mod lookup;
 mod tip;
@@ -249,16 +249,19 @@ impl Spaces {
     /// A batch that grew this namespace has committed.
     pub fn apply(&mut self, growth: &Growth) {
         let tip = self.tip(growth.ns).expect("a namespace stays awake while it has batches to apply");
-        (tip.applied, tip.applied_time) = (growth.tree.size(), growth.extent.time);
+        tip.apply(growth);
     }
 
     /// Takes back what `committee`'s uncommitted batches did to the namespace.
     pub fn rewind(&mut self, ns: NsId, committee: Prefix) {
         let Some(space) = self.spaces.get_mut(&ns) else { return };
-        if let State::Awake(tip) = &space.state
+        if let State::Awake(tip) = &mut space.state
             && tip.writer == committee
             && tip.log.size() > tip.applied
         {
+            if rule("core.cut_data_is_rolled_back") && tip.roll_back() {
+                return mark("core.tip_rolled_back");
+            }
             mark("core.tip_rewound");
             space.state = State::Dropped { applied: tip.applied };
         }

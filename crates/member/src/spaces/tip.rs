@@ -5,9 +5,10 @@ use crate::ids::Ids;
 use keelway_format::{
     Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
 };
-use keelway_log::{Decision, Known, Log};
+use keelway_log::{Decision, Known, Log, Savepoint};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
+use std::collections::VecDeque;
 
 /// Enough for the waits for memory to overlap, and few enough to stay in the cache.
 pub(crate) const WARM_WRITES: usize = 64;
@@ -24,6 +25,8 @@ pub struct Tip {
     pub(super) writer: Prefix,
     /// What those entries use of their keys' rates.
     pub(crate) charges: Pending,
+    /// The log as it was before each of their batches.
+    savepoints: VecDeque<Savepoint>,
 }
 
 impl Tip {
@@ -36,6 +39,7 @@ impl Tip {
             ids: Ids::new(stored.horizon, stored.recent),
             writer: Prefix::default(),
             charges: Pending::default(),
+            savepoints: VecDeque::new(),
         }
     }
 
@@ -89,6 +93,26 @@ impl Tip {
         self.writer == committee || self.log.size() == self.applied
     }
 
+    /// A batch that it has taken is committed.
+    pub(super) fn apply(&mut self, growth: &Growth) {
+        (self.applied, self.applied_time) = (growth.tree.size(), growth.extent.time);
+        while self.savepoints.pop_front_if(|savepoint| savepoint.size() < self.applied).is_some() {}
+        if self.savepoints.is_empty() {
+            self.savepoints.shrink_to_fit();
+        }
+    }
+
+    /// Takes back the entries past `applied`. False if it cannot, since they have changed the policy.
+    pub(super) fn roll_back(&mut self) -> bool {
+        let first = std::mem::take(&mut self.savepoints).pop_front().filter(|one| one.size() == self.applied);
+        let is_done = first.is_some_and(|savepoint| self.log.roll_back(savepoint));
+        if is_done {
+            self.ids.truncate(self.applied);
+            self.charges = Pending::default();
+        }
+        is_done
+    }
+
     /// Starts on about `count` entries. The extent's place and checksum are filled in when it is applied.
     pub(crate) fn grow(&mut self, committee: Prefix, ns: NsId, time: Time, count: usize) -> Growing<'_> {
         self.writer = committee;
@@ -116,6 +140,9 @@ impl Growing<'_> {
     /// Appends a write that [`Tip::judge`] has accepted.
     pub fn append(&mut self, write: &Hashed) -> Seq {
         let (time, growth) = (self.growth.extent.time, &mut self.growth);
+        if growth.extent.count == 0 {
+            self.tip.savepoints.push_back(self.tip.log.savepoint());
+        }
         growth.policy.extend(self.tip.log.policy_entry(write, time));
         let seq = self.tip.log.number(write, time);
         self.hashes.push(write.hash);

@@ -1,10 +1,10 @@
 //! What a leader's failure costs the writers and readers of a busy auction over three sites.
 
-use crate::audience::{busy, gather, send_bid};
+use crate::audience::{busy, gather, saves_within, send_bid};
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::Change;
-use keelway_protocol::{Command, Id, Outcome, Read};
+use keelway_protocol::{Command, Draft, Id, Outcome, Read};
 use keelway_sim::{Failure, Plan, World, ms, us};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -145,5 +145,35 @@ fn a_member_whose_disk_hangs_adds_nothing_to_a_failover() {
         let Longest { writer, reader } = rush.go_on(700)?;
         expect(writer.max(reader) <= ms(300), "it adds nothing")?;
         rush.stage.end()
+    });
+}
+
+/// B alone has A's last bid, and is out of reach while the others elect.
+fn cut_a_tail(stage: &mut Stage, draft: Draft) -> Verdict {
+    stage.bid(A, "before")?;
+    stage.cut(&[A, B], &[C, D, E]);
+    let user = stage.user(&[A, C], false);
+    let lost = stage.send(user, draft, ms(60_000));
+    stage.run_for(ms(20))?;
+    stage.hold(B, Lane::Read);
+    stage.kill(A);
+    stage.demand("an election", |world| world.leader(root()).is_some())?;
+    stage.await_outcome(lost)?;
+    stage.mend();
+    Ok(())
+}
+
+#[test]
+fn a_follower_whose_bids_are_cut_goes_on_without_its_disk() {
+    needs("core.cut_data_is_rolled_back", "B keeps up", || {
+        let mut stage = Stage::with(Plan::calm(5, &[&[A, B, C, D, E]]))?;
+        let bid = Draft::data(stage.app.ns, &stage.bidder, "cut");
+        cut_a_tail(&mut stage, bid)?;
+        stage.run_for(ms(1_000))?;
+        let absent = [C, D, E].into_iter().find(|node| stage.leader(root()) != Some(*node));
+        stage.kill(absent.expect("only one leads"));
+        expect(saves_within(&mut stage, B, ms(1_000))?, "B keeps up")?;
+        stage.release(B);
+        stage.end()
     });
 }
