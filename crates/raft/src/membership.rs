@@ -145,6 +145,13 @@ impl<M: Member> Raft<M> {
         }
     }
 
+    /// Gives the transfer that is under way more time, for a target that is known to be far behind.
+    pub fn prolong_transfer(&mut self, by: Duration) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.transfer.iter_mut().for_each(|transfer| transfer.until += by);
+        }
+    }
+
     /// Whether it has no vote. Until its removal commits it still campaigns: it may hold the only electable log.
     pub(crate) fn is_removed(&self) -> bool {
         !self.log.configs_since(self.commit).any(|config| config.is_voter(self.me))

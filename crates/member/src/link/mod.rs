@@ -8,6 +8,9 @@ pub mod uplink;
 pub(crate) mod watchdog;
 pub(crate) mod windows;
 
+use crate::Lane;
+use std::time::Duration;
+
 #[derive(Default)]
 pub struct Link {
     pub beat: beat::Beat,
@@ -18,4 +21,14 @@ pub struct Link {
     pub windows: windows::Windows,
     pub uplink: uplink::Uplink,
     pub favours: favours::Favours,
+}
+
+impl Link {
+    /// A job has come back.
+    pub fn finished(&mut self, (lane, issued_at): (Lane, Duration), now: Duration) {
+        self.watchdog.finished((lane, issued_at), now);
+        if lane == Lane::Cpu {
+            self.strain.delayed(now.saturating_sub(issued_at), now);
+        }
+    }
 }

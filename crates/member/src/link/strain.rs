@@ -17,6 +17,34 @@ const DELAYS_PER_STEP: u32 = 4;
 /// A flush or a flight that takes longer is no disk's usual pace.
 const MAX_FLUSH: Duration = Duration::from_secs(10);
 
+/// A stall, a job of checks or a flush that takes this long holds the node up.
+const LONG_DELAY: Duration = Duration::from_millis(25);
+/// It counts as held up while such delays exceed the first of these. No more than the second is remembered.
+const HELD_UP: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
+
+/// For how long delays have filled over a third of the time: it rises while one lasts, and falls half as fast between them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Delays {
+    excess: Duration,
+    at: Duration,
+}
+
+impl Delays {
+    /// Delays that overlap count once.
+    pub fn note(&mut self, took: Duration, now: Duration) {
+        let began = now.saturating_sub(took).max(self.at).min(now);
+        *self = Self { excess: self.excess(began) + (now - began), at: now };
+    }
+
+    pub fn limit(&mut self, most: Duration) {
+        self.excess = self.excess.min(most);
+    }
+
+    pub fn excess(&self, now: Duration) -> Duration {
+        self.excess.saturating_sub(now.saturating_sub(self.at) / 2)
+    }
+}
+
 /// The longest of some recent delays, fading with time.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Peak {
@@ -83,6 +111,7 @@ pub struct Strain {
     due: Option<Duration>,
     stall: Peak,
     flush: Peak,
+    delays: Delays,
     pub flushes: Flushes,
 }
 
@@ -96,11 +125,25 @@ impl Strain {
             && rule("core.own_stalls_stretch_waits")
         {
             self.stall.note(now - due, now);
+            self.delayed(now - due, now);
         }
+    }
+
+    /// The node has waited so long for a processor or for its disk.
+    pub fn delayed(&mut self, took: Duration, now: Duration) {
+        if took >= LONG_DELAY {
+            self.delays.note(took, now);
+            self.delays.limit(HELD_UP[1]);
+        }
+    }
+
+    pub(crate) fn is_held_up(&self, now: Duration) -> bool {
+        self.delays.excess(now) >= HELD_UP[0]
     }
 
     /// A flush has taken this long, whether or not it has ended.
     pub fn flushing(&mut self, took: Duration, now: Duration) {
+        self.delayed(took, now);
         if rule("core.slow_flushes_stretch_elections") {
             self.flush.note(took, now);
         }

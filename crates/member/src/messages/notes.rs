@@ -43,6 +43,10 @@ pub struct Report {
     pub declines: bool,
     pub(crate) troubles: Troubles,
     pub is_nearly_full: bool,
+    /// It has lately waited for processors or for its disk much of the time.
+    pub(crate) is_held_up: bool,
+    /// It has lately given up a lead because its writers were waiting.
+    pub(crate) is_benched: bool,
 }
 
 /// Why a node would rather not lead. They compare by the worst first, so the lesser is the fitter to lead.

@@ -127,7 +127,7 @@ impl Care {
             "this node's flush hangs"
         } else {
             (self.unfit_since, replica.handovers) = (None, Handovers::default());
-            return;
+            return self.make_way_if_sick(replica, host);
         };
         if !rule("core.heirs_are_fitter") {
             return self.hand_over(None, why, replica, host);

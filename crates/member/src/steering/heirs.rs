@@ -28,7 +28,8 @@ pub fn heirs<'a>(replica: &Replica, host: &'a Host) -> Vec<Heir<'a>> {
             2 * host.tuning.repair.review_every,
             host.now.elapsed,
         )?;
-        let is_ready = *member == replica.seat.member || replica.raft.is_caught_up(*member);
+        let is_benched = report.is_benched && rule("core.benched_nodes_are_no_heirs");
+        let is_ready = *member == replica.seat.member || (replica.raft.is_caught_up(*member) && !is_benched);
         let heir = Heir { member: *member, report, site: Site(&listing.info.site), has_slow_disk: false };
         (is_ready && !report.declines && !host.steering.reports.is_silent(&member.node, host)).then_some(heir)
     };
@@ -50,7 +51,9 @@ pub(crate) fn is_fit_to_lead(member: Member, replica: &Replica, host: &Host) -> 
 /// follows the leader that it is about to give up.
 pub(crate) fn yield_if_unfit(Replica { raft, frontend, .. }: &mut Replica, host: &Host) {
     let disk_lags = disk_lags(raft, host);
-    raft.stand_last(disk_lags || is_outlier(raft.config(), host));
+    raft.stand_last(
+        disk_lags || host.steering.bench.holds(host.now.elapsed) || is_outlier(raft.config(), host),
+    );
     if disk_lags {
         // Readers are about to need their gaps from the disk.
         frontend.be_reluctant(host.now.elapsed);

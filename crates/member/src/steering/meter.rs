@@ -134,6 +134,7 @@ pub struct Care {
     /// A committed index that this leader has yet to flush, and since when.
     pub(crate) outpaced: Option<(Index, Duration)>,
     pub(crate) slowest_flight: Flights,
+    pub(super) health: super::health::Health,
     /// The batches certified in this period and the last. Enough of them make every member's flush time fresh.
     certified: [u32; 2],
     /// Drawn anew each period, so that leaders which see the same unevenness do not all act on it.
@@ -179,6 +180,8 @@ impl Care {
         let is_late = took > quickest + host.tuning.repair.crowding_delay || meter.intake_is_behind;
         meter.waits += u32::from(others_waited);
         meter.late_waits += u32::from(others_waited && is_late);
+        let bytes = sections.iter().map(|section| u64::from(section.accepted.len)).sum();
+        self.health.certified(bytes, took, quickest, host);
         if let Some(gateway) = gateway {
             match self.gateways.len() {
                 GATEWAY_SAMPLES => self.gateways[self.batches % GATEWAY_SAMPLES] = gateway,

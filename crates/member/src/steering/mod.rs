@@ -2,6 +2,7 @@
 //! and what owners have asked for. The node's self-repair acts on the same knowledge.
 
 mod handover;
+mod health;
 pub mod heirs;
 pub(crate) mod mandates;
 mod meter;
@@ -22,6 +23,7 @@ pub struct Steering {
     pub reports: Reports,
     pub meter: Meter,
     pub wishes: Wishes,
+    pub bench: health::Bench,
     pub mandates: mandates::Mandates,
 }
 

@@ -77,6 +77,8 @@ impl Report {
             declines: is_drained || troubles != Troubles::default(),
             troubles,
             is_nearly_full: host.is_nearly_full(),
+            is_held_up: host.link.strain.is_held_up(now),
+            is_benched: host.steering.bench.holds(now),
         };
         for replica in committees.iter() {
             let shared = is_shared(replica.committee);

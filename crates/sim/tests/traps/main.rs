@@ -63,6 +63,7 @@ mod salvage;
 mod seizures;
 mod senders;
 mod shrinking;
+mod sick_leaders;
 mod signatures;
 mod sites;
 mod sleep;

@@ -1,0 +1,157 @@
+//! Tells a sick leader from an overloaded committee, and has it hand over.
+//!
+//! A leader with a thin link, a slow disk or little processor time answers its pings, so nobody replaces it. It sees
+//! only that its batches wait, which they would under any leader if the load were too high. So it hands over when the
+//! waits last while a majority of the members are not held up themselves, and sooner if the committee's rate has fallen.
+//!
+//! Only a handover shows whether another member's link is better. A node that has given way is **benched**: it is no
+//! heir for minutes, and each benched member makes the next leader wait four times as long before it tries.
+
+use super::Care;
+use super::heirs::{Heir, heirs};
+use crate::host::Host;
+use crate::link::strain::Delays;
+use crate::replica::Replica;
+use keelway_marks::{mark, rule};
+use keelway_roster::Site;
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// A batch is late if it takes this much longer than the term's quickest. That is half of what a handover costs.
+const LATE_BY: Duration = Duration::from_millis(150);
+/// How long the waits must last if the rate has fallen, and if it has not. A spike of load is over before the second.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(7)];
+const PATIENCE_PER_BENCHED: u32 = 4;
+/// The rate has fallen if it is under this share of what it was.
+const FALLEN: f64 = 0.8;
+/// What it was is measured over about this long.
+const USUAL_SPAN: Duration = Duration::from_secs(4);
+/// A node that is held up delays the requests that come between two batches, for at most this long.
+const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// Once the waits have lasted this long, the members are asked this often how they are.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A bench doubles each time that it follows the last within its length.
+const FIRST_BENCH: Duration = Duration::from_secs(300);
+const LONGEST_BENCH: Duration = Duration::from_secs(6 * 3600);
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    bytes: f64,
+    seconds: f64,
+}
+
+/// How one leader's batches have fared.
+#[derive(Default)]
+pub(crate) struct Health {
+    waits: Delays,
+    certified_at: Option<Duration>,
+    /// What was certified before the waits began, and since.
+    usual: Tally,
+    lately: Tally,
+    /// Whether the last batch has waited, if there has been no verdict since.
+    has_waited: bool,
+    last_flight: Duration,
+}
+
+impl Health {
+    /// A batch of so many bytes is certified `took` after it was made.
+    pub fn certified(&mut self, bytes: u64, took: Duration, quickest: Duration, host: &Host) {
+        let now = host.now.elapsed;
+        let gap = self.certified_at.replace(now).map_or(took, |last| now - last);
+        let (is_late, is_held_up) = (took >= quickest + LATE_BY, host.link.strain.is_held_up(now));
+        if is_late {
+            // One stall, however long, is not a wait that lasts.
+            let is_first = self.waits.excess(now.saturating_sub(took)).is_zero();
+            self.waits.note(if is_first { took.min(LONGEST_GAP) } else { took }, now);
+        }
+        if is_held_up {
+            self.waits.note(gap.min(LONGEST_GAP), now);
+        }
+        self.lately.bytes += bytes as f64;
+        self.lately.seconds += gap.as_secs_f64();
+        if self.waits.excess(now).is_zero() {
+            let Tally { bytes, seconds } = std::mem::take(&mut self.lately);
+            let kept = (1.0 - seconds / USUAL_SPAN.as_secs_f64()).max(0.0);
+            self.usual = Tally {
+                bytes: kept * self.usual.bytes + bytes,
+                seconds: kept * self.usual.seconds + seconds,
+            };
+        }
+        (self.has_waited, self.last_flight) = (is_late || is_held_up, took);
+    }
+
+    fn patience(&self) -> Duration {
+        let has_fallen =
+            self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
+        let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
+        PATIENCE[usize::from(!(has_fallen && is_known))]
+    }
+}
+
+/// Whether this node has lately given up a lead because it seemed sick.
+#[derive(Default)]
+pub struct Bench {
+    until: Duration,
+    length: Duration,
+}
+
+impl Bench {
+    pub(crate) fn holds(&self, now: Duration) -> bool {
+        now < self.until
+    }
+
+    fn begin(&mut self, now: Duration) {
+        if !self.holds(now) {
+            let has_relapsed = now < self.until + self.length;
+            self.length = if has_relapsed { LONGEST_BENCH.min(2 * self.length) } else { FIRST_BENCH };
+        }
+        self.until = now + self.length;
+    }
+}
+
+impl Care {
+    pub(crate) fn make_way_if_sick(&mut self, replica: &mut Replica, host: &mut Host) {
+        let (now, me) = (host.now.elapsed, replica.seat.member);
+        let lasted = self.health.waits.excess(now);
+        if !std::mem::take(&mut self.health.has_waited)
+            || lasted < ASK_EVERY
+            || !rule("core.sick_leaders_make_way")
+        {
+            return;
+        }
+        let voters = &replica.raft.config().voters;
+        let others = || voters.iter().filter(|voter| **voter != me);
+        for voter in others() {
+            host.steering.reports.ask(voter.node, ASK_EVERY, host.view.roster.size, now, &mut host.out);
+        }
+        // An answer waits behind the batches, as the question did.
+        let report = |node| host.steering.reports.within(&node, 2 * ASK_EVERY + self.health.last_flight, now);
+        let is_held_up = |node| Some(report(node)?.is_held_up && rule("core.overload_moves_no_leader"));
+        let is_well = |node| is_held_up(node) == Some(false);
+        // Or the lead would move as an overload ends, when the followers have caught up and the leader has yet to.
+        if others().filter(|voter| is_held_up(voter.node) != Some(true)).count() < voters.len() / 2 {
+            return self.health.waits.limit(ASK_EVERY);
+        }
+        let benched = others().filter(|voter| report(voter.node).is_some_and(|report| report.is_benched));
+        let tries = if rule("core.vain_handovers_back_off") { benched.count() as u32 } else { 0 };
+        if lasted < self.health.patience() * PATIENCE_PER_BENCHED.pow(tries)
+            || others().filter(|voter| is_well(voter.node)).count() < voters.len() / 2
+        {
+            return;
+        }
+        let site = host.nodes.get(&me.node).map(|info| Site(&info.site));
+        let rank = |heir: &Heir| {
+            (Some(heir.site) != site, Reverse(replica.raft.progress(heir.member).map(|it| it.matched)))
+        };
+        let fit = heirs(replica, host).into_iter().filter(|heir| heir.member != me && !heir.has_slow_disk);
+        let heir = fit.filter(|heir| is_well(heir.member.node)).min_by_key(rank).map(|heir| heir.member);
+        if let Some(heir) = heir
+            && self.place_lead(heir, "this node keeps its writers waiting", replica, host)
+        {
+            mark("core.sick_leader");
+            // The heir must first get the batches that are on their way.
+            replica.raft.prolong_transfer(2 * self.health.last_flight);
+            host.steering.bench.begin(now);
+        }
+    }
+}
