@@ -8,7 +8,8 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The nodes to go through, in order of preference: `http://`, `https://`, `ws://` or `wss://`.
+    /// The nodes to go through: `http://`, `https://`, `ws://` or `wss://`. The first is tried first, and a client that
+    /// loses its node draws another at random.
     pub urls: Vec<String>,
     /// The network. Clients with clones of one [`Trust`] share the work of checking its proofs.
     pub trust: Trust,

@@ -35,7 +35,7 @@ pub struct Conn(pub u64);
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The nodes to go through, in order of preference.
+    /// The nodes to go through. The first is tried first, and a client that loses its node draws another at random.
     pub urls: Vec<String>,
     /// Whether committee members that the client hears of join `urls`.
     pub discover: bool,

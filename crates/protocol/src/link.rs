@@ -380,7 +380,7 @@ impl Link {
         self.out.push(Output::Close(self.conn));
         let (url, was_up) = (self.nodes.current().into(), self.node().is_some());
         if was_up && self.failures <= 1 {
-            self.nodes.start_over(matches!(why, Fault::Closed(_)));
+            self.nodes.start_over(matches!(why, Fault::Closed(_)), &mut self.rng);
         } else {
             self.nodes.try_another();
         }

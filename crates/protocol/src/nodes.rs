@@ -2,6 +2,12 @@
 //!
 //! The user's URLs may be the only ones that work, as behind a load balancer, and the ones that nodes name
 //! may be the only ones left, once the first nodes have retired. So the two kinds take turns.
+//!
+//! The first URL is tried first. After a node that has worked the order is drawn anew, or clients that share a list
+//! would all move to the same node.
+
+use rand::seq::SliceRandom;
+use rand::{Rng, RngExt};
 
 /// The most URLs that are kept of those that nodes have named.
 const HEARD: usize = 64;
@@ -81,7 +87,12 @@ impl Nodes {
 
     /// Chooses the node to try after a connection that had worked. `may_return` says whether the same URL
     /// will do, as it will if the connection was merely closed.
-    pub fn start_over(&mut self, may_return: bool) {
+    pub fn start_over(&mut self, may_return: bool, random: &mut impl Rng) {
+        if keelway_marks::rule("clients-spread-over-their-list") {
+            self.given.urls.shuffle(random);
+            self.given.urls.sort_by_key(|url| *url == self.current);
+            (self.given.next, self.heard.next) = (0, random.random_range(0..self.heard.urls.len().max(1)));
+        }
         self.choose(may_return || self.given.urls.len() > 1 || !self.given.has(&self.current));
     }
 

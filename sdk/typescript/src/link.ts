@@ -102,7 +102,8 @@ export class Link {
   progressed(askedAt = Infinity): void {
     if (!this.current) return;
     this.current.watch.progressed(askedAt);
-    this.current.connection.target.failures = this.stalls = 0;
+    this.urls.served(this.current.connection.target);
+    this.stalls = 0;
   }
 
   /**
@@ -145,7 +146,7 @@ export class Link {
     if (!this.current) return;
     const { connection } = this.current;
     connection.close();
-    if (performance.now() - connection.dialledAt > DIAL_WITHIN_MS) connection.target.failures = 0;
+    if (performance.now() - connection.dialledAt > DIAL_WITHIN_MS) this.urls.served(connection.target);
     connection.target.failed();
     this.current = this.suspicion = undefined;
     this.epoch++;

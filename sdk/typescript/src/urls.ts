@@ -1,6 +1,9 @@
 /**
  * Which node to dial next. The URLs that the user gave alternate with those that nodes have named,
  * because the named ones may all lie behind a firewall, and the given ones may all have retired.
+ *
+ * The first URL is dialled first. After a node that has served, the order is drawn anew, or clients that
+ * share a list would all move to the same node.
  */
 
 import { digitsOf } from "./format/printed.js";
@@ -20,6 +23,12 @@ export function socketUrl(url: string): string | undefined {
 }
 
 const isTls = (url: string): boolean => /^(https|wss):/i.test(url);
+
+/** Puts a queue in a random order, with `last` at the back if it is there. */
+function shuffle(queue: Target[], last: Target): void {
+  const lots = new Map(queue.map((target) => [target, target === last ? 1 : Math.random()]));
+  queue.sort((one, other) => lots.get(one)! - lots.get(other)!);
+}
 
 export class Target {
   /** By `performance.now()`. It is not dialled before then. */
@@ -44,6 +53,8 @@ export class Urls {
   private isGivenNext = true;
   /** How often a named URL has been dialled since one last answered. */
   private vainDials = 0;
+  /** The node that has served since the last dial, if one has. */
+  private lastGood: Target | undefined;
 
   constructor(urls: string[]) {
     const wrong = urls.length === 0 ? "an empty list" : urls.find((url) => !socketUrl(url));
@@ -71,6 +82,11 @@ export class Urls {
     if (!this.given.includes(target)) this.vainDials = 0;
   }
 
+  served(target: Target): void {
+    target.failures = 0;
+    this.lastGood = target;
+  }
+
   /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
   admit(url: string): void {
     const isSafe = isTls(url) || !this.given.every((target) => isTls(target.url));
@@ -86,6 +102,8 @@ export class Urls {
 
   /** The next URL that is not resting, if there is one. */
   next(now: number): Target | undefined {
+    if (this.lastGood) for (const queue of [this.given, this.named]) shuffle(queue, this.lastGood);
+    this.lastGood = undefined;
     for (const queue of this.isGivenNext ? [this.given, this.named] : [this.named, this.given]) {
       const at = queue.findIndex(({ restsUntil }) => restsUntil <= now);
       if (at < 0) continue;

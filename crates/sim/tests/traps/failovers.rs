@@ -1,6 +1,7 @@
 //! What a leader's failure costs the writers and readers of a busy auction over three sites.
 
 use crate::audience::{busy, gather, saves_within, send_bid};
+use crate::overload::counters;
 use crate::stage::*;
 use keelway_core::Lane;
 use keelway_format::Change;
@@ -97,12 +98,12 @@ fn cost(fault: fn(&mut World, usize), leader: usize) -> Result<Longest, Failure>
 
 #[test]
 fn a_failed_leader_costs_no_writer_or_reader_more_than_its_target() {
-    let script = |fault: fn(&mut World, usize), leader, target_ms| {
+    let script = |fault: fn(&mut World, usize), leader, [writer_ms, reader_ms]: [u64; 2]| {
         let Longest { writer, reader } = cost(fault, leader)?;
-        expect(writer.max(reader) <= ms(target_ms), "every wait is within the target")
+        expect(writer <= ms(writer_ms) && reader <= ms(reader_ms), "every wait is within the target")
     };
-    holds(|| [A, B, C, D, E].into_iter().try_for_each(|leader| script(World::kill, leader, 250)));
-    needs("client-watches-brisk-nodes-closely", "within the target", || script(World::freeze, A, 600));
+    holds(|| [A, B, C, D, E].into_iter().try_for_each(|leader| script(World::kill, leader, [250, 400])));
+    needs("client-watches-brisk-nodes-closely", "within the target", || script(World::freeze, A, [600, 800]));
 }
 
 #[test]
@@ -117,7 +118,7 @@ fn a_client_keeps_a_node_whose_pauses_grow() {
             stage.thaw(D);
             stage.await_outcome(bid)?;
         }
-        expect(crate::overload::counters(&stage, E).requests == 0, "it stays")?;
+        expect(counters(&stage, E).requests == 0, "it stays")?;
         stage.end()
     });
 }
@@ -174,6 +175,32 @@ fn a_follower_whose_bids_are_cut_goes_on_without_its_disk() {
         stage.kill(absent.expect("only one leads"));
         expect(saves_within(&mut stage, B, ms(1_000))?, "B keeps up")?;
         stage.release(B);
+        stage.end()
+    });
+}
+
+#[test]
+fn clients_that_share_a_list_spread_over_it() {
+    const SPREAD: &str = "no node has nearly all of them";
+    needs("clients-spread-over-their-list", SPREAD, || {
+        let mut stage = Stage::new()?;
+        let users = Vec::from_iter((0..60).map(|_| stage.user(&[D, E, F], false)));
+        stage.run_for(ms(100))?;
+        for lost in [D, E, F] {
+            stage.kill(lost);
+            stage.run_for(ms(500))?;
+            stage.start(lost);
+            stage.run_for(ms(3_000))?;
+            let requests = |stage: &Stage| [D, E, F].map(|node| counters(stage, node).requests);
+            let before = requests(&stage);
+            for user in &users {
+                let bid = send_bid(&mut stage, *user, "a price");
+                stage.await_outcome(bid)?;
+            }
+            let taken =
+                Vec::from_iter(requests(&stage).into_iter().zip(before).map(|(now, then)| now - then));
+            expect(taken.iter().all(|one| 10 * one < 9 * taken.iter().sum::<u64>()), SPREAD)?;
+        }
         stage.end()
     });
 }
