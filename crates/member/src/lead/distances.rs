@@ -20,8 +20,9 @@ const WRITERS_SHARE: u64 = 50;
 const SAME_SITE: Duration = Duration::from_millis(5);
 /// A leader with no such neighbour serves its site's readers itself, on the link that carries its batches.
 const LONELY_PENALTY_PERCENT: u32 = 15;
-/// A change of leader holds writes up for a few round trips, so the path must shrink by this much, and by a tenth.
-const LEAST_GAIN: Duration = Duration::from_millis(3);
+/// A change of leader holds writes up for a few round trips, which alone can spoil an auction's tail. So the path must
+/// shrink by this much, and by a fifth, which is more than queues add to the shortest of a few round trips.
+const LEAST_GAIN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct Distances {
@@ -82,7 +83,7 @@ impl Distances {
         let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
         let (path, best) =
             others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
-        (path + LEAST_GAIN.max(own / 10) <= own).then_some(best)
+        (path + LEAST_GAIN.max(own / 5) <= own).then_some(best)
     }
 
     /// None if a distance that it needs is not known. Another member than `me` is judged by its second best round trips,

@@ -204,3 +204,18 @@ fn clients_that_share_a_list_spread_over_it() {
         stage.end()
     });
 }
+
+#[test]
+fn a_handover_costs_less_than_a_failure() {
+    holds(|| {
+        [(C, A), (B, A), (A, D)].into_iter().try_for_each(|(leader, heir)| {
+            let mut rush = Rush::led_by(leader)?;
+            let to = Some(rush.stage.key_of(heir));
+            rush.stage.command(leader, keelway_core::Command::Transfer { committee: root(), to });
+            let longest @ Longest { writer, reader } = rush.go_on(700)?;
+            println!("{longest:?}");
+            expect(rush.stage.leader(root()) == Some(heir) && writer.max(reader) <= ms(250), "it is quick")?;
+            rush.stage.end()
+        })
+    });
+}
