@@ -2,7 +2,8 @@
 //!
 //! Queries go to the nearest member, and so do writes while the committee is busy. The writes of a quiet committee go
 //! straight to its leader, which takes the fewest messages. Gateways that are equally near two members are spread
-//! between them by a hash of their keys.
+//! between them by a hash of their keys, and return to their own member once it serves again. A busy leader serves its
+//! site only if no follower there can be reached, since its load delays every writer.
 //!
 //! A gateway leaves a member in one of two ways. If the member lags, only new requests and follows go elsewhere, so a
 //! slow committee is never sent anything twice. If it has dropped requests, or has gone silent, they are sent again.
@@ -19,7 +20,7 @@ use keelway_peer::{Outlook, ToMember};
 use keelway_roster::Site;
 use keelway_roster::placement::{salt, scramble};
 use rand::seq::IteratorRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A committee that has answered nothing for this long is asked who can serve.
@@ -53,19 +54,22 @@ pub(crate) enum Kind {
     Apart,
 }
 
-/// Lower is better. A gateway does not move between members that differ only in `lot`.
+/// Why a member is avoided. The first is the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Flaw {
+    /// It serves, but would rather that others did.
+    Crowded,
+    Lagging,
+    Lost,
+}
+
+/// Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    is_avoided: bool,
+    flaw: Option<Flaw>,
     distance: u8,
     is_busy_leader: bool,
     lot: u64,
-}
-
-impl Rank {
-    fn beats(self, other: Self) -> bool {
-        Self { lot: 0, ..self } < Self { lot: 0, ..other }
-    }
 }
 
 /// One of the committee's other members, drawn at random.
@@ -86,7 +90,7 @@ pub(crate) struct Route {
     pub pace: Option<Duration>,
     pub credit: Credit,
     /// The members that have failed or lagged, and have not offered to serve since.
-    avoided: Vec<PublicKey>,
+    avoided: BTreeMap<PublicKey, Flaw>,
     /// The members whose offers do not count, each with until when. They are always a minority.
     shunned: Vec<(PublicKey, Duration)>,
     /// It concerns the silence since `heard_at`.
@@ -125,7 +129,7 @@ impl Route {
             era: cx.directory.era_at(&committee),
             pace: None,
             credit: Credit::default(),
-            avoided: Vec::new(),
+            avoided: BTreeMap::new(),
             shunned: Vec::new(),
             probe: None,
             canaries: Canaries::default(),
@@ -150,13 +154,33 @@ impl Route {
     }
 
     fn rank(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
+        let rank = self.rank_if_well(node, me, cx);
+        Rank { flaw: rank.flaw.max(self.avoided.get(&node).copied()), ..rank }
+    }
+
+    fn rank_if_well(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
         let site = |node| cx.nodes.get(&node).map(|info| Site(&info.site));
+        let is_busy_leader = self.pace.is_some() && self.leader == Some(node);
+        let stands_in = |other| {
+            other != node && site(other) == site(node) && self.avoided.get(&other) != Some(&Flaw::Lost)
+        };
+        let is_spared = is_busy_leader
+            && node != me
+            && self.members(cx).any(stands_in)
+            && rule("gateway.busy_leaders_are_spared");
         Rank {
-            is_avoided: self.avoided.contains(&node),
+            flaw: is_spared.then_some(Flaw::Crowded),
             distance: u8::from(node != me) + u8::from(site(node) != site(me)),
-            is_busy_leader: self.pace.is_some() && self.leader == Some(node),
+            is_busy_leader,
             lot: scramble(salt(&me.0), node),
         }
+    }
+
+    /// Only a busy committee's gateways move between members that differ in nothing but their lots.
+    fn is_better(&self, one: Rank, other: Rank) -> bool {
+        let has_lots =
+            self.pace.is_some() && one.flaw.is_none() && rule("gateway.gateways_return_to_their_member");
+        Rank { lot: if has_lots { one.lot } else { other.lot }, ..one } < other
     }
 
     fn best(&self, me: PublicKey, cx: Context<'_>) -> Option<PublicKey> {
@@ -181,7 +205,7 @@ impl Route {
 
     /// Picks the node for a request, and counts it there until [`Route::release`]. None if it must wait.
     pub fn assign(&mut self, kind: Kind, out: &mut Outbox) -> Option<PublicKey> {
-        let leader = self.leader.filter(|leader| !self.avoided.contains(leader));
+        let leader = self.leader.filter(|leader| !self.avoided.contains_key(leader));
         let target = match kind {
             _ if self.void.is_some() => None,
             Kind::Query => self.member,
@@ -264,9 +288,8 @@ impl Route {
         self.review_at = cx.now + REVIEW_EVERY;
         let Some(present) = self.member.map(|member| self.rank(member, out.me, cx)) else { return };
         for node in self.members(cx) {
-            let rank = self.rank(node, out.me, cx);
-            if (Rank { is_avoided: false, ..rank }).beats(present)
-                || (rank.is_avoided && self.leader == Some(node))
+            if self.is_better(self.rank_if_well(node, out.me, cx), present)
+                || (self.avoided.contains_key(&node) && self.leader == Some(node))
             {
                 out.tell_member(node, ToMember::Who(self.committee));
             }
@@ -290,8 +313,9 @@ impl Route {
         if is_shunned && self.seeks_in_vain < SEEKS_AMONG_TRUSTED {
             return;
         }
-        self.avoided.retain(|node| *node != from);
-        self.avoided.extend((is_crowded || is_shunned).then_some(from));
+        self.avoided.remove(&from);
+        self.avoided.extend(is_crowded.then_some((from, Flaw::Crowded)));
+        self.avoided.extend(is_shunned.then_some((from, Flaw::Lost)));
         self.enter_term(from, outlook, out, cx);
         match self.doubted {
             // If it had dropped any request, it would have said so.
@@ -300,7 +324,7 @@ impl Route {
             _ => {}
         }
         let rank = |node| self.rank(node, out.me, cx);
-        if self.member.is_some_and(|member| !rank(from).beats(rank(member))) {
+        if self.member.is_some_and(|member| !self.is_better(rank(from), rank(member))) {
             return;
         }
         let (known, due) = self.offer.unwrap_or((from, cx.now + OFFER_WAIT));
@@ -321,7 +345,7 @@ impl Route {
         if self.member.replace(node).is_some_and(|old| old != node) {
             mark("gateway.better_member");
             out.counters.members_left += 1;
-            self.last_write_to.take_if(|last| self.avoided.contains(last));
+            self.last_write_to.take_if(|last| self.avoided.contains_key(last));
         }
         self.void.get_or_insert_default();
     }
@@ -329,7 +353,7 @@ impl Route {
     /// `node` says that another member would be quicker.
     pub fn lagging(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
         if self.member == Some(node) && rule("gateway.lagging_members_are_left") {
-            self.avoid(node);
+            self.avoided.insert(node, Flaw::Lagging);
             self.review(out, cx);
         }
     }
@@ -339,12 +363,6 @@ impl Route {
         self.shunned.retain(|(other, _)| *other != node);
         self.shunned.insert(0, (node, cx.now + SHUN_FOR));
         self.shunned.truncate(self.members(cx).count() / 2);
-    }
-
-    fn avoid(&mut self, node: PublicKey) {
-        if !self.avoided.contains(&node) {
-            self.avoided.push(node);
-        }
     }
 
     /// `node` has not answered a ping.
@@ -361,7 +379,7 @@ impl Route {
 
     /// `node` cannot be reached.
     pub fn fail(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
-        self.avoid(node);
+        self.avoided.insert(node, Flaw::Lost);
         self.forsake(node, out, cx);
     }
 
@@ -393,7 +411,7 @@ impl Route {
         self.term.take_if(|_| is_anew);
         // A node that sits in both eras has dropped what it held in the first.
         let members: Vec<PublicKey> = self.members(cx).filter(|_| !is_anew).collect();
-        self.avoided.retain(|node| members.contains(node));
+        self.avoided.retain(|node, _| members.contains(node));
         let used = self.targets.iter().map(|(node, _)| *node).chain(self.member).chain(self.leader);
         let gone: BTreeSet<_> = used.filter(|node| !members.contains(node)).collect();
         if self.member.is_none() && self.open > 0 {

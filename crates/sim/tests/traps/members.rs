@@ -321,3 +321,41 @@ fn readers_give_way_to_replication_on_a_full_link() {
 fn readers_that_can_reach_no_follower_give_way_too() {
     holds(|| readers_on_a_thin_link(false));
 }
+
+/// A and D sit in the first site, B and E in the second, and C in the third. Every other node has a reader.
+fn five_members() -> Result<(Stage, Vec<Id>), Failure> {
+    let (mut stage, readers) =
+        audience(busy(Plan { sites: 3, ..Plan::calm(35, &[&[A, B, C, D, E]]) }), 5..35)?;
+    keep_bidding(&mut stage, ms(3_000))?;
+    Ok((stage, readers))
+}
+
+#[test]
+fn gateways_come_back_to_a_member_that_has_lagged_though_its_neighbour_is_as_near() {
+    const BACK: &str = "B serves as many as before";
+    needs("gateway.gateways_return_to_their_member", BACK, || {
+        let (mut stage, readers) = five_members()?;
+        let before = pages_sent_for_a_bid(&mut stage, B, &readers)?;
+        stage.hold(B, Lane::Cpu);
+        keep_bidding(&mut stage, ms(300))?;
+        stage.release(B);
+        keep_bidding(&mut stage, ms(5_000))?;
+        expect(before > 0 && pages_sent_for_a_bid(&mut stage, B, &readers)? == before, BACK)?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_busy_leader_serves_its_site_only_when_the_follower_there_is_lost() {
+    const SPARED: &str = "the leader serves no reader";
+    needs("gateway.busy_leaders_are_spared", SPARED, || {
+        let (mut stage, readers) = five_members()?;
+        stage.hold(D, Lane::Cpu);
+        keep_bidding(&mut stage, ms(300))?;
+        expect(pages_sent_for_a_bid(&mut stage, A, &readers)? == 0, SPARED)?;
+        stage.kill(D);
+        keep_bidding(&mut stage, ms(5_000))?;
+        expect(pages_sent_for_a_bid(&mut stage, A, &readers)? > 0, "the leader serves its site")?;
+        stage.end()
+    });
+}
