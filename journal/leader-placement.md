@@ -17,7 +17,7 @@ Elections pick a leader without regard to it, so the same build's median moved b
 The first round trip on a link includes its dial, which is why the first surveys come quickly and only the shortest trip counts.
 
 A path is half the round trip to the farthest member with writers, and the round trip to a majority. Only [writers in a member's own site](bugs/lead-chases-writers.md) count. A member that is alone in its site counts 15% longer, because it would send its site's pages on the link that carries its batches.
-That figure is a guess, and was not tuned. A handover holds writes up for about 135 ms, so the path must shrink by a tenth and by 3 ms.
+That figure is a guess, and was not tuned. A handover holds writes up for about 135 ms, so the path had to shrink by a tenth and by 3 ms.
 
 ## What it gained
 
@@ -25,3 +25,9 @@ Medians were 39 to 52 ms in seven runs before, and 37 to 42 in three after, with
 Placement chooses among the members that there are. It does not move a seat to a better site.
 
 The first version moved the lead twice a second among equal members when delays jittered. [A script](scripts-for-members.md) found that.
+
+## A tenth was too little
+
+On 15 machines in three sites, the lead changed in mid-auction in two of five runs without a fault. In one of them it went from the second-best site to the best, whose true paths are 37.5 and 34 ms.
+That is less than a tenth, but queues had lengthened the leader's own shortest round trips. The change cost writers 289 ms and readers 413, and the p99 of a second was 72 ms both before and after it.
+The path must now shrink by a fifth and by 5 ms. A leader that is alone in the farthest site still hands over, since that gains a third.

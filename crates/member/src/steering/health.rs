@@ -19,8 +19,12 @@ use std::time::Duration;
 
 /// A batch is late if it takes this much longer than the term's quickest. That is half of what a handover costs.
 const LATE_BY: Duration = Duration::from_millis(150);
-/// How long the waits must last if the rate has fallen, and if it has not. A spike of load is over before the second.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(7)];
+/// How long the waits must last. A spike of load is over sooner.
+const PATIENCE: Duration = Duration::from_secs(7);
+/// The same if the rate has fallen, which overload does not cause,
+const PATIENCE_AT_LOWER_RATE: Duration = Duration::from_secs(3);
+/// or else if the link is full and credit keeps the batches on time, as it does in any overload.
+const PATIENCE_WITH_FULL_LINK: Duration = Duration::from_secs(20);
 const PATIENCE_PER_BENCHED: u32 = 4;
 /// The rate has fallen if it is under this share of what it was.
 const FALLEN: f64 = 0.8;
@@ -28,6 +32,8 @@ const FALLEN: f64 = 0.8;
 const USUAL_SPAN: Duration = Duration::from_secs(4);
 /// A node that is held up delays the requests that come between two batches, for at most this long.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
+/// Credit empties a full link's queue, so the writers go on waiting for about this long after one is seen.
+const FULL_LINK_LASTS: Duration = Duration::from_millis(500);
 /// Once the waits have lasted this long, the members are asked this often how they are.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A bench doubles each time that it follows the last within its length.
@@ -45,11 +51,14 @@ struct Tally {
 pub(crate) struct Health {
     waits: Delays,
     certified_at: Option<Duration>,
+    link_is_full_until: Duration,
     /// What was certified before the waits began, and since.
     usual: Tally,
     lately: Tally,
     /// Whether the last batch has waited, if there has been no verdict since.
     has_waited: bool,
+    /// Whether it was late, or this node held up.
+    is_slow: bool,
     last_flight: Duration,
 }
 
@@ -58,13 +67,14 @@ impl Health {
     pub fn certified(&mut self, bytes: u64, took: Duration, quickest: Duration, host: &Host) {
         let now = host.now.elapsed;
         let gap = self.certified_at.replace(now).map_or(took, |last| now - last);
-        let (is_late, is_held_up) = (took >= quickest + LATE_BY, host.link.strain.is_held_up(now));
+        let is_late = took >= quickest + LATE_BY;
+        let (is_held_up, link_is_full) = (host.link.strain.is_held_up(now), now < self.link_is_full_until);
         if is_late {
             // One stall, however long, is not a wait that lasts.
             let is_first = self.waits.excess(now.saturating_sub(took)).is_zero();
             self.waits.note(if is_first { took.min(LONGEST_GAP) } else { took }, now);
         }
-        if is_held_up {
+        if is_held_up || link_is_full {
             self.waits.note(gap.min(LONGEST_GAP), now);
         }
         self.lately.bytes += bytes as f64;
@@ -77,14 +87,19 @@ impl Health {
                 seconds: kept * self.usual.seconds + seconds,
             };
         }
-        (self.has_waited, self.last_flight) = (is_late || is_held_up, took);
+        self.is_slow = is_late || is_held_up;
+        (self.has_waited, self.last_flight) = (self.is_slow || link_is_full, took);
     }
 
     fn patience(&self) -> Duration {
         let has_fallen =
             self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
         let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
-        PATIENCE[usize::from(!(has_fallen && is_known))]
+        match (has_fallen && is_known, self.is_slow) {
+            (true, _) => PATIENCE_AT_LOWER_RATE,
+            (false, true) => PATIENCE,
+            (false, false) => PATIENCE_WITH_FULL_LINK,
+        }
     }
 }
 
@@ -110,6 +125,13 @@ impl Bench {
 }
 
 impl Care {
+    /// A queue stands on the leader's links to its followers.
+    pub(crate) fn link_is_full(&mut self, now: Duration) {
+        if rule("core.full_links_keep_writers_waiting") {
+            self.health.link_is_full_until = now + FULL_LINK_LASTS;
+        }
+    }
+
     pub(crate) fn make_way_if_sick(&mut self, replica: &mut Replica, host: &mut Host) {
         let (now, me) = (host.now.elapsed, replica.seat.member);
         let lasted = self.health.waits.excess(now);

@@ -3,7 +3,7 @@
 use crate::audience::send_bid;
 use crate::stage::*;
 use keelway_protocol::Id;
-use keelway_sim::{Failure, ms};
+use keelway_sim::{Failure, Plan, ms};
 use std::time::Duration;
 
 const NORMAL: &str = "waits are normal again";
@@ -20,7 +20,11 @@ struct Load {
 
 impl Load {
     fn new() -> Result<Self, Failure> {
-        let mut stage = Stage::new()?;
+        Self::with(plan())
+    }
+
+    fn with(plan: Plan) -> Result<Self, Failure> {
+        let mut stage = Stage::with(plan)?;
         let users = [D, E].map(|node| stage.via(node));
         Ok(Self { stage, users, unanswered: Vec::new() })
     }
@@ -65,6 +69,18 @@ fn a_leader_whose_link_is_thin_hands_over() {
             load.heals(&[])
         });
     }
+}
+
+#[test]
+fn so_does_one_whose_credit_keeps_the_queue_off_its_link() {
+    needs("core.full_links_keep_writers_waiting", NORMAL, || {
+        let mut plan = crate::audience::busy(plan());
+        plan.tuning.first_credit_bytes = 4 << 10;
+        let mut load = Load::with(plan)?;
+        load.go_on(3, &[])?;
+        load.stage.hosts[A].link_rate = Some(300_000);
+        load.heals(&[])
+    });
 }
 
 #[test]

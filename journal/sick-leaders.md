@@ -1,0 +1,43 @@
+# A leader that is slow and still answers
+
+## The problem
+
+A leader's link was throttled to 10 Mbit/s under 100 writes of 10 kB a second. It answered every ping, so it kept the lead, and a third to a half of the writes failed. Little processor time did the same.
+Only a slow disk was handled, at the second or third review, which is after 20 to 30 s.
+
+The hard part is the opposite case. A handover costs a busy auction about 300 ms, and under any leader the batches wait when the load is too high.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Followers complain of their bundles' waits | A quiet committee's writes go straight to the leader, so the followers see no wait |
+| Compare round trips to the leader with those between followers | A throttled process sends and hears within one slice of its time, so its own round trips are short. Quiet committees measure none |
+| Hand over whenever the queue is long | An overloaded committee would pass the lead round |
+| Have the heir prove its link with padding | It answers the question, but loads a second link while the first is full. Not built |
+| **The waits last, while a majority say that they are not held up** | Taken |
+
+## What is built
+
+A node is **held up** while stalls, jobs of checks or flushes of 25 ms or more fill over a third of its time. It says so in its report.
+A leader counts the time in which its batches are 150 ms later than its quickest, its link has a standing queue, or it is held up itself. The count falls half as fast as it rises.
+
+| Rule | Why |
+|---|---|
+| It hands over at 7 s | A closing spike lasts 3 s, and its backlog about as long |
+| It is 3 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
+| It is 20 s if the link is full and nothing else is wrong | Credit then keeps the batches on time, and that is just what an overload looks like |
+| The count starts again while too few members are well | Followers check the same signatures and flush the same bytes, so overload holds them up too |
+| One stall counts for a second at most | It is over by the time that it is seen |
+| The transfer gets twice the last flight more | Its usual 400 ms end before a thin link has carried the batches that are on it |
+| The node is then **benched** for 5 minutes, and twice as long at each relapse | It leads least, so the balancing would hand the lead straight back |
+| Each benched member makes the next leader wait four times as long | Nothing shows that a follower's link is better, since it sends little. The reports carry this, so no leader needs its predecessor's history |
+
+If all three links are too thin, the lead moves after about 7 s, again after 12 to 28 s, and then stays until a bench ends.
+
+## Wrong guesses
+
+- The first version only looked at the followers when the count was full. When all disks had been slow for minutes and then recovered, the followers were well first, and the leader handed over just as the trouble ended. An older script, `a_leader_stays_when_every_flush_takes_longer_than_a_job_may`, caught that.
+- A new leader's first burst passed for its usual rate, so its rate had "fallen" at once. The usual rate now needs a second of calm.
+
+`crates/sim/tests/traps/sick_leaders.rs` has the scripts.
