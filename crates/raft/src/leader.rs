@@ -347,7 +347,7 @@ impl<M: Member> Raft<M> {
                 let message = Message::Append { term, prev_index, prev_term, entries, commit, held_by_all };
                 self.effects.push(Effect::Send { to: peer.member, message });
             }
-            peer.plan(now, limit, commit, &self.timing);
+            peer.plan(now, limit, commit, &self.timing, self.slack);
         }
         self.hand_over_if_ready();
     }

@@ -233,10 +233,12 @@ impl<M: Member> Peer<M> {
     }
 
     /// Keeps a deadline for just as long as the member lacks entries or the commit index.
-    pub fn plan(&mut self, now: Duration, limit: Index, commit: Index, timing: &Timing) {
+    pub fn plan(&mut self, now: Duration, limit: Index, commit: Index, timing: &Timing, slack: Duration) {
         let lacks_commit = self.commit_known < commit && rule("raft.commit_notice_is_acked");
         if self.probing || self.matched < limit || lacks_commit {
-            self.resend_at.get_or_insert(now + backoff(timing.resend, self.silences));
+            // When every node is late, questions only add to what makes it so.
+            let least = slack.min(backoff(timing.resend, 2));
+            self.resend_at.get_or_insert(now + backoff(timing.resend, self.silences).max(least));
         } else {
             self.resend_at = None;
         }
