@@ -26,6 +26,8 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 |---|---|
 | It hands over at 7 s | A closing spike lasts 3 s, and its backlog about as long |
 | It is 3 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
+| It is 3 s too if a batch takes a second | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
+| The heir is one that checks batches within twice the time of the quickest | In that run the lead went to a neighbour that was starved too, though not enough to be held up |
 | It is 20 s if the link is full and nothing else is wrong | Credit then keeps the batches on time, and that is just what an overload looks like |
 | The count starts again while too few members are well | Followers check the same signatures and flush the same bytes, so overload holds them up too |
 | One stall counts for a second at most | It is over by the time that it is seen |

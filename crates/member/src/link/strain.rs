@@ -112,6 +112,8 @@ pub struct Strain {
     stall: Peak,
     flush: Peak,
     delays: Delays,
+    /// A running mean of the time from the arrival of a batch to the end of its check.
+    pub(crate) check_time: Duration,
     pub flushes: Flushes,
 }
 
@@ -135,6 +137,10 @@ impl Strain {
             self.delays.note(took, now);
             self.delays.limit(HELD_UP[1]);
         }
+    }
+
+    pub(crate) fn checked(&mut self, took: Duration) {
+        self.check_time = (15 * self.check_time + took.min(MAX_STALL)) / 16;
     }
 
     pub(crate) fn is_held_up(&self, now: Duration) -> bool {

@@ -316,6 +316,7 @@ impl Replica {
         let Some(time) = slot.time() else { return };
         if let Some(came_at) = slot.came_at.filter(|_| slot.made_at.is_none()) {
             host.out.trace.ended(keelway_flow::Stage::MemberCheck, came_at, host.now.elapsed);
+            host.link.strain.checked(host.now.elapsed.saturating_sub(came_at));
         }
         self.clock.set(time, host.now.elapsed);
         let Some(items) = items.map(Arc::new) else { return self.frontend.reset(host) };

@@ -14,15 +14,15 @@ use crate::link::strain::Delays;
 use crate::replica::Replica;
 use keelway_marks::{mark, rule};
 use keelway_roster::Site;
-use std::cmp::Reverse;
 use std::time::Duration;
 
 /// A batch is late if it takes this much longer than the term's quickest. That is half of what a handover costs.
 const LATE_BY: Duration = Duration::from_millis(150);
+const GRAVE_FLIGHT: Duration = Duration::from_secs(1);
 /// How long the waits must last. A spike of load is over sooner.
 const PATIENCE: Duration = Duration::from_secs(7);
-/// The same if the rate has fallen, which overload does not cause,
-const PATIENCE_AT_LOWER_RATE: Duration = Duration::from_secs(3);
+/// The same if the rate has fallen, or batches take a second, neither of which overload causes,
+const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(3);
 /// or else if the link is full and credit keeps the batches on time, as it does in any overload.
 const PATIENCE_WITH_FULL_LINK: Duration = Duration::from_secs(20);
 const PATIENCE_PER_BENCHED: u32 = 4;
@@ -36,6 +36,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const FULL_LINK_LASTS: Duration = Duration::from_millis(500);
 /// Once the waits have lasted this long, the members are asked this often how they are.
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// An heir in the leader's own site comes first, unless it checks batches half as fast as another, beyond this margin.
+const CHECK_MARGIN_US: u32 = 1_000;
 /// A bench doubles each time that it follows the last within its length.
 const FIRST_BENCH: Duration = Duration::from_secs(300);
 const LONGEST_BENCH: Duration = Duration::from_secs(6 * 3600);
@@ -95,8 +97,8 @@ impl Health {
         let has_fallen =
             self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
         let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
-        match (has_fallen && is_known, self.is_slow) {
-            (true, _) => PATIENCE_AT_LOWER_RATE,
+        match ((has_fallen && is_known) || self.last_flight >= GRAVE_FLIGHT, self.is_slow) {
+            (true, _) => PATIENCE_WHEN_SURE,
             (false, true) => PATIENCE,
             (false, false) => PATIENCE_WITH_FULL_LINK,
         }
@@ -161,12 +163,15 @@ impl Care {
         {
             return;
         }
+        let mut fit = heirs(replica, host);
+        fit.retain(|heir| heir.member != me && !heir.has_slow_disk && is_well(heir.member.node));
+        let quickest_us = fit.iter().map(|heir| heir.report.check_us).min().unwrap_or_default();
         let site = host.nodes.get(&me.node).map(|info| Site(&info.site));
         let rank = |heir: &Heir| {
-            (Some(heir.site) != site, Reverse(replica.raft.progress(heir.member).map(|it| it.matched)))
+            let is_slower = heir.report.check_us / 2 > quickest_us.saturating_add(CHECK_MARGIN_US);
+            (is_slower, Some(heir.site) != site, heir.report.check_us)
         };
-        let fit = heirs(replica, host).into_iter().filter(|heir| heir.member != me && !heir.has_slow_disk);
-        let heir = fit.filter(|heir| is_well(heir.member.node)).min_by_key(rank).map(|heir| heir.member);
+        let heir = fit.into_iter().min_by_key(rank).map(|heir| heir.member);
         if let Some(heir) = heir
             && self.place_lead(heir, "this node keeps its writers waiting", replica, host)
         {

@@ -78,6 +78,7 @@ impl Report {
             troubles,
             is_nearly_full: host.is_nearly_full(),
             is_held_up: host.link.strain.is_held_up(now),
+            check_us: host.link.strain.check_time.as_micros() as u32,
             is_benched: host.steering.bench.holds(now),
         };
         for replica in committees.iter() {
