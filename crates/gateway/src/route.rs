@@ -248,6 +248,7 @@ impl Route {
             || self.leader == Some(node)
             || self.holds(node)
             || self.canaries.are_at(node)
+            || self.avoided.get(&node).is_some_and(|flaw| *flaw != Flaw::Lost)
     }
 
     fn holds(&self, node: PublicKey) -> bool {
@@ -396,7 +397,7 @@ impl Route {
         }
         if self.member.take_if(|member| *member == node).is_some() && self.open > 0 {
             // A member that drops requests has lost its leader, and the others may not have noticed.
-            if self.avoided.contains(&node) {
+            if self.avoided.contains_key(&node) {
                 self.seek(out, cx)
             } else {
                 self.seek_everyone(out, cx)

@@ -240,7 +240,7 @@ impl Link {
     /// Does nothing unless the connection is up.
     pub fn send(&mut self, request: Request) {
         if self.node().is_some() {
-            self.rhythm.sent(&request);
+            self.rhythm.sent(&request, self.now.elapsed);
             self.out.push(Output::Send(self.conn, request));
         }
     }
@@ -313,7 +313,7 @@ impl Link {
     /// The node has given an answer that was proved.
     pub fn progressed(&mut self) {
         let gap = (self.need != Need::Answers).then(|| self.now.elapsed.saturating_sub(self.progress_at));
-        self.rhythm.answered(gap, &self.tuning);
+        self.rhythm.answered(gap, self.now.elapsed, &self.tuning);
         (self.progress_at, self.failures, self.slow) = (self.now.elapsed, 0, 0);
     }
 

@@ -3,11 +3,11 @@
 //! The user's URLs may be the only ones that work, as behind a load balancer, and the ones that nodes name
 //! may be the only ones left, once the first nodes have retired. So the two kinds take turns.
 //!
-//! The first URL is tried first. After a node that has worked the order is drawn anew, or clients that share a list
+//! The first URL is tried first. After a node that has worked the order of the user's is drawn anew, or clients that share a list
 //! would all move to the same node.
 
+use rand::Rng;
 use rand::seq::SliceRandom;
-use rand::{Rng, RngExt};
 
 /// The most URLs that are kept of those that nodes have named.
 const HEARD: usize = 64;
@@ -91,7 +91,7 @@ impl Nodes {
         if keelway_marks::rule("clients-spread-over-their-list") {
             self.given.urls.shuffle(random);
             self.given.urls.sort_by_key(|url| *url == self.current);
-            (self.given.next, self.heard.next) = (0, random.random_range(0..self.heard.urls.len().max(1)));
+            self.given.next = 0;
         }
         self.choose(may_return || self.given.urls.len() > 1 || !self.given.has(&self.current));
     }

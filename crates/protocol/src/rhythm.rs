@@ -4,7 +4,7 @@
 //! leader. Overload first shows in pauses that end, and each of those brings back the usual limits.
 
 use crate::api::Tuning;
-use keelway_format::wire::Request;
+use keelway_format::wire::{Query, Request};
 use keelway_marks::rule;
 use std::time::Duration;
 
@@ -17,19 +17,28 @@ const LARGE_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub(crate) struct Rhythm {
     answers: u8,
+    /// When it last sent a large request, or one that may have a large answer.
+    bulk_at: Option<Duration>,
 }
 
 impl Rhythm {
     /// An answer has been proved. `gap` is the time since the last, if nobody had asked for this one.
-    pub fn answered(&mut self, gap: Option<Duration>, tuning: &Tuning) {
+    pub fn answered(&mut self, gap: Option<Duration>, now: Duration, tuning: &Tuning) {
         let has_paused = gap.is_some_and(|gap| gap >= brisk_limits(tuning).ping_after);
-        self.answers = if has_paused { 0 } else { self.answers.saturating_add(1) };
+        let is_beside_bulk = self.bulk_at.is_some_and(|at| now < at + tuning.answer_within);
+        self.answers = if has_paused || is_beside_bulk { 0 } else { self.answers.saturating_add(1) };
     }
 
-    pub fn sent(&mut self, request: &Request) {
-        if matches!(request, Request::Write { write, .. } if write.payload().is_none_or(|data| data.len() >= LARGE_BYTES))
-        {
-            self.interrupt();
+    pub fn sent(&mut self, request: &Request, now: Duration) {
+        let is_bulk = match request {
+            Request::Write { write, .. } => write.payload().is_none_or(|data| data.len() >= LARGE_BYTES),
+            Request::Query { query, .. } => {
+                matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. })
+            }
+            _ => false,
+        };
+        if is_bulk {
+            (self.answers, self.bulk_at) = (0, Some(now));
         }
     }
 

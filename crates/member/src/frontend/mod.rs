@@ -48,8 +48,6 @@ pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 const OWN_COPIES: usize = 3;
 /// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
 const IDLE_GRACE: Duration = Duration::from_millis(500);
-/// A quiet committee's member may lag this many times as far. A late node sits on many, and every gateway that leaves one dials.
-const QUIET_LAG_FACTOR: u32 = 5;
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
 pub struct Frontend {
@@ -445,8 +443,9 @@ impl Frontend {
     fn watch_lag(&mut self, Progress { checked, signed, .. }: Progress, host: &mut Host) {
         let now = host.now.elapsed;
         let is_hung = host.link.watchdog.is_hung() && rule("core.hung_members_send_gateways_away");
-        let allowed =
-            host.tuning.member_lag * if self.throttle.pace().is_some() { 1 } else { QUIET_LAG_FACTOR };
+        // A late node sits on many quiet committees, and every gateway that leaves one must dial.
+        let patience = self.throttle.pace().map_or(host.link.strain.patience(now), |_| Duration::ZERO);
+        let allowed = host.tuning.member_lag.max(patience);
         self.lag.measure(checked, signed, is_hung, allowed, now);
         let is_reluctant = self.lag.is_reluctant(now);
         if std::mem::replace(&mut self.was_reluctant, is_reluctant) && !is_reluctant {

@@ -213,8 +213,11 @@ impl Lead {
         self.flights.len()
     }
 
-    pub(crate) fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
+    pub(crate) fn measured(&mut self, one: Member, other: Member, round_trip: Duration, me: Member) {
         self.distances.measured(one, other, round_trip);
+        if one != me && other != me {
+            self.care.followers_trip(round_trip);
+        }
     }
 
     pub(crate) fn echoed(&mut self, follower: Member, took_us: u64) {

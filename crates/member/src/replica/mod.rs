@@ -259,7 +259,12 @@ impl Replica {
             MemberMessage::Echoed(sent_us) => self.on_echoed(from, sent_us, host),
             MemberMessage::Distance(to, took_us) if self.raft.config().is_voter(to) => {
                 if let Some(lead) = &mut self.lead {
-                    lead.measured(from, to, Duration::from_micros(took_us.min(u32::MAX.into())));
+                    lead.measured(
+                        from,
+                        to,
+                        Duration::from_micros(took_us.min(u32::MAX.into())),
+                        self.seat.member,
+                    );
                 }
             }
             MemberMessage::Confirmed(mark) if is_leader => self.frontend.confirm(mark),

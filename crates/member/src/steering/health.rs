@@ -11,6 +11,7 @@ use super::Care;
 use super::heirs::{Heir, heirs};
 use crate::host::Host;
 use crate::link::strain::Delays;
+use crate::messages::peer::MemberMessage;
 use crate::replica::Replica;
 use keelway_marks::{mark, rule};
 use keelway_roster::Site;
@@ -25,6 +26,8 @@ const PATIENCE: Duration = Duration::from_secs(7);
 const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(3);
 /// or else if the link is full and credit keeps the batches on time, as it does in any overload.
 const PATIENCE_WITH_FULL_LINK: Duration = Duration::from_secs(20);
+/// Fewer late batches may be a few large writes.
+const LEAST_BATCHES: u32 = 8;
 const PATIENCE_PER_BENCHED: u32 = 4;
 /// The rate has fallen if it is under this share of what it was.
 const FALLEN: f64 = 0.8;
@@ -62,6 +65,11 @@ pub(crate) struct Health {
     /// Whether it was late, or this node held up.
     is_slow: bool,
     last_flight: Duration,
+    /// How many batches have waited since the waits began.
+    batches: u32,
+    survey_at: Duration,
+    /// The quickest round trip between two followers, in the last survey that had any and in the present one.
+    followers_trips: [Option<Duration>; 2],
 }
 
 impl Health {
@@ -81,7 +89,9 @@ impl Health {
         }
         self.lately.bytes += bytes as f64;
         self.lately.seconds += gap.as_secs_f64();
+        self.batches += u32::from(is_late || is_held_up || link_is_full);
         if self.waits.excess(now).is_zero() {
+            (self.batches, self.followers_trips) = Default::default();
             let Tally { bytes, seconds } = std::mem::take(&mut self.lately);
             let kept = (1.0 - seconds / USUAL_SPAN.as_secs_f64()).max(0.0);
             self.usual = Tally {
@@ -127,6 +137,12 @@ impl Bench {
 }
 
 impl Care {
+    /// Two followers have measured the round trip between them.
+    pub(crate) fn followers_trip(&mut self, took: Duration) {
+        let quickest = &mut self.health.followers_trips[1];
+        *quickest = Some(quickest.map_or(took, |known| known.min(took)));
+    }
+
     /// A queue stands on the leader's links to its followers.
     pub(crate) fn link_is_full(&mut self, now: Duration) {
         if rule("core.full_links_keep_writers_waiting") {
@@ -148,17 +164,29 @@ impl Care {
         for voter in others() {
             host.steering.reports.ask(voter.node, ASK_EVERY, host.view.roster.size, now, &mut host.out);
         }
+        if self.health.survey_at <= now {
+            let [last, present] = self.health.followers_trips;
+            (self.health.survey_at, self.health.followers_trips) =
+                (now + ASK_EVERY, [present.or(last), None]);
+            others().for_each(|voter| host.out.post(replica.envelope(*voter), MemberMessage::Survey));
+        }
+        let lateness = self.health.last_flight.saturating_sub(self.quickest.unwrap_or_default()).max(LATE_BY);
+        let are_all_paths_slow =
+            self.health.followers_trips[0].is_some_and(|trip| trip >= lateness / 4 + LATE_BY / 4);
         // An answer waits behind the batches, as the question did.
         let report = |node| host.steering.reports.within(&node, 2 * ASK_EVERY + self.health.last_flight, now);
         let is_held_up = |node| Some(report(node)?.is_held_up && rule("core.overload_moves_no_leader"));
         let is_well = |node| is_held_up(node) == Some(false);
         // Or the lead would move as an overload ends, when the followers have caught up and the leader has yet to.
-        if others().filter(|voter| is_held_up(voter.node) != Some(true)).count() < voters.len() / 2 {
+        if others().filter(|voter| is_held_up(voter.node) != Some(true)).count() < voters.len() / 2
+            || are_all_paths_slow
+        {
             return self.health.waits.limit(ASK_EVERY);
         }
         let benched = others().filter(|voter| report(voter.node).is_some_and(|report| report.is_benched));
         let tries = if rule("core.vain_handovers_back_off") { benched.count() as u32 } else { 0 };
-        if lasted < self.health.patience() * PATIENCE_PER_BENCHED.pow(tries)
+        if self.health.batches < LEAST_BATCHES
+            || lasted < self.health.patience() * PATIENCE_PER_BENCHED.pow(tries)
             || others().filter(|voter| is_well(voter.node)).count() < voters.len() / 2
         {
             return;
