@@ -255,7 +255,7 @@ mod tests {
     #[test]
     fn ids_that_are_taken_back_are_gone_and_their_numbers_can_be_used_again() {
         let key = |id: u64| IdKey {
-            bucket: (id % 7 > 0).then_some(Bucket(id % 2)),
+            bucket: (!id.is_multiple_of(7)).then_some(Bucket(id % 2)),
             fingerprint: Fingerprint(u128::from(id).to_le_bytes()),
         };
         let seen = |seq| Seen { seq, content: [0; 24] };
