@@ -121,3 +121,25 @@ One run each. In `flooders.toml` on 120 nodes, a revocation's p99 was 18 ms and 
 
 With 350,000 writes a second over 10,000 namespaces for 2 s, all were saved at 1.05 requests a write, the longest after 1.5 s. The neighbours' p99 rose from 25 to 372 ms, so T15 is missed for them.
 No queue is long in such a flood, so none counts as bulk. Counting every queue of two writes as bulk gave them 347 ms, and the flood 2.3 s, and was dropped. A batch's flight had a p99 of 102 ms, so most of their wait is elsewhere.
+
+## Without bridges, and with cut data rolled back
+
+The changes above were brought to a later build without bridges. Two more came with them.
+
+- **A follower whose tail is cut rolls its namespace back in memory.** It used to drop the namespace, wait for its index and load every key of the policy again. It now keeps a savepoint before each batch that is not committed: the tree's frontier, the closing time and the time of the last data. Write IDs are only appended, so the last are taken off again. A cut change of policy still loads the namespace.
+- **Gateways return to their own follower, and spare the leader.** [Herds](herds.md) has that.
+
+Both builds ran in turn on a quiet host with 32 cores and no IFMA: 15 nodes, five members, 40,000 bids a second from 200,000 keys through every node, six readers, and the fault in the fourth second. Both already kept their credit through a failover.
+These are the longest waits in ms.
+
+| | Before: writers | readers | After: writers | readers |
+|---|---|---|---|---|
+| Killed, three sites | 319, 301, 278 | 430, 353, 426 | 301, 259, 351 | 362, 276, 534 |
+| Frozen, three sites | 1,161, 1,146, 1,118 | 1,249, 1,119, 1,156 | **792, 678, 658** | **1,011, 843, 836** |
+| Killed, one site | 81, 97, 73 | 104, 95, 95 | **57, 55, 63** | 82, 78, 92 |
+| Handed over, three sites | 230, 195, 244 | 354, 291, 293 | 421, 250, 232 | 572, 360, 303 |
+
+No kill cost a whole second in either build, so the reload is **not shown** to have been the cause of those. In the simulator, a follower whose reads hang now goes on after a cut, and did not before.
+The kills between sites and the handovers did not get better, and the heir of a handover was drawn anew in each run.
+
+**Not built: telling the heir to stand before it has acknowledged the last batch.** It would begin the election a round trip sooner. But the batches in flight would then get no certificate, and their writes are a round trip older, so the longest wait would be the same.

@@ -29,6 +29,8 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 | It is 3 s too if a batch takes a second | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
 | The heir is one that checks batches within twice the time of the quickest | In that run the lead went to a neighbour that was starved too, though not enough to be held up |
 | It is 20 s if the link is full and nothing else is wrong | Credit then keeps the batches on time, and that is just what an overload looks like |
+| It is 20 s too while readers' bytes queue on its link | They are held back or sent away first |
+| At least eight batches must have waited, and the followers' round trips to each other must be short | One large write on a thin link, or a delay on every path, would be as late under any leader. Older scripts caught both |
 | The count starts again while too few members are well | Followers check the same signatures and flush the same bytes, so overload holds them up too |
 | One stall counts for a second at most | It is over by the time that it is seen |
 | The transfer gets twice the last flight more | Its usual 400 ms end before a thin link has carried the batches that are on it |

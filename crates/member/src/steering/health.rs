@@ -103,7 +103,12 @@ impl Health {
         (self.has_waited, self.last_flight) = (self.is_slow || link_is_full, took);
     }
 
-    fn patience(&self) -> Duration {
+    fn patience(&self, host: &Host) -> Duration {
+        let (link, now) = (&host.link, host.now.elapsed);
+        // Readers that fill the link are held back or sent away first, and would fill the next leader's too.
+        if (link.uplink.is_slow(now) || !link.uplink.backlog(now).is_zero()) && !link.strain.is_held_up(now) {
+            return PATIENCE_WITH_FULL_LINK;
+        }
         let has_fallen =
             self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
         let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
@@ -186,7 +191,7 @@ impl Care {
         let benched = others().filter(|voter| report(voter.node).is_some_and(|report| report.is_benched));
         let tries = if rule("core.vain_handovers_back_off") { benched.count() as u32 } else { 0 };
         if self.health.batches < LEAST_BATCHES
-            || lasted < self.health.patience() * PATIENCE_PER_BENCHED.pow(tries)
+            || lasted < self.health.patience(host) * PATIENCE_PER_BENCHED.pow(tries)
             || others().filter(|voter| is_well(voter.node)).count() < voters.len() / 2
         {
             return;
