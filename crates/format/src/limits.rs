@@ -28,6 +28,8 @@ pub const ERA: u32 = 1 << 20;
 pub const DEFAULT_DEADLINE_MS: u64 = 30_000;
 /// How far ahead of log time the deadline inside an automatic ID may be.
 pub const DEADLINE_AHEAD_MS: u64 = 300_000;
+/// How long past its deadline an automatic ID is remembered, once its entry has been trimmed.
+pub const TRIMMED_IDS_KEPT_MS: u64 = 3_600_000;
 /// How far ahead a reader's token may expire.
 pub const TOKEN_AHEAD_MS: u64 = 3_600_000;
 /// How far in the past a client lets a closing time be.

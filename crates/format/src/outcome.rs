@@ -98,6 +98,11 @@ pub enum NotYet {
          operators. Name more sites or fewer members: see `keelway status --nodes`"
     )]
     Unplaceable,
+    #[error(
+        "its automatic ID, or that of the write before it, expired over an hour ago, and the namespace forgets such \
+         IDs with their entries: it may have been saved, so look in the log or its archive before you write it again"
+    )]
+    Forgotten,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -120,6 +125,22 @@ pub enum Decline {
     Trimmed { floor: Seq },
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },
+}
+
+impl Decline {
+    /// What to tell a client that has not sent [`KNOWS_LATER_REASONS`](crate::wire::Request::KNOWS_LATER_REASONS).
+    #[must_use]
+    pub fn before_0_6(self) -> Self {
+        match self {
+            // Nobody has the right to make that write.
+            Self::NotYet(NotYet::ClosesEarly { .. } | NotYet::Unplaceable) => {
+                Self::NotYet(NotYet::NotEntitled)
+            }
+            // Its outcome stays unknown, which is the truth.
+            Self::NotYet(NotYet::Forgotten) => Self::Unavailable,
+            _ => self,
+        }
+    }
 }
 
 impl Refusal {
@@ -165,6 +186,7 @@ impl NotYet {
             Self::OverSize { .. } => "over_size",
             Self::ClosesEarly { .. } => "closes_early",
             Self::Unplaceable => "unplaceable",
+            Self::Forgotten => "forgotten",
         }
     }
 }

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, NotYet, NsId, Page, Seq, encode_into};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -306,16 +306,8 @@ impl OpenSession {
             for (queued, _) in &replies.as_slice()[..count] {
                 match (&queued.charge.1, &queued.reply) {
                     (Some(live), _) => message.extend_from_slice(live.encoded()),
-                    // Nobody has the right to make that write, and every client can decode that reason.
-                    (
-                        _,
-                        &Reply::Declined {
-                            tag,
-                            why: Decline::NotYet(NotYet::ClosesEarly { .. } | NotYet::Unplaceable),
-                        },
-                    ) if !self.knows_later_reasons.load(Relaxed) => {
-                        let why = Decline::NotYet(NotYet::NotEntitled);
-                        encode_into(&Reply::Declined { tag, why }, &mut message);
+                    (_, &Reply::Declined { tag, why }) if !self.knows_later_reasons.load(Relaxed) => {
+                        encode_into(&Reply::Declined { tag, why: why.before_0_6() }, &mut message);
                     }
                     (_, reply) => encode_into(reply, &mut message),
                 }

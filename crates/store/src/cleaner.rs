@@ -107,6 +107,8 @@ pub struct Cleaner {
     pub notes_refunds: bool,
     /// These namespaces are trimmed no further than these floors for now.
     pub held_at: BTreeMap<NsId, Seq>,
+    /// Without its committee's time, a namespace forgets no ID.
+    pub log_times: crate::LogTimes,
     /// Set it to have all that has been dropped so far overwritten, by the steps that follow.
     pub wants_erasure: bool,
     /// What waited to be overwritten after the last step.

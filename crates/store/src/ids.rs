@@ -22,7 +22,7 @@ const IDS_IN_ROWS: usize = 10;
 /// An update with fewer IDs for a namespace does not pay for a flush of the annex.
 const ANNEX_IDS: usize = 64;
 
-fn row_key(shelf: Shelf, id: &IdKey) -> Key {
+pub(crate) fn row_key(shelf: Shelf, id: &IdKey) -> Key {
     match id.bucket {
         None => Key::shelf(shelf, Kind::Named).bytes(&id.fingerprint.0),
         Some(bucket) => Key::shelf(shelf, Kind::Automatic).number(bucket.0).bytes(&id.fingerprint.0),

@@ -2,7 +2,7 @@
 
 use crate::rows::{self, Key, Kind, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Result, StoreError, View, extent};
+use crate::{Disk, Forgotten, Result, StoreError, View, extent};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use std::ops::RangeInclusive;
@@ -22,6 +22,7 @@ pub struct Stored {
     pub horizon: Bucket,
     /// All the automatic IDs in the buckets from the horizon on. They are a few at most.
     pub recent: Vec<(IdKey, Seen)>,
+    pub forgotten: Forgotten,
 }
 
 /// Reads the namespace's summary and policy entries. The horizon that it returns is no earlier than `horizon`.
@@ -33,6 +34,7 @@ pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
         summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
         let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
         Ok(Stored {
+            forgotten: Forgotten::read(view, &summary)?,
             tree: summary.tree,
             time,
             data_time: summary.data_time,

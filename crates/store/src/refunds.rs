@@ -6,15 +6,15 @@
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::{Disk, Result, load};
-use keelway_format::{Bucket, Entry, NsId, PublicKey, Seq, decode};
+use keelway_format::{Bucket, Entry, NsId, PublicKey, decode};
 
-/// About what an entry's ID takes, which stays for ever.
+/// About what a named ID takes, which stays for ever and so counts apart from its entry.
 pub const ID_BYTES: u64 = 48;
 const REFUNDS_PER_READ: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Refund {
-    /// It can be negative after a trim of small entries.
+    /// It can be negative, for the named IDs that a copy has brought.
     pub bytes: i64,
     pub namespaces: i64,
 }
@@ -31,19 +31,22 @@ impl Refund {
 pub(crate) fn note_all(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
     let policy = load(step.disk, ns, Bucket(u64::MAX))?.policy;
     let kept: u64 = policy.iter().map(|entry| entry.write.encoded_len() as u64).sum();
-    let ids = summary.trimmed.size().saturating_mul(ID_BYTES);
+    let ids = summary.ids.iter().filter(|(key, _)| key.bucket.is_none()).count() as u64 * ID_BYTES;
     let bytes = i64::try_from(summary.bytes.saturating_add(kept).saturating_add(ids)).unwrap_or(i64::MAX);
-    let app = policy.first().and_then(|first| first.write.signatures().next());
-    app.map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes, namespaces: 1 }))
+    let Some((app, _)) = policy.first().and_then(|first| first.write.signatures().next()) else {
+        return Ok(());
+    };
+    // The cleaner refunds the shelf's named IDs as it meets them.
+    summary.shelf.into_iter().for_each(|shelf| step.put(Key::junk(shelf), &app));
+    add(step, app, Refund { bytes, namespaces: 1 })
 }
 
-/// `bytes` of the namespace on `shelf` are free, and `entries` more are trimmed. The bytes can come in a later step.
-pub(crate) fn note(step: &mut Step, shelf: Shelf, bytes: u64, entries: Seq) -> Result<()> {
-    let change = bytes.cast_signed().saturating_sub_unsigned(entries.saturating_mul(ID_BYTES));
+/// `bytes` of the namespace on `shelf` are free.
+pub(crate) fn note(step: &mut Step, shelf: Shelf, bytes: i64) -> Result<()> {
     let first: Option<Entry> = step.get(Key::shelf(shelf, Kind::Policy).number(1))?;
     first
         .and_then(|first| first.write.signatures().next())
-        .map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes: change, namespaces: 0 }))
+        .map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes, namespaces: 0 }))
 }
 
 pub(crate) fn add(step: &mut Step, app: PublicKey, change: Refund) -> Result<()> {

@@ -6,8 +6,8 @@
 
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Removal, Result, StoreError, View, extent, ids, refunds, removal};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{Disk, Forgotten, ID_BYTES, Removal, Result, StoreError, View, extent, ids, refunds, removal};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use keelway_format::limits::{DEADLINE_AHEAD_MS, PAGE_BYTES};
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use keelway_marks::{mark, rule};
@@ -18,7 +18,7 @@ const READ_PER_SENT: usize = 32;
 const SENT_ID_BYTES: usize = ids::PACKED_BYTES + 9;
 
 /// One part of a copy.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Remains {
     pub ns: NsId,
     /// The tree of the trimmed entries. The same in every part of a copy.
@@ -32,6 +32,43 @@ pub struct Remains {
     pub ids: Vec<(IdKey, Seen)>,
     /// None in the last part.
     pub next: Option<RemainsCursor>,
+    /// In the last part, the IDs that the copy may lack.
+    pub forgotten: Forgotten,
+}
+
+/// How a part ends. Backups of earlier releases hold the first two.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Onward {
+    Last,
+    Next(RemainsCursor),
+    LastOfFewer(Forgotten),
+}
+
+impl BorshSerialize for Remains {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { ns, tree, time, data_time, policy, ids, next, forgotten } = self;
+        let onward = match next {
+            Some(cursor) => Onward::Next(cursor.clone()),
+            None if forgotten.through == 0 => Onward::Last,
+            None => Onward::LastOfFewer(*forgotten),
+        };
+        (ns, tree, time, data_time, policy, ids, onward).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Remains {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (ns, tree, time, data_time, policy, ids, onward) = BorshDeserialize::deserialize_reader(reader)?;
+        let (next, forgotten) = match onward {
+            Onward::Last => (None, Forgotten::default()),
+            Onward::Next(cursor) => (Some(cursor), Forgotten::default()),
+            Onward::LastOfFewer(Forgotten { through: 0, .. }) => {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            Onward::LastOfFewer(forgotten) => (None, forgotten),
+        };
+        Ok(Self { ns, tree, time, data_time, policy, ids, next, forgotten })
+    }
 }
 
 /// Where a copy goes on. It means something only to the node that gave it out.
@@ -74,8 +111,19 @@ fn read_part(
     cursor: Option<RemainsCursor>,
     bytes: &mut usize,
 ) -> Result<Remains> {
-    let Summary { time, data_time, trimmed, shelf, ids, shelved_until, .. } = Summary::read(view, ns)?;
-    let mut part = Remains { ns, tree: trimmed, time, data_time, policy: Vec::new(), ids, next: None };
+    let summary = Summary::read(view, ns)?;
+    let forgotten = Forgotten::read(view, &summary)?;
+    let Summary { time, data_time, trimmed, shelf, ids, shelved_until, .. } = summary;
+    let mut part = Remains {
+        ns,
+        tree: trimmed,
+        time,
+        data_time,
+        policy: Vec::new(),
+        ids,
+        next: None,
+        forgotten: Forgotten::default(),
+    };
     let mut resume = Vec::new();
     if let Some(cursor) = cursor {
         if Some(cursor.shelf) != shelf || cursor.tree.size() > part.tree.size() {
@@ -118,6 +166,9 @@ fn read_part(
             })?;
         }
     }
+    if part.next.is_none() && forgotten.through > 0 {
+        part.forgotten = Forgotten { through: forgotten.through.min(part.tree.size()), ..forgotten };
+    }
     part.keep_from(from);
     Ok(part)
 }
@@ -157,6 +208,7 @@ impl Remains {
     /// Makes this a part of the same copy as `later`, which was read after a further trim, from where this copy ends.
     pub fn put_before(&mut self, later: &Self) {
         (self.tree, self.time, self.data_time) = (later.tree.clone(), later.time, later.data_time);
+        self.forgotten = Forgotten::default();
         self.next = Some(RemainsCursor { tree: later.tree.clone(), shelf: Shelf(0), key: Vec::new() });
     }
 
@@ -181,16 +233,22 @@ impl Remains {
         // On the shelf, a repeat does no harm, and order does not matter.
         let shelf = summary.shelve(step)?;
         summary.shelve_policy(step, shelf, self.policy);
+        if notes_refunds {
+            let mut bytes = 0;
+            for (id, _) in self.ids.iter().filter(|(id, _)| id.bucket.is_none()) {
+                let key = ids::row_key(shelf, id);
+                let is_new = !step.changes.contains_key(&key.0) && step.view.get(&key.0)?.is_none();
+                bytes -= i64::from(is_new) * ID_BYTES.cast_signed();
+            }
+            refunds::note(step, shelf, bytes)?;
+        }
         summary.ids.extend(self.ids);
         ids::shelve(step, summary, shelf);
         if self.next.is_some() {
             return Ok(size);
         }
         mark("store.remains_filed");
-        if notes_refunds {
-            // The cleaner will refund the bytes of the entries that were here, and find their IDs trimmed already.
-            refunds::note(step, shelf, 0, size - summary.trimmed.size())?;
-        }
+        self.forgotten.file(step, shelf)?;
         removal::apply(step, Removal::Trim { ns: self.ns, floor: self.tree.size() + 1 })?;
         (summary.time, summary.trimmed, summary.tree) = (self.time, self.tree.clone(), self.tree);
         summary.data_time = self.data_time;

@@ -8,9 +8,9 @@ use crate::page::Reader;
 use crate::rows::{self, Budget, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::walk::Listed;
-use crate::{Cleaner, Disk, Extent, Refund, Result, StoreError, View, extent};
+use crate::{Cleaner, Disk, Extent, ID_BYTES, Refund, Result, StoreError, View, extent, forgetting};
 use keelway_format::limits::PAGE_BYTES;
-use keelway_format::{Action, NsId, Prefix, Retention, Seq, Time, decode};
+use keelway_format::{Action, NsId, Prefix, PublicKey, Retention, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
 /// The most namespaces that [`forget_some`] looks at.
@@ -24,11 +24,11 @@ const RETENTION_EXTENTS: usize = 1 << 18;
 pub enum Removal {
     /// The namespace is absent from now on. Its next growth starts at entry 1.
     Forget(NsId),
-    /// The entries below `floor` may go. Their policy entries and IDs stay, and so do the hashes
+    /// The entries below `floor` may go. Their policy entries and named IDs stay, and so do the hashes
     /// that prove later entries. They can be read until the cleaner gets to them.
     Trim { ns: NsId, floor: Seq },
     /// The caller has counted this much of what [`crate::refunds`] gave.
-    Refund { app: keelway_format::PublicKey, refund: Refund },
+    Refund { app: PublicKey, refund: Refund },
 }
 
 pub(crate) fn apply(step: &mut Step, removal: Removal) -> Result<()> {
@@ -198,8 +198,9 @@ fn less(bytes: u64, part: u64) -> Result<u64> {
 /// Carries out recorded removals, as far as the budget goes.
 pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> Result<()> {
     let view = step.view.clone();
-    rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, _| {
-        empty_shelf(step, Shelf(Key::number_in(key)?), budget)?;
+    rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, app| {
+        let app = (!app.is_empty()).then(|| decode(app)).transpose()?;
+        empty_shelf(step, Shelf(Key::number_in(key)?), app, budget)?;
         Ok(budget.spend(0))
     })?;
     if budget.is_left() {
@@ -207,39 +208,44 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> 
         rows::scan(&*view, Key::trim(*ids.start()), Key::trim(*ids.end()), |key, floor| {
             let (ns, floor): (NsId, Seq) = (Key::ns_in(key)?, decode(floor)?);
             match cleaner.held_at.get(&ns).filter(|held| **held < floor) {
-                None => trim(step, ns, floor, budget, cleaner.notes_refunds)?,
+                None => trim(step, ns, floor, budget, cleaner)?,
                 Some(&held) => {
                     let summary: Summary = rows::get(&*view, Key::summary(ns))?.unwrap_or_default();
                     if summary.trimmed.size() >= held.saturating_sub(1).min(summary.tree.size()) {
                         // Every step meets it again, so it must leave the budget to the work behind it.
                         return Ok(go_on_if(true));
                     }
-                    trim(step, ns, held, budget, cleaner.notes_refunds)?;
+                    trim(step, ns, held, budget, cleaner)?;
                     step.put(Key::trim(ns), &floor);
                 }
             }
             Ok(budget.spend(0))
         })?;
     }
-    Ok(())
+    if step.changes.is_empty() { forgetting::sweep(step, budget, &cleaner.log_times) } else { Ok(()) }
 }
 
-fn empty_shelf(step: &mut Step, shelf: Shelf, budget: &mut Budget) -> Result<()> {
-    let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Named).last());
+fn empty_shelf(step: &mut Step, shelf: Shelf, app: Option<PublicKey>, budget: &mut Budget) -> Result<()> {
+    let mut named = 0;
+    let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Forgotten).last());
     rows::scan(&*step.view.clone(), first, last, |key, row| {
         if Key::on_shelf(key).is_some_and(|(_, kind)| kind.holds_extents()) {
             decode::<Listed>(row)?.extents.iter().for_each(|extent| step.release(extent));
         }
+        named += i64::from(Key::on_shelf(key) == Some((shelf, Kind::Named)));
         step.delete(Key(key.into()));
         Ok(budget.spend(row.len()))
     })?;
+    if let Some(app) = app {
+        crate::refunds::add(step, app, Refund { bytes: named * ID_BYTES.cast_signed(), namespaces: 0 })?;
+    }
     if budget.is_left() {
         step.delete(Key::junk(shelf));
     }
     Ok(())
 }
 
-fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, refunds: bool) -> Result<()> {
+fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, cleaner: &Cleaner) -> Result<()> {
     let view = step.view.clone();
     let Some(mut summary) = rows::get::<Summary>(&*view, Key::summary(ns))? else {
         step.delete(Key::trim(ns));
@@ -247,7 +253,7 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, refunds: boo
     };
     let shelf = summary.shelve(step)?;
     let size = floor.saturating_sub(1).clamp(summary.trimmed.size(), summary.tree.size());
-    let (bytes, entries) = (summary.bytes, size - summary.trimmed.size());
+    let bytes = summary.bytes;
     summary.trimmed = Reader::new(step.disk, &*view, ns, &summary).tree(size)?;
     summary.bytes = less(summary.bytes, trim_list(step, &mut summary.extents, size)?)?;
     let key = Key::shelf(shelf, Kind::Extents);
@@ -269,8 +275,9 @@ fn trim(step: &mut Step, ns: NsId, floor: Seq, budget: &mut Budget, refunds: boo
         Ok(budget.spend(row.len()))
     })?;
     step.put(Key::summary(ns), &summary);
-    if refunds {
-        crate::refunds::note(step, shelf, bytes - summary.bytes, entries)?;
+    forgetting::book(step, ns, &summary, &cleaner.log_times);
+    if cleaner.notes_refunds {
+        crate::refunds::note(step, shelf, (bytes - summary.bytes).cast_signed())?;
     }
     if budget.is_left() {
         step.delete(Key::trim(ns));

@@ -36,6 +36,8 @@ pub(crate) enum Kind {
     Automatic,
     /// A fingerprint: that named ID.
     Named,
+    /// Nothing: what it has [`crate::Forgotten`].
+    Forgotten,
 }
 
 impl Kind {
@@ -87,9 +89,14 @@ impl Key {
         Self::table(b'd').bytes(&ns.0)
     }
 
-    /// A forgotten namespace's shelf, which the cleaner has yet to empty.
+    /// A forgotten namespace's shelf, which the cleaner has yet to empty. It may name the app to refund.
     pub fn junk(shelf: Shelf) -> Self {
         Self::table(b'e').number(shelf.0)
+    }
+
+    /// A sweep of the namespace's IDs, which is due in that period.
+    pub fn sweep(period: u64, ns: NsId) -> Self {
+        Self::table(b'f').number(period).bytes(&ns.0)
     }
 
     /// With a step's number after it: the stretches of the segment that this step let go of, until they are overwritten.

@@ -43,7 +43,7 @@ pub struct Update {
     /// Stand-ins for entries that another node has trimmed, in the order in which they were read.
     /// They fill the gap between a namespace's growths.
     pub remains: Vec<Remains>,
-    /// Whether to note the IDs of the entries that those put below the floor, as [`crate::Cleaner::notes_refunds`] does.
+    /// Whether to note the named IDs that those bring, as [`crate::Cleaner::notes_refunds`] does.
     pub notes_refunds: bool,
     /// Each is kept if it is longer than the namespace's stored head, and the index then holds all that it covers.
     pub heads: Vec<Certified<Head>>,

@@ -66,6 +66,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
     "the namespace would close less than its extension after its last data: sign it with this `closeAt` or a later one",
   unplaceable:
     "the namespace's sites must have a node for each member, of enough operators: name more sites or fewer members",
+  forgotten:
+    "its automatic ID, or that of the write before it, expired over an hour ago and may have been trimmed: it may have been saved, so look in the log or its archive",
   other_era:
     "it means entries of another era, whose numbers a recovery has given again: read the log again, and pass the cursor, saved write or head that this gives, or its `era`. Without one, a write means era 0",
   timeout: "no answer came in time: submit the same write to find out",

@@ -33,7 +33,7 @@ const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 const PROBE_EVERY_MS = 10_000;
 /** Asks who the stewards are. A node answers only if they have ever changed. */
 const STEWARDS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER } as const;
-/** Says that this client can decode the reasons `closes_early` and `unplaceable`. */
+/** Says that this client can decode the reasons from `closes_early` on. */
 const KNOWS_LATER_REASONS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER - 1 } as const;
 
 export class Session implements Party {

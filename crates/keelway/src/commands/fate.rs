@@ -153,6 +153,9 @@ async fn ask(context: &Context, ns: NsId, id: &str, deadline: Option<Time>) -> R
             Fate::Never(why.to_string())
         }
         Outcome::Refused(why @ Refusal::Expired { .. }) if deadline.is_some() => Fate::Never(why.to_string()),
+        Outcome::NotYet(NotYet::Forgotten) => {
+            search(context, ns, WriteId::from_text(id, Time(0)), signer.key.public()).await?
+        }
         Outcome::NotYet(NotYet::NoNamespace) => return Err(ReadError::NotFound.into()),
         Outcome::NotYet(NotYet::SeqAhead { .. } | NotYet::NotWriter | NotYet::NotEntitled) => Fate::NotSoFar,
         Outcome::Unknown(why) => return Err(ReadError::Timeout(why).into()),

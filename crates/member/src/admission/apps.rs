@@ -19,7 +19,9 @@ use crate::messages::record::Row;
 use crate::spaces::Tip;
 use crate::storage::Storage;
 use foldhash::HashMap;
-use keelway_format::{Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write};
+use keelway_format::{
+    Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write, WriteId,
+};
 use keelway_log::{Limits, Log, Policy, guard};
 use keelway_marks::{mark, rule};
 use keelway_roster::Roster;
@@ -412,7 +414,9 @@ impl Apps {
             return unticketed;
         }
         let kept = log.policy_entry(write, time).map_or(0, |entry| entry.write.encoded_len());
-        let cost = Use { namespaces: creates.into(), bytes: (write.encoded_len() + kept) as u64 };
+        let named = u64::from(!matches!(write.body.id, WriteId::Auto { .. }));
+        let bytes = (write.encoded_len() + kept) as u64 + named * ID_BYTES;
+        let cost = Use { namespaces: creates.into(), bytes };
         let limit = match creates {
             true => app.standing.may_create(used.plus(cost), roster, time),
             false => app.standing.may_hold(used.plus(cost).bytes, roster),
@@ -420,18 +424,19 @@ impl Apps {
         limit.map(|limit| Some(((app.key, limit), cost))).inspect_err(|_| mark("core.over_quota"))
     }
 
-    /// Counts committed entries. A policy entry counts twice, since its second copy outlasts a trim.
+    /// Counts committed entries. A policy entry's second copy and a named ID count too, since they outlast a trim.
     pub(crate) fn charge(&mut self, app: PublicKey, growth: &Growth) {
         let kept: usize = growth.policy.iter().map(|entry| entry.write.encoded_len()).sum();
+        let named = growth.ids.iter().filter(|(key, _)| key.bucket.is_none()).count() as u64;
         let namespaces = u64::from(growth.extent.first == 1);
-        let grown = Use { namespaces, bytes: u64::from(growth.extent.len) + kept as u64 };
+        let grown = Use { namespaces, bytes: u64::from(growth.extent.len) + kept as u64 + named * ID_BYTES };
         let used = &mut self.change(app).used;
         *used = used.plus(grown);
         self.lender.count(app, grown);
     }
 
     /// Counts what catch-up brings in place of the trimmed entries after `applied`, once the last part has come.
-    /// `app` is known if some of the namespace is here already.
+    /// The store notes their named IDs. `app` is known if some of the namespace is here already.
     pub fn charge_remains(&mut self, app: Option<PublicKey>, applied: Seq, part: &Remains) {
         if !self.has_tickets || !rule("core.remains_are_counted") {
             return;
@@ -449,8 +454,7 @@ impl Apps {
             let (used, size) = (&mut self.change(app).used, part.tree.size());
             let kept: u64 = kept.range(applied + 1..=size).map(|(_, bytes)| bytes).sum();
             used.namespaces += u64::from(applied == 0);
-            used.bytes =
-                used.bytes.saturating_add(kept).saturating_add((size - applied).saturating_mul(ID_BYTES));
+            used.bytes = used.bytes.saturating_add(kept);
         }
     }
 

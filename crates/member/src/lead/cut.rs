@@ -66,6 +66,8 @@ struct Turn<'a> {
     share: usize,
     /// The lowest number that its retention leaves to be read, if the members are known to agree on it.
     floor: Option<Seq>,
+    /// That number whether or not they agree. It is seldom needed.
+    any_floor: &'a dyn Fn() -> Seq,
     /// Entries that were stamped before this have aged out.
     aged: Time,
     tip: &'a mut Tip,
@@ -159,6 +161,7 @@ impl Lead {
                         era,
                         share,
                         floor,
+                        any_floor: &|| replica.floor_by(ns, &host.upkeep),
                         aged,
                         tip,
                         apps,
@@ -252,8 +255,22 @@ impl Lead {
     /// Takes a share of one namespace's requests. It must state the same items, in the
     /// same order, as a follower's `candidate::repeat`.
     fn section(&mut self, draft: &mut Draft, queue: &mut Queue, turn: Turn<'_>) {
-        let Turn { ns, committee, era, share, floor, aged, tip, apps, voters, whereabouts, map, tuning, now } =
-            turn;
+        let Turn {
+            ns,
+            committee,
+            era,
+            share,
+            floor,
+            any_floor,
+            aged,
+            tip,
+            apps,
+            voters,
+            whereabouts,
+            map,
+            tuning,
+            now,
+        } = turn;
         let (time, start, until) = (draft.header.time, draft.writes.len(), draft.bytes + share);
         let mut section = Section::new(ns, tip.log.size() + 1, time);
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
@@ -286,6 +303,12 @@ impl Lead {
             self.pool.took(ask.asker.gateway, ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
+                Decision::Final(_) if growing.tip.is_past_recall(write, time, any_floor) => {
+                    draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
+                }
+                Decision::Accept if growing.tip.may_be_a_repeat(write) => {
+                    draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
+                }
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
@@ -343,7 +366,9 @@ impl Lead {
         }
         draft.growths.extend(growing.finish(start, section.accepted.len as usize, Some(&mut draft.leaves)));
         for (ask, write) in judged {
-            if let Decision::Final(verdict) = tip.judge(&write, time, era) {
+            if let Decision::Final(verdict) = tip.judge(&write, time, era)
+                && !tip.is_past_recall(&write, time, any_floor)
+            {
                 draft.writes.push(&write.stripped(), &mut section.judged);
                 draft.settle(&ask, &write, verdict);
             } else {

@@ -98,11 +98,15 @@ impl Replica {
     /// The lowest number that retention leaves to be read, at the tip. An earlier leader may have applied, and
     /// reported, a floor that this one has only checked.
     pub fn floor(&self, ns: NsId, host: &Host) -> Seq {
+        self.floor_by(ns, &host.upkeep)
+    }
+
+    pub(crate) fn floor_by(&self, ns: NsId, upkeep: &crate::upkeep::Upkeep) -> Seq {
         if !rule("core.reads_go_by_the_agreed_floor") {
             return 1;
         }
         // After a restart, even the entry that set the retention may be only checked.
-        let applied = host.upkeep.retention.floor(ns).unwrap_or(1);
+        let applied = upkeep.retention.floor(ns).unwrap_or(1);
         self.unapplied_ops().fold(applied, |highest, op| match op {
             Op::Trim { ns: trimmed, floor, .. } if *trimmed == ns => highest.max(*floor),
             _ => highest,

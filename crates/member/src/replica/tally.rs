@@ -1,4 +1,4 @@
-//! Checks that a copy of trimmed entries brings the ID of every one of them.
+//! Checks that a copy of trimmed entries brings the ID of every one of them, past those that its source may have forgotten.
 //!
 //! Each entry has exactly one ID. If a source had lost one, its write would count as new on every
 //! member that copied from there, and could land twice.
@@ -14,7 +14,6 @@ const CHUNK_ENTRIES: Seq = 64 * CHUNK_WORDS as Seq;
 #[derive(Default)]
 pub(super) struct Tally {
     chunks: BTreeMap<Seq, Box<[u64; CHUNK_WORDS]>>,
-    count: Seq,
 }
 
 impl Tally {
@@ -25,9 +24,18 @@ impl Tally {
         for seq in ids.map(|(_, seen)| seen.seq).filter(|seq| (from..=last).contains(seq)) {
             let chunk = self.chunks.entry(seq / CHUNK_ENTRIES).or_insert_with(|| Box::new([0; CHUNK_WORDS]));
             let (word, bit) = (&mut chunk[(seq % CHUNK_ENTRIES / 64) as usize], 1 << (seq % 64));
-            self.count += Seq::from(*word & bit == 0);
             *word |= bit;
         }
-        part.next.is_some() || std::mem::take(self).count > last - from
+        let excused = part.forgotten.through.max(from.saturating_sub(1)).min(last);
+        part.next.is_some() || std::mem::take(self).count_after(excused) >= last - excused
+    }
+
+    fn count_after(self, excused: Seq) -> Seq {
+        let words =
+            self.chunks.into_iter().flat_map(|(at, chunk)| (at * CHUNK_ENTRIES..).step_by(64).zip(*chunk));
+        let after = |(first, word): (Seq, u64)| {
+            word.unbounded_shr(excused.saturating_add(1).saturating_sub(first).min(64) as u32)
+        };
+        words.map(after).map(|word| Seq::from(word.count_ones())).sum()
     }
 }

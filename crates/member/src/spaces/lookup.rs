@@ -29,7 +29,8 @@ pub struct Loaded {
 pub(super) enum Found {
     /// With whether it is lively, and its last old use of an invitation.
     Namespace(Box<Tip>, bool, Option<Seq>),
-    Ids(Vec<(IdKey, Option<Seen>)>),
+    /// With the bucket before which the index may have forgotten some.
+    Ids(Vec<(IdKey, Option<Seen>)>, Bucket),
 }
 
 impl Lookup {
@@ -44,7 +45,7 @@ impl Lookup {
             }
             Sought::Ids(keys) => {
                 let seen = keelway_store::find_ids(disk, ns, &keys)?;
-                Found::Ids(keys.into_iter().zip(seen).collect())
+                Found::Ids(keys.into_iter().zip(seen).collect(), keelway_store::forgotten(disk, ns)?.before)
             }
         };
         Ok(Loaded { ns, token, what })

@@ -5,6 +5,7 @@
 //! data is rolled back, and only a change of policy has it loaded again. A sleeping namespace costs no memory at all.
 
 mod lookup;
+mod old_ids;
 mod tip;
 
 pub(crate) use lookup::{Loaded, Lookup};
@@ -230,7 +231,8 @@ impl Spaces {
                     space.indexed = tip.applied;
                     space.state = State::Awake(tip);
                 }
-                (Found::Ids(found), State::Awake(tip)) => {
+                (Found::Ids(found, forgotten_before), State::Awake(tip)) => {
+                    tip.forgotten_before = tip.forgotten_before.max(forgotten_before);
                     found.into_iter().for_each(|(key, seen)| tip.ids.found(key, token, seen));
                 }
                 _ => mark("core.late_load"),

@@ -3,7 +3,7 @@
 use crate::admission::Pending;
 use crate::ids::Ids;
 use keelway_format::{
-    Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
+    Bucket, Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
 };
 use keelway_log::{Decision, Known, Log, Savepoint};
 use keelway_marks::rule;
@@ -17,6 +17,8 @@ pub(crate) const WARM_WRITES: usize = 64;
 pub struct Tip {
     pub log: Log,
     pub(super) ids: Ids,
+    /// An automatic ID in an earlier bucket may be saved though it is not found.
+    pub(super) forgotten_before: Bucket,
     /// The size that committed batches have reached.
     pub applied: Seq,
     /// No later entry is stamped before this.
@@ -37,6 +39,7 @@ impl Tip {
             applied_time: stored.time.unwrap_or_default(),
             log,
             ids: Ids::new(stored.horizon, stored.recent),
+            forgotten_before: stored.forgotten.before,
             writer: Prefix::default(),
             charges: Pending::default(),
             savepoints: VecDeque::new(),
@@ -67,12 +70,16 @@ impl Tip {
 
     /// Judges a write as a committee of `era` does.
     pub(crate) fn judge(&self, write: &Hashed, time: Time, era: Era) -> Decision {
-        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, self.known(write))))
+        let mut known = self.known(write);
+        known.predecessor = known.predecessor || self.presumes_predecessor(write);
+        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, known)))
     }
 
     /// Whether a write that a leader has given the next number may have it. A copied entry may be of any era.
     pub(crate) fn allows(&self, write: &Hashed, time: Time, era: Option<Era>) -> bool {
-        let decision = self.at_tip(self.log.judge_numbered(write, time, self.known(write)));
+        let mut known = self.known(write);
+        known.predecessor = known.predecessor || self.cannot_deny_predecessor(write, time);
+        let decision = self.at_tip(self.log.judge_numbered(write, time, known));
         era.map_or(decision, |era| self.log.in_era(era, write, decision)) == Decision::Accept
     }
 

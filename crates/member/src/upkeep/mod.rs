@@ -327,7 +327,7 @@ pub fn dispatch(committees: &mut Committees, leftovers: &impl Leftovers, host: &
         .or_else(|| host.upkeep.floors_to_check(host.storage.indexed).map(Chore::CheckFloors))
         .or_else(|| ranges::next_to_forget(leftovers, host).map(Chore::Clear))
         .or_else(|| forget(committees, leftovers, host))
-        .or_else(|| clean(host))
+        .or_else(|| clean(committees, host))
         .or_else(|| (host.upkeep.scrub_at <= now).then(|| Chore::Scrub(host.upkeep.scrubber.clone())))
     else {
         return;
@@ -415,10 +415,11 @@ fn retain(committees: &mut Committees, host: &mut Host) -> Option<Chore> {
     Some(Chore::Retain(namespaces.into_iter().filter_map(judged).collect(), host.storage.indexed))
 }
 
-fn clean(host: &mut Host) -> Option<Chore> {
+fn clean(committees: &Committees, host: &mut Host) -> Option<Chore> {
     // Reads go on when data is turned away, and their batches must not use up the reserve.
     let every_bytes =
         if host.is_nearly_full() { host.tuning.reserve_bytes.div_ceil(8) } else { CLEAN_EVERY_BYTES };
+    let may_forget = host.version() >= keelway_roster::version::V0_6;
     let may_hold = !host.is_nearly_full() && rule("core.trims_wait_for_copies");
     let (upkeep, storage) = (&mut host.upkeep, &host.storage);
     let due = upkeep.clean_after.first().is_some_and(|epoch| *epoch <= storage.indexed)
@@ -426,6 +427,8 @@ fn clean(host: &mut Host) -> Option<Chore> {
     let mut cleaner = (due && storage.is_index_free()).then(|| upkeep.cleaner.clone())?;
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
     cleaner.notes_refunds = host.apps.has_tickets() && rule("core.trims_are_refunded");
+    let forgetting = committees.iter().filter(|_| may_forget);
+    cleaner.log_times.0 = forgetting.map(|replica| (replica.committee, replica.ledger.time)).collect();
     cleaner.held_at = if may_hold { upkeep.copied.floors() } else { BTreeMap::new() };
     let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
     Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some() && rule("core.cleaning_is_checkpointed")))

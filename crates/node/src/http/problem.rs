@@ -157,6 +157,7 @@ impl From<NotYet> for Problem {
                     .with("close_at", close_at.0)
             }
             NotYet::Unplaceable => early("name more sites or fewer members"),
+            NotYet::Forgotten => early("look for it in the log or its archive"),
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

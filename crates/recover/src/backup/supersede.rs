@@ -1,6 +1,6 @@
 //! Whether a new backup may take the place of an old one.
 //!
-//! Only the entries and heads decide. A node's key, a later era and a greater size prove nothing, since a rebuilt host, a recovery
+//! Only the entries and heads decide, for as long as a trim leaves their IDs. A node's key, a later era and a greater size prove nothing, since a rebuilt host, a recovery
 //! and a rollback each leave the old file as the last copy of saved writes.
 
 use super::place;
@@ -15,6 +15,8 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
     let ((mut old, old_directory), (mut new, directory)) =
         (Reader::open_alone(old, network)?, Reader::open_alone(new, network)?);
     let reach = |copy: &Copy, directory| copy.claim.certified(directory).map(|head| head.item.size);
+    let era =
+        |copy: &Copy, directory| copy.claim.certified(directory).map(|head| head.certificate.statement.era());
     let mut held = new.next_copy()?;
     while let Some(copy) = old.next_copy()? {
         let ns = copy.claim.ns;
@@ -24,8 +26,10 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
         let is_held = match &held {
             _ if !(copy.claim.is_usable || copy.is_damaged() || copy.lacks_its_trim()) => true,
             Some(held) if held.claim.ns == ns => {
+                let is_same_era =
+                    era(held, &directory).is_some_and(|one| Some(one) == era(&copy, &old_directory));
                 reach(held, &directory) >= reach(&copy, &old_directory)
-                    && extends((&mut new, held), (&mut old, &copy))?
+                    && extends((&mut new, held), (&mut old, &copy), is_same_era)?
             }
             _ => false,
         };
@@ -39,6 +43,7 @@ pub fn outlasts(network: NsId, old: impl Read + Seek, new: impl Read + Seek) -> 
 fn extends(
     (new, later): (&mut Reader<impl Read + Seek>, &Copy),
     (old, earlier): (&mut Reader<impl Read + Seek>, &Copy),
+    is_same_era: bool,
 ) -> Result<bool, BackupError> {
     let (size, root, kept) =
         (earlier.claim.size, earlier.claim.root, earlier.claim.floor..=earlier.claim.size);
@@ -49,6 +54,7 @@ fn extends(
         return Ok(true);
     }
     let (mut tree, mut trimmed, mut owed) = (Frontier::default(), Writes::default(), Writes::default());
+    let (mut forgotten, mut last_trimmed, mut last_owed) = (0, None, None);
     new.read(
         later,
         |error| error,
@@ -57,8 +63,11 @@ fn extends(
                 Data::Remains(part) => {
                     let ids =
                         part.ids.iter().filter(|(_, seen)| kept.contains(&seen.seq) && !seen.is_signing());
-                    ids.for_each(|id| trimmed.add(*id));
-                    tree = part.tree;
+                    for id in ids {
+                        trimmed.add(*id);
+                        last_trimmed = Some(*id).filter(|(_, seen)| seen.seq == size).or(last_trimmed);
+                    }
+                    (tree, forgotten) = (part.tree, part.forgotten.through);
                 }
                 Data::Entries(entries) if tree.size() < size => {
                     let opened = entries.open().unwrap_or_default();
@@ -85,13 +94,17 @@ fn extends(
                     entries.open().unwrap_or_default().into_iter().filter(|one| kept.contains(&one.seq))
                 {
                     let write = Hashed::new(entry.write);
-                    owed.add((write.id_key(), write.seen_at(entry.seq)));
+                    owed.add(*last_owed.insert((write.id_key(), write.seen_at(entry.seq))));
                 }
             }
             Ok(())
         },
     )?;
-    Ok(trimmed == owed)
+    if forgotten < *kept.start() {
+        return Ok(trimmed == owed);
+    }
+    // With the IDs goes the proof. What is left is that no era gives a number twice, and the last ID if it remains.
+    Ok(is_same_era && last_trimmed.is_none_or(|id| Some(id) == last_owed))
 }
 
 /// A set of numbered writes, in about a bit each.

@@ -181,6 +181,16 @@ fn a_backup_goes_only_if_the_next_holds_or_has_trimmed_each_of_its_entries() {
 }
 
 #[test]
+fn a_backup_may_go_though_the_next_has_forgotten_its_ids() {
+    let saved = History::created("lot").written(4, b"bid");
+    let mut new = Holder::of(&[&saved.clone().written(9, b"more").changed(Change::Trim { floor: 9 })]);
+    new.trim(saved.ns(), 9);
+    new.grow_old();
+    assert_eq!(keelway_store::forgotten(&new.disk, saved.ns()).unwrap().through, 8);
+    assert!(!outlasts(&Holder::of(&[&saved]), &new));
+}
+
+#[test]
 fn a_backup_goes_only_if_the_next_exports_as_much() {
     let history = History::created("lot").written(3, b"bid");
     for certified in 0..=4 {

@@ -156,6 +156,13 @@ impl Holder {
         while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
     }
 
+    /// Forgets the automatic IDs of all that is trimmed.
+    pub fn grow_old(&self) {
+        let mut cleaner = Cleaner::default();
+        cleaner.log_times.0.push((Prefix::default(), Time(1 << 50)));
+        while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
+    }
+
     pub fn update(&mut self, update: Update) {
         while let Some(flush) = self.journal.take() {
             flush.run(&self.disk).unwrap();

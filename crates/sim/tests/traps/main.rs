@@ -31,6 +31,7 @@ mod false_offers;
 mod fills;
 mod floods;
 mod floors;
+mod forgetting;
 mod found;
 mod full;
 mod goodwill;

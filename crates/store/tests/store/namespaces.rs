@@ -318,3 +318,50 @@ fn a_short_gap_is_copied_without_reading_a_long_past() {
     assert!(parts(119_900) <= 5);
     assert!(without_rule("store.remains_pass_over_old_ids", || parts(119_900)) > 10);
 }
+
+#[test]
+fn a_sweep_forgets_only_the_automatic_ids_of_trimmed_entries_and_only_in_time() {
+    const HOUR_MS: u64 = limits::TRIMMED_IDS_KEPT_MS;
+    for (runs, count) in [(900, 1), (30, 30), (1, 900)] {
+        let (mut store, mut twin) = (Store::new(), Twin::new(0));
+        (0..3).for_each(|_| store.grow(&mut twin, runs, count, 5));
+        let clean_at = |store: &Store, times: &[(Prefix, u64)]| {
+            let mut cleaner = Cleaner::default();
+            cleaner.log_times.0 = times.iter().map(|(committee, ms)| (*committee, Time(*ms))).collect();
+            assert!((0..100_000).any(|_| !cleaner.step(&store.disk, Pos(u64::MAX)).unwrap()));
+        };
+        store.trim(&mut twin, 1_234);
+        clean_at(&store, &[(Prefix::default(), HOUR_MS)]);
+        clean_at(&store, &[(Prefix::default(), 2 * HOUR_MS), (Prefix::whole(twin.ns), HOUR_MS)]);
+        twin.check(&store.disk, 7);
+
+        // A later trim has a sweep of its own.
+        store.update(Update {
+            removals: vec![Removal::Trim { ns: twin.ns, floor: 2_000 }],
+            ..Update::default()
+        });
+        let keys = Vec::from_iter(twin.ids.iter().map(|(key, _)| *key));
+        for (now_ms, through) in [(2 * HOUR_MS, 1_233), (4 * HOUR_MS, 1_999)] {
+            clean_at(&store, &[(Prefix::default(), now_ms)]);
+            let stays =
+                |(key, seen): &(IdKey, Seen)| (key.bucket.is_none() || seen.seq > through).then_some(*seen);
+            assert_eq!(
+                find_ids(&store.disk, twin.ns, &keys).unwrap(),
+                Vec::from_iter(twin.ids.iter().map(stays))
+            );
+            let forgotten = forgotten(&store.disk, twin.ns).unwrap();
+            assert_eq!(forgotten.through, through);
+            assert!(keys[..through as usize].iter().all(|key| key.bucket < Some(forgotten.before)));
+
+            let mut part = read_remains(&store.disk, twin.ns, 1, None).unwrap();
+            while part.next.is_some() {
+                part = read_remains(&store.disk, twin.ns, 1, part.next).unwrap();
+            }
+            assert_eq!(decode::<Remains>(&encode(&part)).unwrap().forgotten, forgotten);
+        }
+        Scrubber::check_all(&store.disk).unwrap();
+        store.update(Update { removals: vec![Removal::Forget(twin.ns)], ..Update::default() });
+        clean(&store.disk);
+        assert!(usage(&store.disk).unwrap().segments.iter().all(|segment| segment.live_bytes == 0));
+    }
+}

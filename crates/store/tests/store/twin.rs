@@ -98,6 +98,7 @@ impl Twin {
         assert_eq!(
             stored,
             Stored {
+                forgotten: Forgotten::default(),
                 tree: self.tree.clone(),
                 time,
                 data_time,

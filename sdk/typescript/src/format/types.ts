@@ -243,6 +243,7 @@ export const NotYet = variants({
   over_size: { maxPayload: u32 },
   closes_early: { closeAt: u64 },
   unplaceable: {},
+  forgotten: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

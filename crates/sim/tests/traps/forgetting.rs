@@ -1,0 +1,107 @@
+//! The automatic IDs of trimmed entries are forgotten, at a different moment by each member.
+
+use crate::stage::*;
+use keelway_format::{Action, Change, NotYet, Refusal, Seq, Write, WriteId, limits};
+use keelway_protocol::{Draft, Outcome};
+use keelway_sim::{Failure, ms};
+
+const FORGOTTEN: Outcome = Outcome::NotYet(NotYet::Forgotten);
+
+/// C must copy whatever it misses.
+fn stage() -> Result<Stage, Failure> {
+    let mut plan = plan();
+    plan.tuning.log_window_bytes = 0;
+    Stage::with(plan)
+}
+
+fn save(stage: &mut Stage, write: &Write) -> Result<Seq, Failure> {
+    let Outcome::Saved(seq) = stage.offer(A, write)? else { return expect(false, "it is saved").map(|()| 0) };
+    Ok(seq)
+}
+
+fn bid_after(stage: &mut Stage, before: &Write) -> Result<Outcome, Failure> {
+    let draft = Draft {
+        after: Some(before.body.id),
+        ..Draft::new(stage.app.ns, &stage.bidder, Action::data("next"))
+    };
+    let user = stage.via(A);
+    let write = stage.send(user, draft, ms(10_000));
+    stage.await_outcome(write)
+}
+
+fn has_forgotten(stage: &Stage, node: usize) -> bool {
+    let disk = stage.hosts[node].memory.disk();
+    keelway_store::forgotten(&disk, stage.app.ns).is_ok_and(|forgotten| forgotten.through > 0)
+}
+
+/// Trims, and lets so much time pass that A forgets. A trim that drops nothing more wakes the cleaner.
+fn trim_and_age(stage: &mut Stage, floor: Seq) -> Verdict {
+    stage.change(Change::Trim { floor })?;
+    stage.run_for(ms(limits::TRIMMED_IDS_KEPT_MS + 1_800_000))?;
+    stage.change(Change::Trim { floor })?;
+    stage.run_for(ms(10_000))?;
+    expect(has_forgotten(stage, A), "A has forgotten some IDs")
+}
+
+#[test]
+fn a_forgotten_write_is_neither_saved_again_nor_called_expired() {
+    const UNKNOWN: &str = "its fate is not known";
+    needs("core.forgotten_ids_get_no_verdict", "", || {
+        let mut stage = stage()?;
+        let [trimmed, mut named, kept] =
+            ["trimmed", "named", "kept"].map(|text| stage.signed_bid(text, 30_000));
+        named.body.id = WriteId::from_text("order 1", named.body.id.deadline());
+        let named = named.body.sign(&stage.bidder);
+        stage.kill(C);
+        save(&mut stage, &trimmed)?;
+        let (name_at, floor) = (save(&mut stage, &named)?, save(&mut stage, &kept)?);
+        trim_and_age(&mut stage, floor)?;
+        let late = stage.signed_bid("late", 1_000);
+        stage.start(C);
+        stage.run_for(ms(10_000))?;
+        for leader in [A, C] {
+            stage.make_leader(root(), leader)?;
+            expect(stage.offer(D, &trimmed)? == FORGOTTEN, UNKNOWN)?;
+            expect(stage.offer(D, &named)? == Outcome::Saved(name_at), "a name stays")?;
+            expect(
+                stage.offer(D, &kept)? == Outcome::Saved(floor),
+                "so does the ID of an entry that is kept",
+            )?;
+            let outcome = stage.offer(D, &late)?;
+            expect(
+                matches!(outcome, Outcome::Refused(Refusal::Expired { .. })),
+                "a recent write has its verdict",
+            )?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_newcomer_copies_an_entry_whose_predecessor_is_forgotten() {
+    needs("core.forgotten_predecessors_pass", "", || {
+        let mut stage = stage()?;
+        let first = stage.signed_bid("first", 30_000);
+        let floor = save(&mut stage, &first)? + 1;
+        expect(bid_after(&mut stage, &first)? == Outcome::Saved(floor), "the next follows it")?;
+        trim_and_age(&mut stage, floor)?;
+        stage.move_to(root(), &[D, E, F])?;
+        expect(has_forgotten(&stage, D), "the copy says what it lacks")?;
+        stage.move_to(root(), &[A, B, G])?;
+        stage.bid(G, "it goes on")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn an_ordered_writer_goes_on_after_its_last_write_is_forgotten() {
+    const GOES_ON: &str = "its next write is saved";
+    needs("core.idle_writers_go_on", GOES_ON, || {
+        let mut stage = stage()?;
+        let first = stage.signed_bid("first", 30_000);
+        let floor = save(&mut stage, &first)? + 1;
+        trim_and_age(&mut stage, floor)?;
+        expect(matches!(bid_after(&mut stage, &first)?, Outcome::Saved(_)), GOES_ON)?;
+        stage.end()
+    });
+}
