@@ -51,6 +51,29 @@ A node does not lend what a move or a repair brings it, or what is written while
 What stays has a bound. A committee writes only while a majority answers, and those members lend no more than the limit. So a node holds at most the limit for each of its committees, and once it has caught up it stops them all.
 `a_node_that_was_away_holds_one_limit_for_each_committee_and_then_stops_both` and `a_move_passes_a_limit_by_what_it_brings_and_no_more` show it.
 
+## Tickets that a host can sell
+
+An app that stopped paying could not be stopped, and nobody could see its use. A ticket may now lapse, and its operator may withdraw it.
+
+A lapse is a field of the ticket, and leaders hold it against the log's time. Tickets lie in journals, index rows and backups with no tag of their own. Their first byte is a key's type, which is always 0, so one that lapses begins with 255. Any other keeps its bytes.
+
+The hard part was the renewal. A ticket travelled only with a creation, and an app's guests create nothing. It must reach every committee that holds one of the app's namespaces, and nothing lists those.
+
+| Way | Why not |
+|---|---|
+| Post each ticket to the roster | 30,000 apps that renew monthly add over 100 MB a year to a log that every new node reads whole |
+| Clients send it with each write | Guests do not have it |
+| `ticket use` calls every node | The SDKs would each need the same, and a node that is down misses it |
+| **Each node passes a ticket that is news on to its neighbours, and a leader asks them before it says "lapsed"** | Chosen |
+
+The first version let any operator make every node keep 300 bytes and check a signature for each app that it invented. Now each operator has its own share of a node: 8 checks a second after the first 256, and its latest 1,024 tickets in memory, which is about 20 MB for 70 operators. The node that is shown a ticket starts only 2 a second, and keeps the rest, so one host's renewals through one node are delayed and not dropped. A host that sends thousands through many nodes at once can lose some, and the app's cure is then to repeat a creation. The share is spent only after a good signature, so nobody can spend another's. It was not measured at 1,200 nodes.
+
+A withdrawal does go to the roster. It is rare, the app has no wish to carry it, and a node that was away must not miss it.
+
+**Use** is counted where the app is known, which is at members. A leader counts the batches that it has had certified, so a write counts once. A member counts the pages that it sends, and does not know how many readers a gateway has.
+Stored bytes and namespaces were counted for each disk already. An exact total would need a count for each app in each committee, kept through every carve-out. `usage` divides the sum by the usual number of copies, so a namespace on seven members in a network of five counts as 1.4.
+
+A node shows its counts only for a token that names no query. Every node that carries a read holds a token that does.
+
 ## What it lacks
-Counts never fall, since the store does not say whose bytes a trim has freed. Catch-up does not carry tickets, so a new member limits an app only once it has seen one.
 A block holds only where the operator's node leads: a follower that refused batches would stop the app's neighbours too.

@@ -140,6 +140,8 @@ pub(crate) enum Domain {
     Answer = 25,
     AppInvitation = 26,
     Stop = 41,
+    LapsingTicket = 43,
+    Usage = 44,
     Seal = 54,
     LostLabel = 60,
     LostCheck = 61,

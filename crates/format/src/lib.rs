@@ -37,6 +37,7 @@ mod signature;
 mod stewardship;
 mod ticket;
 mod token;
+mod usage;
 pub mod wire;
 mod write;
 
@@ -69,4 +70,5 @@ pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each, 
 pub use stewardship::Stewardship;
 pub use ticket::Ticket;
 pub use token::Token;
+pub use usage::{Usage, UsageReport};
 pub use write::{Action, Author, Body, Fingerprint, Hashed, Payload, Signers, Write, WriteId, check_writes};

@@ -103,6 +103,8 @@ pub enum NotYet {
          IDs with their entries: it may have been saved, so look in the log or its archive before you write it again"
     )]
     Forgotten,
+    #[error("the app's ticket has lapsed, or its operator has withdrawn it")]
+    TicketLapsed,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -136,6 +138,7 @@ impl Decline {
             Self::NotYet(NotYet::ClosesEarly { .. } | NotYet::Unplaceable) => {
                 Self::NotYet(NotYet::NotEntitled)
             }
+            Self::NotYet(NotYet::TicketLapsed) => Self::NotYet(NotYet::NoTicket),
             // Its outcome stays unknown, which is the truth.
             Self::NotYet(NotYet::Forgotten) => Self::Unavailable,
             _ => self,
@@ -187,6 +190,7 @@ impl NotYet {
             Self::ClosesEarly { .. } => "closes_early",
             Self::Unplaceable => "unplaceable",
             Self::Forgotten => "forgotten",
+            Self::TicketLapsed => "ticket_lapsed",
         }
     }
 }

@@ -28,6 +28,7 @@ pub enum Purpose {
     Recovery,
     Move,
     Stop,
+    Usage,
 }
 
 impl Purpose {
@@ -40,6 +41,7 @@ impl Purpose {
             Self::Batch => b"keelway1 batch",
             Self::Move => b"keelway1 seats",
             Self::Stop => b"keelway1 stops",
+            Self::Usage => b"keelway1 usage",
             Self::Ticket => b"keelway1 tickt",
             Self::Recovery => b"keelway1 recov",
         }

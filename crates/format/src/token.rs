@@ -43,6 +43,11 @@ impl Token {
         if self.scope == Scope::Sent { Self { scope: Scope::Query(query), ..self } } else { self }
     }
 
+    /// Whether it was made for one query, and so shows nothing of whoever carries it.
+    pub fn is_scoped(&self) -> bool {
+        self.scope != Scope::Any
+    }
+
     /// Whether `query` asks for no more than was signed for.
     pub fn covers(&self, query: Query) -> bool {
         let Scope::Query(signed) = self.scope else { return self.scope == Scope::Any };
@@ -106,6 +111,7 @@ macro_rules! as_text {
 as_text!(Token);
 as_text!(crate::ticket::Ticket);
 as_text!(crate::Invitation);
+as_text!(crate::UsageReport);
 
 #[cfg(test)]
 mod tests {

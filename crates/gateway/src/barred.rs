@@ -96,7 +96,9 @@ impl Barred {
 
     /// Takes note of a decline. Returns whether it bars a new key.
     pub fn declined(&mut self, write: Option<&Write>, why: Decline, now: Duration) -> bool {
-        use NotYet::{Blocked, NoTicket, NotEntitled, NotWriter, OverQuota, OverRate, OverSize};
+        use NotYet::{
+            Blocked, NoTicket, NotEntitled, NotWriter, OverQuota, OverRate, OverSize, TicketLapsed,
+        };
         if let Decline::NotYet(OverRate { retry_ms }) = why {
             self.bar(write, false, now);
             if let Some(bar) =
@@ -110,7 +112,9 @@ impl Barred {
         }
         matches!(
             why,
-            Decline::NotYet(NotWriter | NotEntitled | NoTicket | OverQuota | Blocked | OverSize { .. })
+            Decline::NotYet(
+                NotWriter | NotEntitled | NoTicket | TicketLapsed | OverQuota | Blocked | OverSize { .. }
+            )
         ) && self.bar(write, false, now)
     }
 

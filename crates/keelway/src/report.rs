@@ -196,11 +196,14 @@ fn explain(outcome: Outcome, signer: Option<&Label>) -> Option<String> {
         (Outcome::NotYet(NotYet::NotEntitled), Some(key)) => {
             format!("{key}, or its inviter, lacks the right to do this; `keelway ns policy` shows who has it")
         }
+        (Outcome::NotYet(why @ NotYet::TicketLapsed), _) => {
+            format!("{why}: its owner gets another, and runs `keelway ticket use`")
+        }
         (Outcome::NotYet(NotYet::NoTicket), _) => {
             "this key has no current ticket: ask an operator for one, then run `keelway ticket use`".into()
         }
         (Outcome::NotYet(NotYet::OverQuota), _) => {
-            "the app is over its quota: get a larger ticket, and repeat `keelway ns create` with it".into()
+            "the app is over its quota: get a larger ticket, and run `keelway ticket use`".into()
         }
         (Outcome::NotYet(NotYet::NoNamespace), _) => {
             "there is no such namespace; `keelway ns create` makes one".into()

@@ -94,8 +94,15 @@ impl Host {
 
     /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
     pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
-        let is_wanted = self.apps.is_news(&ticket) && self.is_operator(&ticket.operator);
-        !is_wanted || self.is_far_ahead(ticket.issued) || self.apps.offer(ticket, &mut self.storage)
+        !(self.apps.is_news(&ticket) && self.may_count(&ticket)) || self.apps.offer(ticket, &mut self.storage)
+    }
+
+    /// Whether a ticket is worth a check of its signature.
+    pub(crate) fn may_count(&self, ticket: &Ticket) -> bool {
+        self.apps.has_tickets()
+            && self.is_operator(&ticket.operator)
+            && (ticket.writes_until.is_none() || self.version() >= keelway_roster::version::V0_6)
+            && !self.is_far_ahead(ticket.issued)
     }
 
     /// A ticket from far ahead could not be replaced by the next one. This node's clock may be the wrong one, so

@@ -88,6 +88,7 @@ pub fn recover(
             | Row::Posted(_)
             | Row::Admission(_)
             | Row::Fallen
+            | Row::Withdrawal(..)
             | Row::Range(..)
             | Row::Unsettled(..)
             | Row::Unapplied(..)) => pass_on(row, value, directory.genesis()).map_err(damaged)?,
@@ -95,6 +96,11 @@ pub fn recover(
                 recovered.accounts.push(((ns, author), decode(value).map_err(damaged)?))
             }
             Row::App(app) => recovered.apps.push((app, decode(value).map_err(damaged)?)),
+            Row::Traffic(app) => {
+                if let Ok(at) = recovered.apps.binary_search_by_key(&app, |(key, _)| *key) {
+                    recovered.apps[at].1.traffic = decode(value).map_err(damaged)?;
+                }
+            }
             Row::Decree(_) => {}
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Approvals(committee) => {

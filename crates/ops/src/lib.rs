@@ -11,6 +11,7 @@ pub mod roster;
 pub mod stop;
 pub mod survey;
 pub mod upgrade;
+pub mod usage;
 
 pub use card::{Card, found};
 pub use keelway_node::{AdminPort, Http};

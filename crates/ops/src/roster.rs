@@ -129,6 +129,18 @@ pub async fn set_standing(
     publish(client, operator, &record).await
 }
 
+/// Withdraws `operator`'s tickets for the app `key`, up to the date `through`.
+pub async fn withdraw(
+    client: &Client,
+    operator: &SecretKey,
+    key: PublicKey,
+    through: keelway_format::Time,
+) -> Result<()> {
+    let record = Record::Withdrawal { key, through };
+    read(client).await?.check(operator.public(), &record)?;
+    publish(client, operator, &record).await
+}
+
 async fn publish(client: &Client, key: &SecretKey, record: &Record) -> Result<()> {
     saved(client.send(Draft::new(client.network(), key, record.action())).await.saved())
 }

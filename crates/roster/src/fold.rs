@@ -7,8 +7,8 @@ use crate::version::{FIRST, Version};
 use crate::{Admissions, Record, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, decode,
-    limits,
+    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, Ticket,
+    Time, decode, limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,6 +34,8 @@ pub struct Roster {
     pub url_since: BTreeMap<PublicKey, Seq>,
     /// The entries whose records have counted and must [last](Record::lasts), in order.
     pub lasting: Vec<Entry>,
+    /// The latest date of the tickets that are withdrawn, by their app and their operator.
+    pub withdrawals: BTreeMap<(PublicKey, PublicKey), Time>,
 }
 
 /// What one entry brought.
@@ -47,6 +49,8 @@ pub struct Folded {
     pub decrees: Vec<DecreeProof>,
     /// Whether a stored roster must keep the entry, for [`Roster::restore`].
     pub is_kept: bool,
+    /// What it set in [`Roster::withdrawals`].
+    pub withdrawal: Option<((PublicKey, PublicKey), Time)>,
 }
 
 /// Why a record does not count.
@@ -88,6 +92,7 @@ impl Roster {
             admissions: Admissions::default(),
             url_since: BTreeMap::new(),
             lasting: Vec::new(),
+            withdrawals: BTreeMap::new(),
         }
     }
 
@@ -113,7 +118,7 @@ impl Roster {
         let folded = match (&entry.write.body.action, entry.write.author(), record) {
             (Action::Change(change), ..) => Folded { nodes: self.change(change), ..Folded::default() },
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
-                self.record(signer, record)
+                self.record(signer, record, entry.time)
             }
             (_, Author::Owners, Some(Record::Handovers(handovers))) => {
                 Folded { handovers, ..Folded::default() }
@@ -184,6 +189,7 @@ impl Roster {
                 demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
             }
             Record::Standing(node, _) => is_own(listed(node)?),
+            Record::Withdrawal { .. } => is_operator,
             Record::Disk(_) => listed(&signer).map(drop),
             Record::Handovers(_)
             | Record::Decree(_)
@@ -191,6 +197,10 @@ impl Roster {
             | Record::Revocations(_)
             | Record::Version(_) => Ok(()),
         }
+    }
+
+    pub fn is_withdrawn(&self, ticket: &Ticket) -> bool {
+        self.withdrawals.get(&(ticket.app, ticket.operator)).is_some_and(|through| ticket.issued <= *through)
     }
 
     /// Whether `node` is listed at a place, which belongs to the operator who has listed a node there the longest.
@@ -210,7 +220,7 @@ impl Roster {
         self.nodes.values().filter(is_it).find(|one| one.standing != Standing::Retired)
     }
 
-    fn record(&mut self, signer: PublicKey, record: Record) -> Folded {
+    fn record(&mut self, signer: PublicKey, record: Record, time: Time) -> Folded {
         let mut folded = Folded::default();
         match record {
             Record::Name(name) => drop(self.operators.insert(signer, name)),
@@ -231,6 +241,11 @@ impl Roster {
             Record::Disk(disk) => {
                 self.nodes.entry(signer).and_modify(|listing| listing.info.disk = disk);
                 folded.nodes.push(signer);
+            }
+            Record::Withdrawal { key, through } => {
+                let latest = self.withdrawals.entry((key, signer)).or_default();
+                *latest = through.max(time).max(*latest);
+                folded.withdrawal = Some(((key, signer), *latest));
             }
             Record::Handovers(handovers) => folded.handovers = handovers,
             Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) | Record::Version(_) => {}

@@ -1,9 +1,9 @@
 //! What the roster's entries say.
 
-use crate::version::{FIRST, Version};
+use crate::version::{FIRST, V0_6, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, decode,
+    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, Time, decode,
     encode,
 };
 use std::fmt;
@@ -29,6 +29,9 @@ pub enum Record {
     Revocations(Vec<keelway_format::LostRevocation>),
     /// From the stewards: every node must speak this version from now on.
     Version(Version),
+    /// From an operator: it withdraws its tickets for the app `key` that are dated up to `through` or this entry's time,
+    /// whichever is later.
+    Withdrawal { key: PublicKey, through: Time },
 }
 
 impl Record {
@@ -58,6 +61,7 @@ impl Record {
             | Self::Decrees(_)
             | Self::Revocations(_)
             | Self::Version(_) => FIRST,
+            Self::Withdrawal { .. } => V0_6,
         }
     }
 }

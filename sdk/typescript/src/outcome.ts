@@ -56,6 +56,7 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   predecessor_missing: "an earlier write of this writer is not saved: submit both again, in order",
   deadline_too_far: "the deadline is over 300 s ahead: use a shorter lifetime, or a named ID",
   no_ticket: "the network wants an operator's ticket for this owner: connect with `tickets`",
+  ticket_lapsed: "the owner's ticket has lapsed or was withdrawn: submit the same write once it has another",
   over_quota: "the owner is over quota: submit the same write later",
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",

@@ -125,6 +125,20 @@ impl Node {
         self.host.apps.status(&self.host.control.folded.roster)
     }
 
+    /// This node's counts for an app, if `asker` is that app or an operator.
+    pub fn usage(&self, app: PublicKey, asker: PublicKey, now: Now) -> Option<keelway_format::UsageReport> {
+        let Self { host, .. } = self;
+        (asker == app || host.control.folded.roster.operators.contains_key(&asker)).then(|| {
+            keelway_format::UsageReport::sign(
+                &host.key,
+                host.directory.network(),
+                app,
+                now.wall,
+                host.apps.usage(app),
+            )
+        })
+    }
+
     /// Starts on an operator's command. Poll afterward.
     pub fn command(&mut self, now: Now, command: Command) -> Result<(), CommandError> {
         self.host.now = now;

@@ -7,7 +7,7 @@ use crate::intake::{Checked, Intake};
 use crate::restore::decrees::Desk;
 use crate::{Lane, Session};
 use keelway_format::wire::{Query, Reply, Request};
-use keelway_format::{Decline, NsId, Prefix, Ticket};
+use keelway_format::{Decline, NsId, Prefix, PublicKey, Ticket};
 use keelway_marks::{mark, rule};
 use keelway_member::Output;
 use keelway_member::outbox::Notice;
@@ -17,6 +17,15 @@ pub(super) fn show_ticket(intake: &mut Intake, asker: Asker, ticket: Ticket, hos
     let (me, now) = (host.out.me, host.now.elapsed);
     if intake.has_room_for_ticket(asker, me, now) && !host.show_ticket(ticket) {
         intake.quarantine.accuse(asker, me, now);
+    }
+}
+
+pub(super) fn hear_of_tickets(intake: &mut Intake, from: PublicKey, tickets: Vec<Ticket>, host: &mut Host) {
+    let (asker, me, now) = (Asker::direct(from, Session(0)), host.out.me, host.now.elapsed);
+    for ticket in tickets.into_iter().take(keelway_member::admission::TICKETS_PER_MESSAGE) {
+        if intake.has_room_for_ticket(asker, me, now) && !host.hear_of_ticket(ticket) {
+            intake.quarantine.accuse(asker, me, now);
+        }
     }
 }
 

@@ -28,6 +28,7 @@ mod rotate;
 mod steps;
 mod sweep;
 pub mod ticket;
+mod usage;
 mod write;
 
 pub use profile::dev;
@@ -61,6 +62,8 @@ pub enum UserCommand {
     /// Issue or use a ticket, which a key needs to create namespaces
     #[command(subcommand)]
     Ticket(ticket::Command),
+    /// Add up what a ticket's key has stored, written and read over the whole network
+    Usage(usage::Args),
     /// Work on all of an app's namespaces, which its catalog lists
     #[command(subcommand)]
     App(app::Command),
@@ -108,6 +111,7 @@ impl UserCommand {
             Self::Invite(args) => args.run(context, out).await,
             Self::Token(args) => args.run(context, out),
             Self::Ticket(command) => command.run(context, out).await,
+            Self::Usage(args) => args.run(context, out).await,
             Self::App(command) => command.run(context, out).await,
             Self::Sign(args) => args.run(context, out),
             Self::Submit(args) => args.run(context, out).await,

@@ -17,6 +17,9 @@ pub enum Command {
         /// Its namespaces go on working afterwards
         #[arg(long, value_name = "WHEN", default_value = "90d")]
         expires: When,
+        /// Its namespaces take no data afterwards, until it has another ticket [default: for ever]
+        #[arg(long, value_name = "WHEN")]
+        writes_until: Option<When>,
         /// On any one node
         #[arg(long, value_name = "N", default_value_t = 100_000)]
         max_namespaces: u64,
@@ -24,28 +27,50 @@ pub enum Command {
         #[arg(long, value_name = "SIZE", default_value = "10GiB")]
         max_size: Size,
     },
-    /// Keep a ticket, and show it whenever its key creates a namespace
+    /// Keep a ticket, and show it to the network
     Use {
         /// The ticket, or the file that holds it
         #[arg(allow_hyphen_values = true)]
         ticket: String,
+    },
+    /// End, as their operator, the tickets that a key has had from you
+    Withdraw {
+        /// The app's key: a public key, or a local key's name
+        #[arg(value_name = "KEY")]
+        named: String,
     },
 }
 
 impl Command {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         match self {
-            Self::Issue { app, expires, max_namespaces, max_size } => {
+            Self::Issue { app, expires, writes_until, max_namespaces, max_size } => {
                 let (app, now) = (context.home.public_key(&app)?, values::local_time());
                 let draft = Ticket::draft(app, now, expires.time(now));
-                let ticket = Ticket { max_namespaces, max_bytes: max_size.0, ..draft }
+                let writes_until = writes_until.map(|when| when.time(now));
+                let ticket = Ticket { writes_until, max_namespaces, max_bytes: max_size.0, ..draft }
                     .signed(&context.signer()?.key, context.network()?);
                 out.result(&describe(&ticket), ticket)?;
             }
             Self::Use { ticket } => {
                 let ticket = keep(context, &ticket).await?;
-                let text = format!("{} may create namespaces until {}", ticket.app.printed(), ticket.expires);
+                let creates_until = ticket.expires.min(ticket.writes_until.unwrap_or(ticket.expires));
+                let writes =
+                    ticket.writes_until.map(|until| format!(", and write until {until}")).unwrap_or_default();
+                let text =
+                    format!("{} may create namespaces until {creates_until}{writes}", ticket.app.printed());
                 out.result(&describe(&ticket), text)?;
+            }
+            Self::Withdraw { named } => {
+                let (key, signer) = (context.home.public_key(&named)?, context.signer()?);
+                ensure!(
+                    key != signer.key.public(),
+                    Exit::Usage.because("that is your own key, so nothing was withdrawn: name an app's key")
+                );
+                keelway_ops::roster::withdraw(context.client()?, &signer.key, key, values::local_time())
+                    .await?;
+                let text = format!("your tickets for the app {} are withdrawn", key.printed());
+                out.result(&json!({"withdrawn": key}), text)?;
             }
         }
         Ok(Exit::Done)
@@ -53,10 +78,10 @@ impl Command {
 }
 
 fn describe(ticket: &Ticket) -> Value {
-    let Ticket { operator, app, expires, max_namespaces, max_bytes, .. } = ticket;
+    let Ticket { operator, app, expires, writes_until, max_namespaces, max_bytes, .. } = ticket;
     json!({
         "ticket": ticket.to_string(), "app": app, "operator": operator, "expires": expires.0,
-        "max_namespaces": max_namespaces, "max_bytes": max_bytes,
+        "writes_until": writes_until.map(|until| until.0), "max_namespaces": max_namespaces, "max_bytes": max_bytes,
     })
 }
 
@@ -71,20 +96,29 @@ pub async fn keep(context: &Context, text: &str) -> Result<Ticket> {
         .map_err(|_| wrong("that is not a ticket: pass it whole, as `keelway ticket issue` printed it"))?;
     ensure!(ticket.claim(network).holds(), wrong("the ticket is damaged, or is for another network"));
     ensure!(
-        values::local_time() <= ticket.expires,
+        values::local_time() <= ticket.writes_until.unwrap_or(ticket.expires),
         wrong("the ticket has expired: ask its operator for another")
     );
     let client = context.client()?;
+    // The node has taken the ticket by the time that it answers for the roster.
+    client.use_ticket(ticket);
     match keelway_ops::roster::glance(client, context.global.timeout).await {
-        Some(roster) => ensure!(
-            roster.operators.contains_key(&ticket.operator),
-            wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
-        ),
+        Some(roster) if roster.is_withdrawn(&ticket) => {
+            return Err(wrong("the ticket has been withdrawn: ask its operator for another"));
+        }
+        Some(roster) => {
+            ensure!(
+                roster.operators.contains_key(&ticket.operator),
+                wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
+            );
+            if ticket.writes_until.is_some() {
+                roster.check_version(keelway_roster::version::V0_6)?;
+            }
+        }
         None => {
             print::note("The roster cannot be read now, so only the nodes will check the ticket's issuer.")
         }
     }
-    client.use_ticket(ticket);
     files::replace(
         &folder(&context.home, network)?.join(format!("{}.ticket", ticket.app)),
         ticket.to_string(),

@@ -1,6 +1,7 @@
 //! Tickets, quotas and blocks, and what a node's operator can ask of it.
 
 use crate::shell::{Shell, text};
+use keelway_format::{Time, Token, wire::Query};
 use serde_json::Value;
 
 const ISSUE: &str = "keelway ticket issue dev --key dev-operator";
@@ -106,4 +107,69 @@ fn a_ticket_is_kept_while_the_roster_cannot_be_read() {
         shell.ok(&format!("kill -KILL {}", node["pid"]));
     }
     assert!(shell.exits(0, "keelway ticket use ticket --timeout 1s").stderr.contains("cannot be read"));
+}
+
+#[test]
+fn an_app_and_its_host_see_its_use_and_a_silent_node_is_named() {
+    let shell = Shell::offline();
+    shell.ok(&format!(
+        "keelway dev --detach --nodes 3 --tickets; keelway key new other; keelway ticket use $({ISSUE})
+         keelway ns create a; keelway ns create b; keelway write a $(printf %050000d 0); keelway read a; keelway read a"
+    ));
+    for key in ["dev", "dev-operator"] {
+        let usage = shell.json(0, &format!("keelway usage dev --key {key}"));
+        let bytes = ["stored_bytes", "written_bytes", "read_bytes"]
+            .map(|name| usage[name].as_u64().unwrap() / 10_000);
+        assert_eq!((&usage["namespaces"], bytes), (&2.into(), [5, 5, 10]), "{usage}");
+    }
+    shell.fails(5, "keelway usage dev --key other", "only an app and the operators");
+
+    let (node, app) = (&shell.nodes()[2], text(&shell.json(0, "keelway key show dev")["key"]));
+    let network = text(&shell.json(0, "keelway dev status")["network"]);
+    for token in [format!("{network} --key other"), "a".into()] {
+        let url = format!("{}/v1/usage?app={app}&token=$(keelway token {token})", text(&node["url"]));
+        assert!(shell.ok(&format!("curl -s \"{url}\"")).contains("not_reader"), "{token}");
+    }
+    let key = keelway_node::keyfile::read(&shell.path("home/keys/dev.key")).unwrap();
+    let expires = Time(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 600_000);
+    let (network, query) = (network.parse().unwrap(), Query::Follow);
+    let carried = Token::sign_for(&key, network, expires, query);
+    for (token, word) in [
+        (Token::sign(&key, network, expires), "report"),
+        (carried, "not_reader"),
+        (carried.sent_with(query), "not_reader"),
+    ] {
+        let answer = shell.ok(&format!("curl -s '{}/v1/usage?app={app}&token={token}'", text(&node["url"])));
+        assert!(answer.contains(word), "{answer}");
+    }
+    shell.ok(&format!("kill -KILL {}", node["pid"]));
+    assert!(shell.json(4, "keelway usage dev")["missing"]["node3"].is_string());
+}
+
+#[test]
+fn an_operator_is_told_that_its_present_key_withdraws_nothing() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 1 --tickets");
+    shell.fails(2, "keelway ticket withdraw dev-operator --key dev-operator", "your own key");
+}
+
+#[test]
+fn a_host_stops_an_app_by_a_withdrawal_or_a_lapse_and_lets_it_go_on() {
+    let shell = Shell::offline();
+    let until = |words| {
+        format!("until (keelway write lot bid --json || true) | grep {words}; do ((SECONDS < 60)); done")
+    };
+    shell.ok(&format!(
+        "keelway dev --detach --nodes 3 --tickets; {ISSUE} --writes-until 35d >ticket; keelway ticket use ticket
+        keelway ns create lot; keelway write lot first; keelway ticket withdraw dev --key dev-operator"
+    ));
+    shell.ok(&until("ticket_lapsed"));
+    shell.fails(2, "keelway ticket use ticket", "has been withdrawn");
+    shell.fails(5, "keelway ns create other", "no current ticket");
+    shell.ok("keelway read lot; keelway ns trim lot --below 3");
+    shell.ok(&format!("keelway ticket use $({ISSUE} --writes-until 35d)"));
+    shell.ok(&until("'\"saved\"'"));
+    // `ticket use` refuses one that has lapsed already.
+    shell.ok(&format!("{ISSUE} --writes-until 1ms >$(echo home/tickets/*/*.ticket)"));
+    shell.ok(&until("ticket_lapsed"));
 }

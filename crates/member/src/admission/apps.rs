@@ -10,7 +10,8 @@ use super::allowances::Allowances;
 use super::loans::{Borrower, Lender, Shortfall};
 use super::rates::{Numbered, Rates, Writer};
 use super::recall::Recalls;
-use super::tickets::Standing;
+use super::renewals::Renewals;
+use super::tickets::{Standing, Traffic};
 use crate::Now;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
 use crate::messages::notes::{Spent, TicketCursor};
@@ -20,7 +21,7 @@ use crate::spaces::Tip;
 use crate::storage::Storage;
 use foldhash::HashMap;
 use keelway_format::{
-    Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Write, WriteId,
+    Action, Change, Decline, Member, NotYet, NsId, PublicKey, Seq, Ticket, Time, Usage, Write, WriteId,
 };
 use keelway_log::{Limits, Log, Policy, guard};
 use keelway_marks::{mark, rule};
@@ -32,12 +33,10 @@ use std::time::Duration;
 
 /// A loan takes one round trip to the members.
 const LOAN_RETRY_MS: u32 = 5;
+const RENEWAL_RETRY_MS: u32 = 40;
 
 /// An app, and what one of its tickets allows.
 type Limit = (PublicKey, Use);
-
-/// Each that is news costs its receiver a signature check.
-const TICKETS_PER_STEP: usize = 128;
 
 /// For each app, the version of its tickets that a leader has put in a batch.
 pub(crate) type Told = HashMap<PublicKey, u64>;
@@ -59,6 +58,9 @@ pub struct AppStatus {
     pub namespaces: u64,
     /// Less what trims, retention, deletions and moves have freed.
     pub bytes: u64,
+    /// See [`Usage`].
+    pub written_bytes: u64,
+    pub read_bytes: u64,
     /// From the ticket that allows the most bytes.
     pub max_namespaces: Option<u64>,
     pub max_bytes: Option<u64>,
@@ -91,6 +93,7 @@ pub struct Apps {
     pub copied: HashMap<PublicKey, TicketCursor>,
     arriving: HashMap<NsId, Arriving>,
     pub(super) recalls: Recalls,
+    pub(super) renewals: Renewals,
     lender: Lender,
     borrower: Borrower,
     rates: Rates,
@@ -133,13 +136,13 @@ impl Apps {
 
     /// If this is a creation, the tickets that must go before it.
     pub fn tickets_for(&self, write: &Write) -> Vec<Ticket> {
-        let Some(key) = creator(write).filter(|_| self.has_tickets()) else { return Vec::new() };
-        let held = self.places.get(&key).map(|at| &self.apps[*at].standing.tickets);
-        held.into_iter()
-            .chain(self.offered.get(&key).map(|offered| &offered.tickets))
-            .flatten()
-            .copied()
-            .collect()
+        creator(write).filter(|_| self.has_tickets()).map_or(Vec::new(), |key| self.tickets_of(key))
+    }
+
+    /// All that this node holds for the app, or has been shown.
+    pub(super) fn tickets_of(&self, key: PublicKey) -> Vec<Ticket> {
+        let held = self.places.get(&key).map(|at| &self.apps[*at].standing);
+        held.into_iter().chain(self.offered.get(&key)).flat_map(|one| &one.tickets).copied().collect()
     }
 }
 
@@ -194,7 +197,11 @@ impl Apps {
 
     /// If this is a creation, takes up the tickets that were shown for its signer. The largest becomes its first.
     pub(crate) fn adopt_tickets(&mut self, write: &Write) {
-        let Some(mut offered) = creator(write).and_then(|key| self.offered.remove(&key)) else { return };
+        creator(write).into_iter().for_each(|key| self.adopt(key));
+    }
+
+    fn adopt(&mut self, key: PublicKey) {
+        let Some(mut offered) = self.offered.remove(&key) else { return };
         offered.tickets.sort_by_key(|ticket| std::cmp::Reverse(ticket.max_bytes));
         for ticket in offered.tickets {
             if self.is_news(&ticket) {
@@ -203,23 +210,30 @@ impl Apps {
         }
     }
 
-    /// As [`Apps::keep`], for a ticket that a client has shown.
+    /// As [`Apps::keep`], for a ticket that a client has shown. One that is news is passed on.
     pub(crate) fn offer(&mut self, ticket: Ticket, storage: &mut Storage) -> bool {
-        if self.find(ticket.app).is_some_and(|app| app.version > 0) || !rule("core.apps_adopt_their_tickets")
-        {
-            return self.keep(ticket, storage);
-        }
-        if self.offered.get(&ticket.app).is_some_and(|offered| !offered.is_news(&ticket)) {
+        let was_shown = self.offered.get(&ticket.app).is_some_and(|offered| !offered.is_news(&ticket));
+        if was_shown || !self.is_news(&ticket) {
             return true;
+        } else if !ticket.claim(self.network).holds() {
+            return false;
         }
-        let holds = ticket.claim(self.network).holds();
-        if holds {
+        if self.is_renewal(&ticket) || !rule("core.apps_adopt_their_tickets") {
+            self.hold(ticket);
+            storage.touch();
+        } else {
             self.offered.entry(ticket.app).or_default().keep(ticket);
         }
-        holds
+        self.renewals.start(ticket);
+        true
     }
 
-    fn hold(&mut self, ticket: Ticket) {
+    /// Whether it is news of an app that has a ticket here.
+    pub(super) fn is_renewal(&mut self, ticket: &Ticket) -> bool {
+        self.find(ticket.app).is_some_and(|app| app.version > 0 && app.standing.is_news(ticket))
+    }
+
+    pub(super) fn hold(&mut self, ticket: Ticket) {
         self.change(ticket.app).keep(ticket);
         self.note_tickets(self.last);
         self.recalls.end(ticket.app);
@@ -276,7 +290,7 @@ impl Apps {
         let (mut tickets, mut cursor) =
             (Vec::new(), TicketCursor { process: self.process, version, table: 0 });
         for (version, at) in self.versions.range(version.saturating_add(1)..) {
-            if tickets.len() >= TICKETS_PER_STEP {
+            if tickets.len() >= super::TICKETS_PER_MESSAGE {
                 return (tickets, cursor, true);
             }
             tickets.extend(&self.apps[*at].standing.tickets);
@@ -298,6 +312,7 @@ impl Apps {
         let holds = ticket.claim(self.network).holds();
         if holds {
             self.hold(ticket);
+            self.adopt(ticket.app);
             storage.touch();
         }
         holds
@@ -323,7 +338,13 @@ impl Apps {
             }
             None => None,
         };
-        if let Some((limit, cost)) = self.meter(log, write, roster, time, now).map_err(Decline::NotYet)? {
+        let metered = self.meter(log, write, roster, time, now);
+        if let (Err(NotYet::TicketLapsed), Some(policy)) = (metered, log.policy())
+            && self.renewals.seek(policy.creator(), now)
+        {
+            return Err(Decline::Busy { retry_ms: RENEWAL_RETRY_MS });
+        }
+        if let Some((limit, cost)) = metered.map_err(Decline::NotYet)? {
             let voters = voters.filter(|_| rule("core.members_lend_their_room"));
             self.borrower.take(limit, cost, voters, roster.nodes.len() as u64, now).map_err(|shortfall| {
                 match shortfall {
@@ -406,7 +427,7 @@ impl Apps {
         let Some(app) = app.or_else(|| creator(write)).and_then(|key| self.find(key)) else {
             return unticketed;
         };
-        let Standing { used, tickets, blocked } = &app.standing;
+        let Standing { used, tickets, blocked, .. } = &app.standing;
         if *blocked {
             return Err(NotYet::Blocked);
         }
@@ -419,7 +440,7 @@ impl Apps {
         let cost = Use { namespaces: creates.into(), bytes };
         let limit = match creates {
             true => app.standing.may_create(used.plus(cost), roster, time),
-            false => app.standing.may_hold(used.plus(cost).bytes, roster),
+            false => app.standing.may_hold(used.plus(cost).bytes, roster, time),
         };
         limit.map(|limit| Some(((app.key, limit), cost))).inspect_err(|_| mark("core.over_quota"))
     }
@@ -458,6 +479,21 @@ impl Apps {
         }
     }
 
+    /// Counts what has passed through this node for the namespace with this policy.
+    pub(super) fn count_traffic(&mut self, policy: Option<&Policy>, written_bytes: u64, read_bytes: u64) {
+        if let Some(policy) = policy.filter(|_| written_bytes + read_bytes > 0) {
+            let traffic = &mut self.change(policy.creator()).traffic;
+            traffic.written_bytes += written_bytes;
+            traffic.read_bytes += read_bytes;
+        }
+    }
+
+    pub fn usage(&self, app: PublicKey) -> Usage {
+        let Some(at) = self.places.get(&app) else { return Usage::default() };
+        let Standing { used, traffic: Traffic { written_bytes, read_bytes }, .. } = self.apps[*at].standing;
+        Usage { namespaces: used.namespaces, stored_bytes: used.bytes, written_bytes, read_bytes }
+    }
+
     pub(crate) fn expect_refunds(&mut self) {
         self.has_refunds = self.has_tickets;
     }
@@ -489,6 +525,9 @@ impl Apps {
             let app = &mut self.apps[at];
             app.is_unsaved = false;
             storage.put(Row::App(app.key), &app.standing);
+            if app.standing.traffic != Traffic::default() {
+                storage.put(Row::Traffic(app.key), &app.standing.traffic);
+            }
         }
     }
 
@@ -500,6 +539,8 @@ impl Apps {
                 app: *key,
                 namespaces: standing.used.namespaces,
                 bytes: standing.used.bytes,
+                written_bytes: standing.traffic.written_bytes,
+                read_bytes: standing.traffic.read_bytes,
                 max_namespaces: ticket.map(|ticket| ticket.max_namespaces),
                 max_bytes: ticket.map(|ticket| ticket.max_bytes),
                 operator: ticket.map(|ticket| ticket.operator),

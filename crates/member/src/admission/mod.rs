@@ -6,7 +6,9 @@ mod apps;
 mod loans;
 mod rates;
 mod recall;
+mod renewals;
 mod tickets;
+mod traffic;
 mod urgency;
 
 pub(crate) use crate::messages::notes::TicketCursor;
@@ -14,5 +16,6 @@ pub use apps::AppStatus;
 pub use apps::Apps;
 pub(crate) use apps::Told;
 pub(crate) use rates::Pending;
+pub use renewals::TICKETS_PER_MESSAGE;
 pub use tickets::Standing;
 pub(crate) use urgency::Urgency;

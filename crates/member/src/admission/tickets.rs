@@ -15,6 +15,15 @@ pub struct Standing {
     /// In the order in which their operators first came.
     pub tickets: Vec<Ticket>,
     pub(super) blocked: bool,
+    /// It has a row of its own.
+    pub(crate) traffic: Traffic,
+}
+
+/// See [`keelway_format::Usage`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Traffic {
+    pub written_bytes: u64,
+    pub read_bytes: u64,
 }
 
 /// Up to 0.3.0 there was one ticket, so the others follow the row as it was then.
@@ -31,7 +40,12 @@ impl BorshDeserialize for Standing {
         let mut rest = Vec::new();
         reader.read_to_end(&mut rest)?;
         let others: Vec<Ticket> = decode_all(&rest).map_err(io::Error::other)?;
-        Ok(Self { used, tickets: first.into_iter().chain(others).collect(), blocked })
+        Ok(Self {
+            used,
+            tickets: first.into_iter().chain(others).collect(),
+            blocked,
+            traffic: Traffic::default(),
+        })
     }
 }
 
@@ -54,16 +68,23 @@ impl Standing {
         self.tickets.first().into_iter().chain(others)
     }
 
-    /// The limit of the largest ticket that lets the app come to `bytes`.
-    pub(super) fn may_hold(&self, bytes: u64, roster: &Roster) -> Result<Use, NotYet> {
-        let most = self.limits(roster).map(|ticket| ticket.max_bytes).max().filter(|most| bytes <= *most);
-        most.map(|bytes| Use { namespaces: u64::MAX, bytes }).ok_or(NotYet::OverQuota)
+    fn in_force<'a>(&'a self, roster: &'a Roster, time: Time) -> impl Iterator<Item = &'a Ticket> {
+        let holds = move |one: &&Ticket| {
+            one.writes_until.is_none_or(|until| time <= until) && !roster.is_withdrawn(one)
+        };
+        self.limits(roster).filter(holds)
+    }
+
+    /// The limit of the largest ticket that lets the app come to `bytes` at `time`.
+    pub(super) fn may_hold(&self, bytes: u64, roster: &Roster, time: Time) -> Result<Use, NotYet> {
+        let most = self.in_force(roster, time).map(|one| one.max_bytes).max().ok_or(NotYet::TicketLapsed)?;
+        (bytes <= most).then_some(Use { namespaces: u64::MAX, bytes: most }).ok_or(NotYet::OverQuota)
     }
 
     /// The limits of the largest ticket that lets the app come to `wanted` by a creation at `time`.
     pub(super) fn may_create(&self, wanted: Use, roster: &Roster, time: Time) -> Result<Use, NotYet> {
         let is_valid = |one: &&Ticket| time <= one.expires && roster.operators.contains_key(&one.operator);
-        let mut valid = self.tickets.iter().filter(is_valid).peekable();
+        let mut valid = self.in_force(roster, time).filter(is_valid).peekable();
         valid.peek().ok_or(NotYet::NoTicket)?;
         let limits = valid.map(|one| Use { namespaces: one.max_namespaces, bytes: one.max_bytes });
         let largest =
@@ -85,7 +106,7 @@ mod tests {
         };
         let mut standing: Standing = decode(&encode(&((3u64, 4u64), Some(ticket(1)), true))).unwrap();
         standing.keep(ticket(2));
-        let Standing { used, tickets, blocked } = decode(&encode(&standing)).unwrap();
+        let Standing { used, tickets, blocked, .. } = decode(&encode(&standing)).unwrap();
         assert_eq!((used.namespaces, used.bytes, tickets, blocked), (3, 4, vec![ticket(1), ticket(2)], true));
     }
 }

@@ -218,6 +218,9 @@ impl Awaited {
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
                 let section = (self.batch.entries(sections[*at as usize]), &end, *terms);
+                host.count_read(head.item.ns, || {
+                    section.0.writes.len() * feed.gateways_of(head.item.ns).count()
+                });
                 feed.publish(publication, section, when, |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });

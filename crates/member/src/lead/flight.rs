@@ -135,6 +135,7 @@ impl Lead {
         host.out.trace.note(keelway_flow::Stage::LeaderFlight, took);
         self.pacing.landed(flight.proposed_at, host);
         self.care.certified(sections, took, flight.gateway, host);
+        host.count_written(sections);
         self.unsent.extend(flight.assemblers.into_iter().map(|envelope| (envelope, certificate.clone())));
         self.heads.add(flight.heads, certificate, now);
         for (position, item) in flight.charters {

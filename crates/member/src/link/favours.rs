@@ -48,6 +48,7 @@ impl Host {
             Message::ChainAfter(..)
             | Message::RollCall(_)
             | Message::Describe(_)
+            | Message::TicketsOf(_)
             | Message::WhichTicket(_) => {
                 return !self.may_oblige(from);
             }

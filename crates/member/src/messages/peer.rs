@@ -200,6 +200,10 @@ pub enum Message {
     /// From a member that has heard all the others, and waits for a clearance. Answered by `VouchedFor`, if that is so.
     IsVouchedFor(Prefix, keelway_raft::StartId),
     VouchedFor(Prefix, keelway_raft::StartId),
+    /// Asks for all the tickets that the receiver knows for this app. Answered by `Tickets`.
+    TicketsOf(PublicKey),
+    /// They prove themselves, as those do that a client shows.
+    Tickets(Vec<Ticket>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -187,6 +187,10 @@ pub enum Row {
     Spent(NsId, Author),
     /// The version that a release must speak in order to read the other rows. Its form never changes.
     DataVersion,
+    /// A withdrawal of tickets, by the key that it names and the key that signed it.
+    Withdrawal(PublicKey, PublicKey),
+    /// The bytes that an app has written and read through this node.
+    Traffic(PublicKey),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.
@@ -224,7 +228,7 @@ impl Row {
             | Unwitnessed(_) | Admission(_) | Fallen | Wish(_) | RosterRoot | Scrubbed | LostListing(_)
             | Copied(_) | Decree(_) | Range(..) | RosterHead | Turnover(_) | Approvals(_) | Unsettled(..)
             | Unapplied(..) | Spent(..) => FIRST,
-            DataVersion => V0_6,
+            DataVersion | Withdrawal(..) | Traffic(_) => V0_6,
         }
     }
 }

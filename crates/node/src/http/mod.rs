@@ -20,6 +20,7 @@ mod rights;
 mod server;
 mod socket;
 mod throttled;
+mod usage;
 mod writes;
 
 pub use body::read_body;
@@ -30,6 +31,7 @@ pub use origins::Origins;
 pub use problem::Problem;
 pub use rights::may_write;
 pub use server::Server;
+pub use usage::SignedUsage;
 
 use crate::backup::SetAside;
 use crate::driver::Driver;
@@ -117,6 +119,7 @@ pub fn server(
     let router = Router::new()
         .route("/v1/network", get(lookups::network))
         .route("/v1/nodes", get(lookups::nodes))
+        .route("/v1/usage", get(usage::get))
         .route("/v1/seats", get(lookups::seats))
         .route("/v1/children", get(lookups::children))
         .route("/v1/stopping", post(lookups::stopping))

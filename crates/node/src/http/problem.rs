@@ -142,7 +142,7 @@ impl From<NotYet> for Problem {
             NotYet::DeadlineTooFar { now } => {
                 early("set deadlines from `now`, at most five minutes ahead").with("now", now.0)
             }
-            NotYet::NoTicket => forbidden("ask an operator for a ticket"),
+            NotYet::NoTicket | NotYet::TicketLapsed => forbidden("ask an operator for a ticket"),
             NotYet::OverQuota => new(StatusCode::TOO_MANY_REQUESTS, "ask an operator for a larger ticket"),
             NotYet::OverRate { retry_ms } => {
                 new(StatusCode::TOO_MANY_REQUESTS, "send it again after `retry_ms`")

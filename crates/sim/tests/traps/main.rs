@@ -38,6 +38,7 @@ mod goodwill;
 mod half_served;
 mod idle;
 mod invitations;
+mod lapses;
 mod late_seats;
 mod leaps;
 mod level;

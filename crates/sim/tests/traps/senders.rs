@@ -30,6 +30,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
+    (Anybody, &["TicketsOf", "Tickets"], &["Tickets"]),
     (Anybody, &["Describe"], &["Listed"]),
     (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),

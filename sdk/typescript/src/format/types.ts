@@ -164,18 +164,26 @@ export const Token = struct({
 });
 export type Token = Value<typeof Token>;
 
+const Terms = struct({
+  operator: PublicKey,
+  app: PublicKey,
+  issued: u64,
+  expires: u64,
+  maxNamespaces: u64,
+  maxBytes: u64,
+  signature: Signature,
+});
+/** Begins a ticket that lapses, and is followed by that time. */
+const LAPSING = 255;
 /** Held as its encoding: a client only passes it on, and its limits may be past what a number holds. */
-export const Ticket = encoded(
-  struct({
-    operator: PublicKey,
-    app: PublicKey,
-    issued: u64,
-    expires: u64,
-    maxNamespaces: u64,
-    maxBytes: u64,
-    signature: Signature,
-  }),
-);
+export const Ticket = encoded({
+  ...Terms,
+  read(input) {
+    if (u8.read(input) === LAPSING) u64.read(input);
+    else input.at--;
+    return Terms.read(input);
+  },
+});
 
 export const WriteId = variants({
   auto: { deadline: u64, nonce: exactU64 },
@@ -244,6 +252,7 @@ export const NotYet = variants({
   closes_early: { closeAt: u64 },
   unplaceable: {},
   forgotten: {},
+  ticket_lapsed: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

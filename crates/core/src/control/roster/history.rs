@@ -96,6 +96,7 @@ impl Host {
         let fresh = Folded::new(self.directory.genesis(), self.control.folded.held_size);
         let lost = std::mem::replace(&mut self.control.folded, fresh);
         let rows = (lost.roster.nodes.keys().copied().map(Row::Listing))
+            .chain(lost.roster.withdrawals.keys().map(|(key, signer)| Row::Withdrawal(*key, *signer)))
             .chain(lost.posted.into_keys().map(Row::Posted))
             .chain(lost.admission_rows.into_iter().map(Row::Admission))
             .chain(lost.turnover.entries.into_keys().map(Row::Turnover));

@@ -89,6 +89,7 @@ impl Folded {
                 roster.restore(decode(value)?);
             }
             Row::Fallen => (roster.admissions.fallen, self.refold) = (decode(value)?, None),
+            Row::Withdrawal(key, signer) => _ = roster.withdrawals.insert((key, signer), decode(value)?),
             Row::Listing(node) => drop(roster.nodes.insert(node, decode(value)?)),
             Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
             Row::RosterHead => self.readings.head = Some(decode(value)?),
@@ -210,6 +211,11 @@ impl Host {
         if folded.is_kept {
             admission_rows.insert(entry.seq.to_be_bytes());
             self.member.storage.put(Row::Admission(entry.seq.to_be_bytes()), entry);
+        }
+        if let Some(((key, signer), through)) =
+            folded.withdrawal.filter(|_| rule("core.withdrawals_are_stored"))
+        {
+            self.member.storage.put(Row::Withdrawal(key, signer), &through);
         }
         let caught_up = refold.take_if(|refold| refold.size == roster.size);
         if refold.is_some() {

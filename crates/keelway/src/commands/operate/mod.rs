@@ -98,7 +98,7 @@ impl Operator {
     }
 }
 
-fn http(context: &Context) -> Http {
+pub(super) fn http(context: &Context) -> Http {
     Http::new(context.global.timeout.min(HTTP_PATIENCE))
 }
 

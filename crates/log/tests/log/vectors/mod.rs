@@ -229,6 +229,7 @@ fn tickets() {
     let draft = Ticket::draft(public(OWNER), START, START.plus_ms(86_400_000));
     let unlimited = draft.signed(&key(9), network);
     let limited = Ticket { max_namespaces: 1000, max_bytes: 1 << 30, ..draft }.signed(&key(9), network);
+    let lapsing = Ticket { writes_until: Some(START.plus_ms(60_000)), ..limited }.signed(&key(9), network);
     let cases = [
         ("no limits", unlimited, true),
         ("1,000 namespaces and 1 GiB", limited, true),
@@ -237,6 +238,9 @@ fn tickets() {
         ("another app", Ticket { app: public(2), ..limited }, false),
         ("another operator", Ticket { operator: public(8), ..limited }, false),
         ("for another network", draft.signed(&key(9), Room::new().ns()), false),
+        ("one that lapses", lapsing, true),
+        ("a later lapse", Ticket { writes_until: Some(START.plus_ms(60_001)), ..lapsing }, false),
+        ("its lapse left out", Ticket { writes_until: None, ..lapsing }, false),
     ];
     let case = |(name, ticket, valid): (&str, Ticket, bool)| {
         let claim = ticket.claim(network);

@@ -1,0 +1,36 @@
+# Forgetting the IDs of trimmed writes
+
+**Problem.** Every entry left 48 bytes of ID on each member for good, and they counted against the app's ticket. So a log with a retention stopped after about 40,000 lines on a ticket of 2 MB, and no trim or deletion helped ([the script](bugs/trimmed-lines-use-up-ticket.md)). At the auction's rate the IDs alone take 166 GB a day.
+
+An automatic ID holds its deadline, so its write cannot land again once that has passed. The danger in forgetting it is a wrong answer: the accept function calls a saved write `Expired`, and its sender writes it again under a new ID.
+
+## When they stop counting
+
+| Option | Verdict |
+|---|---|
+| When they are forgotten, at once after their deadline | The count is exact. But a retry that comes a little late loses its number, and a fast log still fills a small ticket within one deadline |
+| At the trim, and they are forgotten an hour behind the last trimmed entry | It needs no clock and no leniency. But an idle namespace keeps its last hour for ever, uncounted, so an app could fill a disk by using one namespace after another |
+| **At the trim, and they are forgotten an hour after their deadline by the committee's time** | Chosen. What does not count is bounded by about 80 minutes of the app's writes |
+
+A named ID is now charged when it is written, since a trim does not know how many it passes.
+
+## Members forget at different moments
+
+An entry in the committee's log could make them forget together, but it would need its own row, its own step in catch-up and its own place in backups, as [the floor](agreed-floor.md) did. These rules need none.
+
+- A leader answers `Forgotten` where a verdict would rest on an ID that any member may have dropped, even if it still has that ID. Otherwise followers could not sign its batch.
+- Each disk records up to where it has forgotten, and a copy carries that. The receiver replays entries whose predecessors are gone, and would otherwise reject them.
+- A member that lacks an ID signs no verdict on it. That happens only with an old batch after a copy.
+- Clients of earlier releases get `Unavailable`, so their outcome is `unknown`.
+
+## What is weaker
+
+- An ordered writer names its last saved write however long it has been idle, so refusing a forgotten predecessor would have stopped every slow writer in a log with a retention. A write with an automatic ID is let through. It follows a gap only if its signer named, over an hour after the deadline, a write that was never saved or that a recovery lost.
+- Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would go unnoticed.
+- A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
+- A write that never landed is `Forgotten` too, and not `Expired`, once it is an hour old in a trimmed log. `keelway fate` then searches what is left of the log.
+- What earlier releases counted for trimmed entries stays counted.
+
+## Wrong guess
+
+I first meant followers to be lenient with any batch that is old by their own clocks. A clock that is behind would then have rejected a committed batch.
