@@ -18,9 +18,9 @@ A named ID is now charged when it is written, since a trim does not know how man
 
 An entry in the committee's log could make them forget together, but it would need its own row, its own step in catch-up and its own place in backups, as [the floor](agreed-floor.md) did. These rules need none.
 
-- A leader answers `Forgotten` where a verdict would rest on an ID that any member may have dropped, even if it still has that ID. Otherwise followers could not sign its batch.
+- A leader answers `Forgotten` for an old ID of a trimmed entry, even if it still has that ID. Otherwise followers could not sign its batch. It calls a write `Expired` only if its own disk has forgotten nothing of that time.
 - Each disk records up to where it has forgotten, and a copy carries that. The receiver replays entries whose predecessors are gone, and would otherwise reject them.
-- A member that lacks an ID signs no verdict on it. That happens only with an old batch after a copy.
+- A member that checks an old batch after a copy signs no verdict on an ID that it lacks. The exception is an ID that was old even then, or a stranger could keep batches unsigned while the leader's cleaner lags. If that ID was of a kept entry, the member signs a root that is not the leader's, for which nobody is waiting an hour later.
 - Clients of earlier releases get `Unavailable`, so their outcome is `unknown`.
 
 ## What is weaker
@@ -28,9 +28,11 @@ An entry in the committee's log could make them forget together, but it would ne
 - An ordered writer names its last saved write however long it has been idle, so refusing a forgotten predecessor would have stopped every slow writer in a log with a retention. A write with an automatic ID is let through. It follows a gap only if its signer named, over an hour after the deadline, a write that was never saved or that a recovery lost.
 - Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would go unnoticed.
 - A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
-- A write that never landed is `Forgotten` too, and not `Expired`, once it is an hour old in a trimmed log. `keelway fate` then searches what is left of the log.
+- A write that never landed is `Forgotten` too, and not `Expired`, if its deadline lies among the forgotten ones. `keelway fate` then searches what is left of the log.
+- A client whose clock is over an hour behind signs such deadlines, and used to learn the time from the refusal. Rust now asks for a certified time first, as TypeScript did already. A Rust or Python client of an earlier release cannot write if its clock is behind by more than both an hour and what the log keeps.
 - What earlier releases counted for trimmed entries stays counted.
 
-## Wrong guess
+## Wrong guesses
 
-I first meant followers to be lenient with any batch that is old by their own clocks. A clock that is behind would then have rejected a committed batch.
+- The first rule called every unknown old ID in a trimmed log `Forgotten`. Two traps about clocks that jump showed that slow clocks depend on `Expired`.
+- I first meant followers to be lenient with any batch that is old by their own clocks. A clock that is behind would then have rejected a committed batch.

@@ -243,7 +243,9 @@ fn repeat<'a>(
             return Err(MISPLACED);
         }
         match tip.judge(write, time, era.unwrap_or_default()) {
-            _ if tip.cannot_repeat(write) => is_stated = false,
+            decision if tip.cannot_repeat(write, time, !matches!(decision, Decision::Final(_))) => {
+                is_stated = false
+            }
             Decision::Final(verdict) => _ = state(Receipt { ns, write: write.hash, verdict }.leaf()),
             // Up to 0.3.0 these were settled whoever signed. The batch may be committed, so it stands, unsigned.
             Decision::NotYet(_) if was_once_settled(write, tip) => is_stated = false,

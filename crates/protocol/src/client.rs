@@ -114,6 +114,10 @@ impl Client {
         self.expire_queries();
         let is_signing = self.writes.has_unsigned();
         self.writes.poll(&mut self.link);
+        for (ns, give_up) in self.writes.time_questions.drain(..) {
+            let open = Open::new(Asker::Deadline(ns), ns, Query::TIME, Access::Public);
+            self.reads.queries.ask(&mut self.link, open, give_up);
+        }
         self.reads.audit(&mut self.link);
         self.reads.take_turns(&mut self.link);
         if self.link.take_scouting(is_signing) {
@@ -151,7 +155,7 @@ impl Client {
                 Some(Asker::Caller(id)) => {
                     self.link.emit(Event::Answered(id, Err(ReadError::Timeout(doubt))))
                 }
-                Some(Asker::Era(ns)) => self.writes.era_settled(&self.link, ns),
+                Some(Asker::Era(ns) | Asker::Deadline(ns)) => self.writes.era_settled(&self.link, ns),
                 _ => {}
             }
         }
@@ -433,7 +437,12 @@ impl Client {
                     self.link.nodes.prefer(&leader.url);
                 }
             }
-            Asker::Dialler | Asker::Reader(_) | Asker::Clock(_) | Asker::Era(_) | Asker::Scout => {}
+            Asker::Dialler
+            | Asker::Reader(_)
+            | Asker::Clock(_)
+            | Asker::Era(_)
+            | Asker::Deadline(_)
+            | Asker::Scout => {}
         }
         Ok(())
     }
@@ -468,6 +477,14 @@ impl Client {
                 // An old head may be replayed, which only leaves the tokens too early.
                 Asker::Clock(committee) => {
                     self.link.clock.certify(self.link.now, committee, page.head.item.time)
+                }
+                Asker::Deadline(ns) => {
+                    self.link.clock.certify(
+                        self.link.now,
+                        self.link.trust.committee(ns),
+                        page.head.item.time,
+                    );
+                    self.writes.era_settled(&self.link, ns);
                 }
                 Asker::Caller(id) => self.link.emit(Event::Answered(id, Ok(Answer::Head(page.head.clone())))),
                 Asker::Reader(id) => self.reads.sized(&mut self.link, id, tag, page.head.item.size),
@@ -521,7 +538,9 @@ impl Client {
                 self.reads.queries.cancel(&mut self.link, tag);
                 self.link.emit(Event::Answered(id, Err(error)));
             }
-            Some(Asker::Clock(_)) => return Err(Fault::lie("it would not tell the time")),
+            Some(Asker::Clock(_) | Asker::Deadline(_)) => {
+                return Err(Fault::lie("it would not tell the time"));
+            }
             _ => {}
         }
         Ok(())

@@ -6,7 +6,7 @@
 //! on by the monotonic clock.
 
 use crate::api::Now;
-use keelway_format::{NsId, Prefix, PrefixMap, Time, challenge};
+use keelway_format::{NsId, Prefix, PrefixMap, Time, challenge, limits};
 use keelway_marks::mark;
 use std::time::Duration;
 
@@ -88,6 +88,13 @@ impl Clock {
     /// The time from which to set a deadline.
     pub fn for_deadline(&self, now: Now, ns: NsId) -> Time {
         self.for_deadlines.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns))
+    }
+
+    /// Whether to get a certified time before signing. A deadline that is far too early may be taken for one that
+    /// has been forgotten, which is no refusal and so cannot be signed again.
+    pub fn is_far_behind(&self, now: Now, ns: NsId) -> bool {
+        now.wall.plus_ms(limits::TRIMMED_IDS_KEPT_MS / 2) < self.heard(now)
+            && self.certified.time(now, ns).is_none()
     }
 
     /// The expiry of a token that is signed now.

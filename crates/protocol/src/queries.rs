@@ -41,6 +41,8 @@ pub(crate) enum Asker {
     Clock(Prefix),
     /// The client, to learn the era for which it signs a takeover of this namespace.
     Era(NsId),
+    /// The client, to learn the time from which it signs writes to this namespace.
+    Deadline(NsId),
     /// The client, to hear of new nodes. Nothing waits for it, so no node is left for its sake.
     Scout,
 }

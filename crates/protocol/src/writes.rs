@@ -61,6 +61,8 @@ pub(crate) struct Writes {
     awaiting_era: BTreeMap<NsId, Vec<Tag>>,
     /// The namespaces whose eras are yet to be asked for, each with the time at which to give that up.
     pub era_questions: Vec<(NsId, Duration)>,
+    /// The same for their times. Their drafts wait as for an era.
+    pub time_questions: Vec<(NsId, Duration)>,
     brakes: Brakes,
     held: Held,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
@@ -370,6 +372,15 @@ impl Writes {
                 let Some(drafted) = self.calls.get_mut(tag).and_then(|call| call.what.draft.as_mut()) else {
                     continue;
                 };
+                let ns = drafted.draft.ns;
+                if link.clock.is_far_behind(link.now, ns) && rule("protocol.slow_clocks_ask_first") {
+                    let ask = || {
+                        self.time_questions.push((ns, link.after(ERA_WITHIN)));
+                        Vec::new()
+                    };
+                    self.awaiting_era.entry(ns).or_insert_with(ask).push(tag);
+                    continue;
+                }
                 match drafted.body(link, after) {
                     Ok(body) => bodies.push((tag, drafted.draft.key.clone(), body)),
                     Err(why) => self.finish(link, tag, Outcome::Refused(why), None),

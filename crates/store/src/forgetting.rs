@@ -70,8 +70,8 @@ struct Sweep {
 
 /// The namespace has just been trimmed.
 pub(crate) fn book(step: &mut Step, ns: NsId, summary: &Summary, times: &LogTimes) {
-    let due =
-        summary.time.max(times.of(ns).unwrap_or_default()).plus_ms(DEADLINE_AHEAD_MS + TRIMMED_IDS_KEPT_MS);
+    let Some(now) = times.of(ns) else { return };
+    let due = summary.time.max(now).plus_ms(DEADLINE_AHEAD_MS + TRIMMED_IDS_KEPT_MS);
     step.put(
         Key::sweep(due.0 / PERIOD_MS + 2, ns),
         &Sweep { through: summary.trimmed.size(), from: Vec::new() },

@@ -303,7 +303,7 @@ impl Lead {
             self.pool.took(ask.asker.gateway, ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
-                Decision::Final(_) if growing.tip.is_past_recall(write, time, any_floor) => {
+                Decision::Final(verdict) if growing.tip.is_past_recall(write, verdict, time, any_floor) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
                 }
                 Decision::Accept if growing.tip.may_be_a_repeat(write) => {
@@ -367,7 +367,7 @@ impl Lead {
         draft.growths.extend(growing.finish(start, section.accepted.len as usize, Some(&mut draft.leaves)));
         for (ask, write) in judged {
             if let Decision::Final(verdict) = tip.judge(&write, time, era)
-                && !tip.is_past_recall(&write, time, any_floor)
+                && !tip.is_past_recall(&write, verdict, time, any_floor)
             {
                 draft.writes.push(&write.stripped(), &mut section.judged);
                 draft.settle(&ask, &write, verdict);

@@ -4,7 +4,7 @@
 //! forgotten, and a member that checks an old batch neither denies nor signs what it can no longer repeat.
 
 use super::Tip;
-use keelway_format::{Bucket, Hashed, IdKey, Seq, Time, limits};
+use keelway_format::{Bucket, Hashed, IdKey, Refusal, Seq, Time, Verdict, limits};
 use keelway_marks::rule;
 
 fn is_before(key: IdKey, horizon: Bucket) -> bool {
@@ -36,9 +36,12 @@ impl Tip {
             && rule("core.forgotten_predecessors_pass")
     }
 
-    /// Whether this member lacks an ID that the write's verdict may rest on.
-    pub(crate) fn cannot_repeat(&self, write: &Hashed) -> bool {
-        self.ids.get(&write.id_key()).is_none() && Self::keys(write).any(|key| self.may_have_forgotten(key))
+    /// Whether this member, which may find that the write `is_open` at `time`, lacks an ID that the leader's verdict
+    /// may rest on. One that was old even then, the leader has not found either, unless it was of a kept entry.
+    pub(crate) fn cannot_repeat(&self, write: &Hashed, time: Time, is_open: bool) -> bool {
+        let own = write.id_key();
+        (self.may_have_forgotten(own) && !is_before(own, horizon_at(time)))
+            || (is_open && Self::keys(write).any(|key| self.may_have_forgotten(key)))
     }
 
     /// Whether the write may be saved already, so that a leader must not accept it. Only a log time that a recovery
@@ -47,16 +50,26 @@ impl Tip {
         self.may_have_forgotten(write.id_key())
     }
 
-    /// Whether any member may lack an ID that the write's verdict rests on. `floor` gives the retention's.
-    pub(crate) fn is_past_recall(&self, write: &Hashed, time: Time, floor: impl Fn() -> Seq) -> bool {
-        let is_shaky = |key| {
-            is_before(key, horizon_at(time)) && {
-                let floor = floor().max(self.log.policy().map_or(1, |policy| policy.floor()));
-                floor > 1 && self.ids.get(&key).is_none_or(|seen| seen.seq < floor)
-            }
+    /// Whether the write's `verdict` may be wrong, or be one that another member cannot repeat. `floor` gives the
+    /// retention's. An ID that is neither found nor forgotten was never saved, and its sender may just have a slow clock.
+    pub(crate) fn is_past_recall(
+        &self,
+        write: &Hashed,
+        verdict: Verdict,
+        time: Time,
+        floor: impl Fn() -> Seq,
+    ) -> bool {
+        let may_be_gone = |key, seq| {
+            is_before(key, horizon_at(time))
+                && seq < floor().max(self.log.policy().map_or(1, |policy| policy.floor()))
         };
-        let rests_on = if self.ids.get(&write.id_key()).is_some() { 1 } else { 2 };
-        (self.cannot_repeat(write) || Self::keys(write).take(rests_on).any(is_shaky))
-            && rule("core.forgotten_ids_get_no_verdict")
+        let is_past = match (self.ids.get(&write.id_key()), verdict) {
+            (Some(seen), _) => may_be_gone(write.id_key(), seen.seq),
+            (None, Verdict::Refused(Refusal::PredecessorLost)) => {
+                write.after.is_some_and(|key| may_be_gone(key, 1) || self.may_have_forgotten(key))
+            }
+            (None, _) => self.may_be_a_repeat(write),
+        };
+        is_past && rule("core.forgotten_ids_get_no_verdict")
     }
 }

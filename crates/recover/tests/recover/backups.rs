@@ -1,6 +1,6 @@
-use crate::paper::{History, Holder, damaged};
+use crate::paper::{History, Holder, OWNER, damaged};
 use crate::support::{directory, key};
-use keelway_format::{Action, Change, Grants, NsId, Prefix, Role, Seq};
+use keelway_format::{Action, Change, Grants, NsId, Prefix, Role, Seq, Time, WriteId};
 use keelway_log::audit::{self, Chunk, Report};
 use keelway_recover::Range;
 use keelway_recover::backup::{self, BackupError, Contents, ExportError, Exported, in_turn};
@@ -182,10 +182,13 @@ fn a_backup_goes_only_if_the_next_holds_or_has_trimmed_each_of_its_entries() {
 
 #[test]
 fn a_backup_may_go_though_the_next_has_forgotten_its_ids() {
-    let saved = History::created("lot").written(4, b"bid");
+    let saved = History::created("lot").with_id(
+        OWNER,
+        WriteId::Auto { deadline: Time(9), nonce: 1 },
+        Action::data("bid"),
+    );
     let mut new = Holder::of(&[&saved.clone().written(9, b"more").changed(Change::Trim { floor: 9 })]);
-    new.trim(saved.ns(), 9);
-    new.grow_old();
+    new.trim_long_ago(saved.ns(), 9);
     assert_eq!(keelway_store::forgotten(&new.disk, saved.ns()).unwrap().through, 8);
     assert!(!outlasts(&Holder::of(&[&saved]), &new));
 }

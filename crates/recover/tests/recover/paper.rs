@@ -41,9 +41,13 @@ impl History {
     }
 
     /// Appends an entry, whether or not the policy allows it.
-    pub fn with(mut self, signer: u8, action: Action) -> Self {
+    pub fn with(self, signer: u8, action: Action) -> Self {
+        let name = u128::from(self.log.size() + 1).to_le_bytes();
+        self.with_id(signer, WriteId::Named { deadline: Time(u64::MAX), name }, action)
+    }
+
+    pub fn with_id(mut self, signer: u8, id: WriteId, action: Action) -> Self {
         let seq = self.log.size() + 1;
-        let id = WriteId::Named { deadline: Time(u64::MAX), name: u128::from(seq).to_le_bytes() };
         let (write, time) = (Hashed::new(Body::new(self.ns(), id, action).sign(&key(signer))), Time(seq));
         let (policy, mut subtrees) = (self.log.policy_entry(&write, time).into_iter().collect(), Vec::new());
         self.log.append(&write, time, |subtree, hash| subtrees.push((subtree, *hash)));
@@ -156,11 +160,14 @@ impl Holder {
         while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
     }
 
-    /// Forgets the automatic IDs of all that is trimmed.
-    pub fn grow_old(&self) {
-        let mut cleaner = Cleaner::default();
-        cleaner.log_times.0.push((Prefix::default(), Time(1 << 50)));
-        while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
+    /// Trims, and forgets the automatic IDs of what is trimmed.
+    pub fn trim_long_ago(&mut self, ns: NsId, floor: Seq) {
+        self.update(Update { removals: vec![Removal::Trim { ns, floor }], ..Update::default() });
+        for now in [Time(0), Time(1 << 50)] {
+            let mut cleaner = Cleaner::default();
+            cleaner.log_times.0.push((Prefix::default(), now));
+            while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
+        }
     }
 
     pub fn update(&mut self, update: Update) {

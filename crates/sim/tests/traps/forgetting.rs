@@ -1,18 +1,11 @@
 //! The automatic IDs of trimmed entries are forgotten, at a different moment by each member.
 
 use crate::stage::*;
-use keelway_format::{Action, Change, NotYet, Refusal, Seq, Write, WriteId, limits};
+use keelway_format::{Action, Change, NotYet, Refusal, Seq, Time, Write, WriteId, limits};
 use keelway_protocol::{Draft, Outcome};
 use keelway_sim::{Failure, ms};
 
 const FORGOTTEN: Outcome = Outcome::NotYet(NotYet::Forgotten);
-
-/// C must copy whatever it misses.
-fn stage() -> Result<Stage, Failure> {
-    let mut plan = plan();
-    plan.tuning.log_window_bytes = 0;
-    Stage::with(plan)
-}
 
 fn save(stage: &mut Stage, write: &Write) -> Result<Seq, Failure> {
     let Outcome::Saved(seq) = stage.offer(A, write)? else { return expect(false, "it is saved").map(|()| 0) };
@@ -47,19 +40,18 @@ fn trim_and_age(stage: &mut Stage, floor: Seq) -> Verdict {
 fn a_forgotten_write_is_neither_saved_again_nor_called_expired() {
     const UNKNOWN: &str = "its fate is not known";
     needs("core.forgotten_ids_get_no_verdict", "", || {
-        let mut stage = stage()?;
+        let mut stage = Stage::new()?;
         let [trimmed, mut named, kept] =
             ["trimmed", "named", "kept"].map(|text| stage.signed_bid(text, 30_000));
         named.body.id = WriteId::from_text("order 1", named.body.id.deadline());
         let named = named.body.sign(&stage.bidder);
-        stage.kill(C);
         save(&mut stage, &trimmed)?;
         let (name_at, floor) = (save(&mut stage, &named)?, save(&mut stage, &kept)?);
         trim_and_age(&mut stage, floor)?;
         let late = stage.signed_bid("late", 1_000);
-        stage.start(C);
+        stage.move_to(root(), &[A, B, E])?;
         stage.run_for(ms(10_000))?;
-        for leader in [A, C] {
+        for leader in [A, E] {
             stage.make_leader(root(), leader)?;
             expect(stage.offer(D, &trimmed)? == FORGOTTEN, UNKNOWN)?;
             expect(stage.offer(D, &named)? == Outcome::Saved(name_at), "a name stays")?;
@@ -78,9 +70,30 @@ fn a_forgotten_write_is_neither_saved_again_nor_called_expired() {
 }
 
 #[test]
+fn a_client_whose_clock_is_hours_behind_still_writes_to_a_trimmed_log() {
+    needs("protocol.slow_clocks_ask_first", "may have been saved", || {
+        let mut stage = Stage::new()?;
+        let floor = stage.bid(A, "trimmed")? + 1;
+        stage.bid(A, "kept")?;
+        trim_and_age(&mut stage, floor)?;
+        let (ns, bidder, user) = (stage.app.ns, stage.bidder.clone(), stage.via(D));
+        stage.tell("a deadline within what the log keeps gets the refusal on which any client signs again");
+        let deadline = Time(stage.time().0 - limits::TRIMMED_IDS_KEPT_MS - 400_000);
+        let early = stage.sign(ns, &bidder, Action::data("early"), deadline);
+        expect(
+            matches!(stage.offer(D, &early)?, Outcome::Refused(Refusal::Expired { .. })),
+            "it has expired",
+        )?;
+        stage.set_user_clock(user, -86_400_000);
+        stage.save(user, ns, &bidder, Action::data("from a slow clock"))?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_newcomer_copies_an_entry_whose_predecessor_is_forgotten() {
     needs("core.forgotten_predecessors_pass", "", || {
-        let mut stage = stage()?;
+        let mut stage = Stage::new()?;
         let first = stage.signed_bid("first", 30_000);
         let floor = save(&mut stage, &first)? + 1;
         expect(bid_after(&mut stage, &first)? == Outcome::Saved(floor), "the next follows it")?;
@@ -97,7 +110,7 @@ fn a_newcomer_copies_an_entry_whose_predecessor_is_forgotten() {
 fn an_ordered_writer_goes_on_after_its_last_write_is_forgotten() {
     const GOES_ON: &str = "its next write is saved";
     needs("core.idle_writers_go_on", GOES_ON, || {
-        let mut stage = stage()?;
+        let mut stage = Stage::new()?;
         let first = stage.signed_bid("first", 30_000);
         let floor = save(&mut stage, &first)? + 1;
         trim_and_age(&mut stage, floor)?;

@@ -159,13 +159,17 @@ fn a_member_whose_entries_are_trimmed_while_it_is_away_counts_their_ids() {
     needs("core.overtaken_ids_are_counted", "C counts as A does", || {
         let (mut world, app) = small_app()?;
         let user = world.user(&[A], false);
-        let write = |world: &mut World| world.save(user, app.ns, &app.owner, Action::data("")).map(drop);
+        let write = |world: &mut World, name: u32| {
+            let write =
+                world.send(user, Draft::data(app.ns, &app.owner, "").id(name.to_string()), ms(10_000));
+            expect(matches!(world.await_outcome(write)?, Outcome::Saved(_)), "it is saved")
+        };
         show(&mut world, A, A, &app, 1 << 20)?;
-        (0..100).try_for_each(|_| write(&mut world))?;
+        (0..100).try_for_each(|name| write(&mut world, name))?;
         world.run_for(ms(2_000))?;
         world.hosts[C].memory.disk().index.write(Default::default(), true).expect("the disk works");
         world.kill(C);
-        write(&mut world)?;
+        (100..110).try_for_each(|name| write(&mut world, name))?;
         world.save(user, app.ns, &app.owner, Action::change(Change::Trim { floor: u64::MAX }))?;
         world.run_for(ms(6_000))?;
         world.plan.tuning.log_window_bytes = 0;
@@ -176,6 +180,7 @@ fn a_member_whose_entries_are_trimmed_while_it_is_away_counts_their_ids() {
         world.run_for(ms(20_000))?;
         let [on_a, on_c] = [A, C].map(|node| world.app_counts(node).iter().map(|one| one.bytes).sum::<u64>());
         println!("A counts {on_a} bytes, and C {on_c}.");
+        expect(on_a > 110 * 48, "named IDs count though their entries are trimmed")?;
         expect(on_c.abs_diff(on_a) < 48, "C counts as A does")
     });
 }
@@ -273,21 +278,26 @@ fn a_lost_ticket_comes_from_the_latest_members_that_had_one() {
 
 #[test]
 fn new_disks_do_not_bring_back_an_older_ticket() {
-    needs_beside(
-        "core.former_members_await_proof",
-        "core.new_disks_deny_no_ticket",
-        "the app goes on",
-        || {
-            let (mut world, app) = renewed_between_moves()?;
-            for node in [C, D] {
-                world.kill(node);
-                world.wipe(node);
-                world.start(node);
-            }
-            world.run_for(ms(3_000))?;
-            expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
-        },
-    );
+    let script = || {
+        let (mut world, app) = renewed_between_moves()?;
+        for node in [C, D] {
+            world.kill(node);
+            world.wipe(node);
+            world.start(node);
+        }
+        world.run_for(ms(3_000))?;
+        expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the app goes on")
+    };
+    holds(script);
+    // 0.3.0 passed no renewal on to former members.
+    keelway_marks::without_rule("core.tickets_are_passed_on", || {
+        needs_beside(
+            "core.former_members_await_proof",
+            "core.new_disks_deny_no_ticket",
+            "the app goes on",
+            script,
+        )
+    });
 }
 
 #[test]

@@ -330,7 +330,12 @@ fn a_sweep_forgets_only_the_automatic_ids_of_trimmed_entries_and_only_in_time() 
             cleaner.log_times.0 = times.iter().map(|(committee, ms)| (*committee, Time(*ms))).collect();
             assert!((0..100_000).any(|_| !cleaner.step(&store.disk, Pos(u64::MAX)).unwrap()));
         };
-        store.trim(&mut twin, 1_234);
+        twin.floor = 1_234;
+        store.update(Update {
+            removals: vec![Removal::Trim { ns: twin.ns, floor: 1_234 }],
+            ..Update::default()
+        });
+        clean_at(&store, &[(Prefix::default(), 0)]);
         clean_at(&store, &[(Prefix::default(), HOUR_MS)]);
         clean_at(&store, &[(Prefix::default(), 2 * HOUR_MS), (Prefix::whole(twin.ns), HOUR_MS)]);
         twin.check(&store.disk, 7);

@@ -251,6 +251,7 @@ fn tickets() {
             "app": ticket.app,
             "issued": ticket.issued.0,
             "expires": ticket.expires.0,
+            "writes_until": ticket.writes_until.map(|until| until.0),
             "max_namespaces": ticket.max_namespaces.to_string(),
             "max_bytes": ticket.max_bytes.to_string(),
             "digest": claim.digest,
