@@ -9,4 +9,4 @@ The reader took from the archive whatever lay past its cursor, with no look at e
 
 Refusing every part of an earlier era would be simplest, but those parts may hold the only copies of entries that the recovery kept and a trim has since dropped. So a reader whose cursor is of a later era than the archive's end asks a node where the two histories part, and takes the archive only up to there.
 
-The test is `a_reader_that_is_past_a_recovery_gets_no_lost_entry_from_the_archive`. Only such a reader pays: it fetches the last part once more, and asks two questions.
+The test is `after_a_recovery_no_reader_gets_a_lost_entry_from_the_archive`. Only such a reader pays: it fetches the last part once more, and asks two questions.

@@ -4,8 +4,8 @@ use crate::{Error, Store, walk::Walk};
 use keelway_client::format::{Era, Seq};
 use keelway_client::{Batch, Client, Cursor, Read, ReadError, Reader, Start};
 
-/// Yields consecutive verified entries, as a [`Reader`] does. It asks no node for what the archive holds, and goes back
-/// to the archive if a trim overtakes it. Once it is past a recovery, it leaves out the archived entries that were lost.
+/// Yields consecutive verified entries, as a [`Reader`] does. It asks no node for the entries that the archive
+/// holds, and goes back to the archive if a trim overtakes it. It leaves out the archived entries that a recovery has lost.
 #[derive(Debug)]
 pub struct Joined {
     client: Client,
@@ -16,6 +16,8 @@ pub struct Joined {
     walk_to: Seq,
     /// Whether a later era's row goes on from there.
     has_later_row: bool,
+    /// The namespace's era when the read began, unless no node answered.
+    present_era: Option<Era>,
     live: Option<Reader>,
     /// The live log's floor, once that has overtaken the reader.
     overtaken: Option<Seq>,
@@ -37,11 +39,30 @@ impl Joined {
             // With no root, only the live log can say whether a recovery has lost the entries before it.
             compare(client, &read, cursor).await?;
         }
+        // The archive knows nothing of a recovery until its archiver has run again.
+        let present_era = match client.learn_era(store.ns).await {
+            Err(ReadError::Timeout(_)) => None,
+            learned => learned.map(|()| Some(client.trust().era(store.ns)))?,
+        };
         let (client, walk) = (client.clone(), Walk::new(&store, cursor, Vec::new()));
-        let mut joined =
-            Self { client, read, store, walk, walk_to: 0, has_later_row: false, live: None, overtaken: None };
+        let mut joined = Self {
+            client,
+            read,
+            store,
+            walk,
+            walk_to: 0,
+            has_later_row: false,
+            present_era,
+            live: None,
+            overtaken: None,
+        };
         joined.enter_archive().await?;
         Ok(joined)
+    }
+
+    /// Whether no node answered at the start, so that the archive may give entries which a recovery has lost.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.present_era.is_none()
     }
 
     /// The place after the last entry yielded.
@@ -96,7 +117,8 @@ impl Joined {
         let (era, row_end) = starts.row_of(next).unwrap_or_default();
         let parts = self.store.parts_from(era, next).await?;
         let mut walk_to = parts.last().map_or(0, |part| part.last).min(row_end);
-        if let Some(latest) = starts.latest_era().filter(|latest| *latest < cursor.era && walk_to >= next) {
+        let latest = starts.latest_era().unwrap_or_default();
+        if latest < cursor.era.max(self.present_era.unwrap_or_default()) && walk_to >= next {
             walk_to = walk_to.min(self.last_kept(latest, starts.of(latest).unwrap_or(1)).await?);
         }
         (self.walk_to, self.has_later_row) = (walk_to, walk_to == row_end && row_end >= next);

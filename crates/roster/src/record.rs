@@ -3,8 +3,8 @@
 use crate::version::{FIRST, V0_6, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, Time, decode,
-    encode,
+    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, Time,
+    decode, encode,
 };
 use std::fmt;
 

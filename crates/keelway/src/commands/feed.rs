@@ -110,6 +110,11 @@ impl Feed {
             let (cursor, origin) = match archive {
                 Some(store) => {
                     let mut reader = Joined::open(client, store, read).await?;
+                    if reader.is_unconfirmed() {
+                        print::note(
+                            "warning: no node answers, so a recovery may have lost the archive's last entries",
+                        );
+                    }
                     (reader.cursor(), Origin::Archived(reader.into()))
                 }
                 None => {

@@ -39,7 +39,9 @@ fn a_read_joins_the_archive_and_the_live_log() {
     shell.fails(2, &format!("{READ} --from last"), "from a number");
 
     shell.ok("keelway dev stop");
-    assert_eq!(shell.data(&format!("{READ} --to 31")), numbers(1..=30));
+    let alone = shell.exits(0, &format!("{READ} --to 31 --raw --timeout 1s"));
+    assert_eq!(Vec::from_iter(alone.stdout.lines()), numbers(1..=30));
+    assert!(alone.stderr.contains("no node answers"), "{}", alone.stderr);
 }
 
 #[test]
@@ -161,10 +163,12 @@ fn told(shell: &Shell) -> String {
 }
 
 #[test]
-fn a_reader_that_is_past_a_recovery_gets_no_lost_entry_from_the_archive() {
+fn after_a_recovery_no_reader_gets_a_lost_entry_from_the_archive() {
     let shell = after_a_loss();
     let read = format!("echo {} >place; {READ} --raw --cursor place >seen; cat seen", told(&shell));
     assert_eq!(shell.ok(&read), numbers(6..=13).join("\n"));
+    assert_eq!(shell.data(READ), numbers(1..=13));
+    assert_eq!(shell.data(&format!("{READ} --to 10")), numbers(1..=7));
     assert_eq!(shell.data(&format!("{READ} --from 3@1")), numbers(2..=13));
     shell.fails(6, &format!("{READ} --from 11@0"), "recovered the namespace");
 
