@@ -38,7 +38,7 @@ The check before a trim is the reader's own walk. So whatever a reader could not
 
 ## Speed
 
-These figures are from before eras had rows.
+The figures in the table are from before eras had rows.
 
 `crates/archive/speed 40000 30` writes 40,000 entries of 256 bytes a second for 30 s, while an archiver follows and trims to 100 MB.
 Three nodes, SeaweedFS 4.18 and the archiver shared a 32-core AMD EPYC virtual machine without IFMA. These are three runs of a release build of `aaf005b`.
@@ -54,7 +54,9 @@ Three nodes, SeaweedFS 4.18 and the archiver shared a 32-core AMD EPYC virtual m
 | Its peak memory, in MiB | 772; 878; 829 |
 | Reading all 1,200,000 messages from the archive and the live log, in s | 4.2; 3.4; 3.6 |
 
-From 20 s on, each sample found the archiver at most 2.2 s of writes behind. It reported no part in the first 15 s of any run.
+With a row for each era, three more runs shared a host whose load was about 200, where the writer reached only 22,000 entries a second. The archiver stayed 206,000 to 317,000 entries behind, which is about two parts and did not grow, and took 20 to 24 s of processor time for the 1,200,000 entries.
+
+In the first three runs, from 20 s on, each sample found the archiver at most 2.2 s of writes behind. It reported no part in the first 15 s of any run.
 The first guess was the follow with which it waits for more entries. That was wrong: into a folder it stores at once. A new SeaweedFS also keeps `curl` waiting 14 s for its first object of 2 MB, though not for one of five bytes. The scripts now store such an object first.
 
 ## Wrong guesses

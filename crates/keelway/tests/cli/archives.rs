@@ -85,7 +85,9 @@ fn a_trim_alone_causes_no_other_and_needs_the_owner() {
     let refused = shell.exits(5, &format!("keelway archive {ns} --to vault --keep 0B --key clerk"));
     assert!(refused.stderr.contains("the trim was not saved"), "{}", refused.stderr);
     let runs = [(); 3].map(|()| shell.ok(&format!("{ARCHIVE} --keep 0B")));
-    assert_eq!(runs, ["trimmed below 33", "archived entries 33 to 33", ""]);
+    // The first run may or may not see its own trim.
+    let said = Vec::from_iter(runs[..2].iter().flat_map(|run| run.lines()));
+    assert_eq!((said, &*runs[2]), (vec!["trimmed below 33", "archived entries 33 to 33"], ""));
 }
 
 #[test]
