@@ -85,6 +85,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [fjall or redb for the index](index-store.md) (partly replaced since)
 - [How a flush reaches the disk](flushes.md)
 - [Telling a torn tail from damage](torn-or-damaged.md)
+- [Forgetting the IDs of trimmed writes](forgetting-ids.md)
 - [History beyond a disk](archives.md)
 - [Dropped payloads are overwritten where they lie](erasure.md)
 - [When every member takes the same way out](full-disks.md)

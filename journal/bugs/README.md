@@ -117,6 +117,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An app's bans missed the lots of other creators](blind-creator-opens-lot-to-banned-key.md) | `blind-creator-opens-lot-to-banned-key` |
 | [A block was confirmed before it was on disk](block-is-confirmed-before-it-is-saved.md) | `block-is-confirmed-before-it-is-saved` |
 | [A block stopped an app's ban in every lot](block-stops-app-ban-in-every-lot.md) | `block-stops-app-ban-in-every-lot` |
+| [`read --archive --to` succeeds with entries that a recovery has lost](bounded-archive-read-gives-lost-entries.md) | `bounded-archive-read-gives-lost-entries` |
 | [A voter that was catching up when the others were lost kept entries that no restored log had](broken-catch-up-keeps-lost-entries.md) |  |
 | [Buffers escape the budget for clients, and the budget turns on the wrong clients](buffers-pass-budget.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
@@ -742,6 +743,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A trim of the catalog hides namespaces from readers and groups](trimmed-catalog-drops-namespaces.md) | `trimmed-catalog-drops-namespaces` |
 | [After a trim of the catalog, `app revoke` never worked again](trimmed-catalog-stops-revoke.md) | `trimmed-catalog-stops-revoke` |
 | [After a trim of its catalog, a reader takes another app's entries](trimmed-catalog-takes-other-apps-places.md) | `trimmed-catalog-takes-other-apps-places` |
+| [A log that is trimmed still uses up its ticket](trimmed-lines-use-up-ticket.md) | `trimmed-lines-use-up-ticket` |
 | [A lone worker drops every batch that PostgreSQL turns down](turned-down-batches-count-as-done.md) | `turned-down-batches-count-as-done` |
 | [One of two archivers calls a part damaged](two-archivers-one-name.md) |  |
 | [Two decrees could share an era](two-decrees-share-an-era.md) |  |
