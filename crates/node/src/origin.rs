@@ -260,6 +260,10 @@ impl Marker {
         Ok(())
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Relaxed)
+    }
+
     /// Renews the mark if the journal has been written to. No write waits for this, and a failure leaves the old mark.
     pub fn catch_up(&self) {
         if self.is_behind.swap(false, Relaxed)

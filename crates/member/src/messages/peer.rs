@@ -45,6 +45,11 @@ impl PeerMessage {
         )
     }
 
+    /// Whether its sender need not learn that it has come: the other node asks again, or it is soon repeated.
+    pub fn needs_no_receipt(&self) -> bool {
+        matches!(self.0, Message::Pong | Message::Report(_) | Message::RosterSize(..) | Message::Clock(_))
+    }
+
     /// Whether it is large and unhurried, and needs no order with other messages.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

@@ -26,6 +26,12 @@ impl Message for PeerMessage {
     }
 }
 
+impl Frame {
+    pub fn needs_receipt(&self) -> bool {
+        !matches!(self, Self::Message(message) if message.needs_no_receipt())
+    }
+}
+
 impl Message for Frame {
     fn encoded_len(&self) -> usize {
         match self {

@@ -1,7 +1,8 @@
 //! Ends a link on which what is sent gets no answer, though a proxy on the way acknowledges its bytes.
 //!
 //! Whoever has read something on a channel and sent nothing on it for a whole period sends a receipt. So a sender that
-//! hears nothing for several periods knows that the channel is dead. An idle channel sends nothing.
+//! hears nothing for several periods knows that the channel is dead. An idle channel sends nothing, and the answers to
+//! routine questions get no receipt.
 
 use anyhow::{Error, anyhow};
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
@@ -28,13 +29,13 @@ pub(super) struct Pulse {
 
 impl Pulse {
     /// Messages are about to be written.
-    pub fn sending(&self) {
-        self.is_unanswered.store(true, Relaxed);
+    pub fn sending(&self, needs_receipt: bool) {
+        self.is_unanswered.fetch_or(needs_receipt, Relaxed);
         self.has_sent_in_period.store(true, Relaxed);
         self.owes_answer.store(false, Relaxed);
     }
 
-    /// Bytes have come. `has_message` says whether they hold a message or part of one.
+    /// Bytes have come. `has_message` says whether they hold a message that needs a receipt, or part of any.
     pub fn heard(&self, has_message: bool) {
         self.is_unanswered.store(false, Relaxed);
         self.silent_periods.store(0, Relaxed);
@@ -67,7 +68,7 @@ mod tests {
         let (sender, receiver, origin) = (Pulse::default(), Pulse::default(), Instant::now());
         let talk = async {
             for _ in 0..100 {
-                sender.sending();
+                sender.sending(true);
                 is_carried.then(|| receiver.heard(true));
                 tokio::time::sleep(gap).await;
             }
@@ -85,6 +86,14 @@ mod tests {
             () = talk => false,
             () = answer => false,
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_to_a_routine_question_waits_for_no_receipt() {
+        let pulse = Pulse::default();
+        pulse.heard(true);
+        pulse.sending(false);
+        assert!(tokio::time::timeout(100 * PERIOD, pulse.keep(Instant::now())).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
