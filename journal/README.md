@@ -105,6 +105,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [The core runs on whichever thread has its input](driving-the-core.md) (partly replaced since)
 - [What a node's quiet committees share](scattered-writes.md)
 - [Scale](scale.md)
+- [Keeping a large network from dialling itself to death](dial-storms.md)
 
 ### Overload
 

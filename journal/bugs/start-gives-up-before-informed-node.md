@@ -18,6 +18,6 @@ Look also at a round that ends because 16 uninformed peers have answered, and at
 
 ## Fix
 
-A start that has too few answers after 2 s now asks every remaining peer, and gives those 2 s more. Later turns double with no cap while peers are silent. The test is `a_node_that_hears_too_few_peers_asks_them_all_before_it_signs`. It costs a node that is cut off a dial to every peer in each review, and a start 4 s at most.
+A start that has too few answers after 2 s now asks every remaining peer, and gives those 2 s more. Later turns double with no cap while peers are silent. The test is `a_node_that_hears_too_few_peers_asks_them_all_before_it_signs`. It costs a node that is cut off a dial to every peer in each review, and a start 4 s at most. Asking them all at once [kept large networks from starting](../dial-storms.md), so the turns now widen step by step.
 
 Random restores found a neighbour of this: a start gave up while a decree that a peer had named was crossing a slow link. It now waits up to 30 s for that, which a lying peer can also make it do. The test is `a_node_that_has_heard_of_a_decree_waits_for_it_though_it_is_slow_to_come`.
