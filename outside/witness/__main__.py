@@ -72,6 +72,7 @@ def arguments() -> argparse.Namespace:
     add("--faults", type=words, help="the kinds of fault, if not all that the other flags allow")
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed, and disks fill up")
     add("--clock-jumps", action="store_true", help="with libfaketime: the nodes' clocks jump")
+    add("--hubs", action="store_true", help="gateways send through hubs, however few they are")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
     add("--disasters", type=int, default=0, help="play an app's life through this many recoveries, as the load")
     add("--rounds", type=int, default=2, help="how often each kind comes")
@@ -119,7 +120,9 @@ def record(args: argparse.Namespace, folder: Path) -> None:
     if args.network:
         return asyncio.run(play(stage(args.network, args.urls), args.extras, lambda *_: asyncio.sleep(args.seconds)))
     first_build = (args.upgrade_from or args.binary).resolve()
-    network = Network(first_build, folder / "network", args.nodes, args.members, args.power_cuts, args.clock_jumps)
+    network = Network(
+        first_build, folder / "network", args.nodes, args.members, args.power_cuts, args.clock_jumps, args.hubs
+    )
 
     async def disturb(client: Client, directory: Directory) -> None:
         client.record(Clock(clock_ms() - now() * 1000))
@@ -166,6 +169,7 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
     # One round can have so few expiries that each falls where the hall stands still.
     if "hall" in args.extras and not args.network and args.rounds > 1:
         needed.append(LATE_EXPIRIES)
+    needed += ["counted by nodes: parcels_carried", "counted by nodes: hubs_lost"] * args.hubs
     if args.disasters:
         needed = eras.NEEDED
     if missing := [name for name in needed if not verdict.counts[name]]:

@@ -1,6 +1,7 @@
 """The faults. Each is aimed at a busy committee, held for a while and undone; then the network must recover."""
 
 import asyncio
+import re
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -18,7 +19,16 @@ from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
 FIXED_TARGETS = {"followers": "hall", "clocks": "auction", "fill": "hall", "overfill": "hall"}
-COUNTERS = ["pages_sent", "members_left", "requests_resent", "gateways_sent_away", "writes_held", "busy_answers"]
+COUNTERS = [
+    "pages_sent",
+    "members_left",
+    "requests_resent",
+    "gateways_sent_away",
+    "writes_held",
+    "busy_answers",
+    "parcels_carried",
+    "hubs_lost",
+]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
 FLOOD_WRITES, FLOOD_PAYLOAD_BYTES, STARVED_SHARE = 400, 128 << 10, 0.75
@@ -106,8 +116,9 @@ class Faults:
 
     async def _ailment(self) -> str | None:
         statuses = await asyncio.gather(*(self.admin(node, "/status") for node in self.nodes))
-        for status in filter(None, statuses):
-            self._count(status)
+        for node, status in zip(self.nodes, statuses, strict=True):
+            if status:
+                self._count(node, await self._counters(node))
         held = {(s["node"], r["committee"], r["generation"]) for s in statuses if s for r in s["replicas"]}
         for node, status in zip(self.nodes, statuses, strict=True):
             if not status or not status["ready"]:
@@ -119,11 +130,18 @@ class Faults:
                     return f"{node.name} has {replica}"
         return None
 
-    def _count(self, status: dict[str, Any]) -> None:
+    async def _counters(self, node: Node) -> dict[str, int]:
+        with suppress(*BROKEN):
+            async with self.client.http.get(f"{node.admin}/metrics", timeout=BRIEFLY) as answer:
+                lines = re.findall(r"^keelway_(\w+)_total (\d+)$", await answer.text(), re.MULTILINE)
+                return {name: int(count) for name, count in lines}
+        return {}
+
+    def _count(self, node: Node, counters: dict[str, int]) -> None:
         """A restart loses what the node counted since it was last asked."""
-        for name in COUNTERS:
-            before, count = self._counted.get((status["node"], name), 0), status["counters"].get(name, 0)
-            self._counted[status["node"], name] = count
+        for name in counters.keys() & COUNTERS:
+            before, count = self._counted.get((node.key, name), 0), counters[name]
+            self._counted[node.key, name] = count
             if rise := count - before if count >= before else count:
                 self.client.record(Counted(name, rise))
 

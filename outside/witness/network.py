@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -80,6 +81,12 @@ class Node:
         (new := self.folder / "clock.new").write_text(f"{ahead_s:+}")
         new.replace(self.folder / "clock")
 
+    def use_hubs(self) -> None:
+        """Has it name hubs however few gateways it serves. It must come before the node starts."""
+        settings = tomllib.loads(self.config.read_text())
+        settings["peers"]["most_gateways"] = 0
+        self.config.write_text(tomli_w.dumps(settings))
+
     def start(self, *flags: str) -> None:
         self.notes.mkdir(parents=True, exist_ok=True)
         words = [self.binary, "node", "run", "--config", self.config, *flags]
@@ -129,7 +136,16 @@ class Node:
 
 
 class Network:
-    def __init__(self, binary: Path, home: Path, nodes: int, members: int, power_cuts: bool, clock_jumps: bool) -> None:
+    def __init__(
+        self,
+        binary: Path,
+        home: Path,
+        nodes: int,
+        members: int,
+        power_cuts: bool,
+        clock_jumps: bool,
+        hubs: bool,
+    ) -> None:
         self.notes, self.claims = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), ExitStack()
         ports = _free_ports(self.claims)
         self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
@@ -142,6 +158,8 @@ class Network:
             for node in self.nodes:
                 if clock_jumps:
                     node.set_clock(0)
+                if hubs:
+                    node.use_hubs()
                 node.start()
             entrance = ["--network", self.id, "--node", self.nodes[0].url, "--timeout", "60s"]
             keelway("network", "open", "--key", "steward", *entrance)
