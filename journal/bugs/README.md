@@ -180,6 +180,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A database that is restored under a running `pipe` lacks entries for good](database-rollback-leaves-gap.md) | `database-rollback-leaves-gap` |
 | [A committee without a majority throttles the readers of others](dead-committee-throttles-readers.md) | `dead-committee-throttles-readers` |
 | [Writes to a dead committee used up a client that a sound lot shared](dead-lot-fills-shared-client.md) | `dead-lot-fills-shared-client`, `dead-lots-fill-every-client` |
+| [Reads of a dead committee used up their connection's room](dead-lots-readers-fill-client.md) | `dead-lots-readers-fill-client` |
 | [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |

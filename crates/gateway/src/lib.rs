@@ -44,7 +44,7 @@ use barred::Barred;
 use fills::FILLER;
 use follows::{Follows, SCOUT};
 use keelway_flow::{Budget, Stage, Trace};
-use keelway_format::wire::{Judged, Reply, Verdicts};
+use keelway_format::wire::{Judged, Query, Reply, Verdicts};
 use keelway_format::{Decline, NsId, Prefix, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, NAMESPACES_PER_SEEK, Question, Session, ToGateway, ToMember, What};
@@ -192,7 +192,7 @@ impl Gateway {
             && !self.would_crowd_out(session, cx.directory.owner(ns).committee, bytes)
     }
 
-    /// Data for a committee that does not answer may take only half of the room, so that it leaves some for the others.
+    /// Data and queries for a committee that does not answer may take only half of the room, so that it leaves some for the others.
     fn would_crowd_out(&self, session: Session, committee: Prefix, bytes: (usize, usize)) -> bool {
         self.routes.get(committee).is_some_and(|route| route.is_mute())
             && self.sessions.is_half_full(session, bytes, &self.limits)
@@ -230,8 +230,11 @@ impl Gateway {
             return;
         }
         let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
-        let is_data = matches!(&ask.what, What::Write(write) if write.payload().is_some());
-        let is_unwelcome = is_data && self.would_crowd_out(session, committee, (0, 0));
+        let gives_way = match &ask.what {
+            What::Write(write) => write.payload().is_some(),
+            What::Query(asked) => asked.query != Query::Follow,
+        };
+        let is_unwelcome = gives_way && self.would_crowd_out(session, committee, (0, 0));
         let open = Open::new(ask, order, committee);
         if let Some((other, tag)) = open.follower().and_then(|_| self.sessions.displaced_by(session)) {
             self.cancel(other, tag);
