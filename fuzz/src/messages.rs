@@ -110,6 +110,7 @@ pub fn text(bytes: &[u8]) {
     prints_as_it_parses::<Token>(text);
     prints_as_it_parses::<Invitation>(text);
     prints_as_it_parses::<Ticket>(text);
+    prints_as_it_parses::<keelway_format::UsageReport>(text);
     prints_as_it_parses::<Prefix>(text);
     prints_as_it_parses::<PublicKey>(text);
     prints_as_it_parses::<DiskId>(text);

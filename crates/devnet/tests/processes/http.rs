@@ -187,8 +187,11 @@ fn every_mistake_has_a_documented_code_and_a_hint() {
     check(post(absent, &encode(&sign(ns, &net.owner, Action::data("")))), (400, "bad_request"));
     check(net.post(0, &sign(ns, &net.owner, Action::data(vec![0; (1 << 20) + 1]))), (413, "too_large"));
 
+    let token = keelway_format::Token::sign(&net.owner, net.devnet.network(), now().plus_ms(600_000));
+    let usage = format!("usage?app={}&token={token}", net.owner.public());
     for (path, calls) in document["paths"].as_object().unwrap() {
-        let status = agent().get(net.url(0, &path.replace("{id}", &ns.to_string()))).call().unwrap().status();
+        let url = net.url(0, &path.replace("{id}", &ns.to_string()).replace("usage", &usage));
+        let status = agent().get(url).call().unwrap().status();
         assert_eq!(status, if calls["get"].is_object() { 200 } else { 405 }, "{path}");
     }
 }
