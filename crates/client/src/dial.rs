@@ -102,6 +102,8 @@ pub struct Dialler {
     certified: CertifiedPlaces,
     /// The keys that the roster has vouched for.
     listed: Arc<Mutex<HashMap<Place, PublicKey>>>,
+    /// The keys that have replaced those in URLs, by the roster.
+    heirs: Arc<Mutex<HashMap<PublicKey, PublicKey>>>,
     /// Where the last dial has begun to read the roster, and not finished.
     looking_up: Arc<Mutex<Option<Place>>>,
     /// How often each host and port has been dialled.
@@ -144,7 +146,8 @@ impl Dialler {
             return connect(Connector::Rustls(tls.into())).await;
         }
         let listed = self.listed.lock().expect("no panic").get(&url.place()).copied();
-        let identity = Identity::new(url.key.or(listed));
+        let heir = url.key.and_then(|key| self.heirs.lock().expect("no panic").get(&key).copied());
+        let identity = Identity::new(heir.or(url.key).or(listed));
         let (error, shown) = match connect(identity.connector()).await {
             Ok(stream) => {
                 if url.key.is_none() && identity.is_certified() {
@@ -156,6 +159,10 @@ impl Dialler {
         };
         let (shown, trust) = match (shown, url.key, &self.trust) {
             (None, ..) => return Err(error),
+            (Some(shown), Some(named), Some(trust)) if is_heir(url, (named, shown), trust).await => {
+                self.heirs.lock().expect("no panic").insert(named, shown);
+                return connect(Identity::new(Some(shown)).connector()).await;
+            }
             (Some(shown), Some(_), _) => {
                 return Err(format!("it has another key than the URL's, {shown}").into());
             }
@@ -196,6 +203,18 @@ async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Str
     Ok(connector.wrap(url.host(), Metered::new(stream)?).await?)
 }
 
+/// Whether the roster, as the node at `url` proves it, has replaced the key `named` by `shown`.
+async fn is_heir(url: &NodeUrl, (named, shown): (PublicKey, PublicKey), trust: &Trust) -> bool {
+    let Ok(client) = believing(url, shown, trust).await else { return false };
+    client.proved_roster().await.is_ok_and(|roster| roster.heir(named) == Some(shown))
+}
+
+/// A client that takes `key` on trust, and so may ask only for what is public and proved.
+async fn believing(url: &NodeUrl, key: PublicKey, trust: &Trust) -> Result<Client, crate::ConnectError> {
+    let options = Options::with_trust([format!("{}#{key}", url.socket)], trust.clone());
+    Client::connect_with(Options { discover: false, ..options }).await
+}
+
 /// Whether the roster has `key` at the host and port of `url`, which is asked for the proof.
 async fn is_listed(
     url: &NodeUrl,
@@ -210,8 +229,7 @@ async fn is_listed(
     if is_founder() {
         return Ok(true);
     }
-    let options = Options::with_trust([format!("{}#{key}", url.socket)], trust.clone());
-    let client = Client::connect_with(Options { discover: false, ..options }).await?;
+    let client = believing(url, key, trust).await?;
     if is_founder() {
         return Ok(true);
     }

@@ -3,6 +3,10 @@
 //! A replica comes only from the founding policy, a decree's seed, a carve-out that this node has applied, or an
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
+//!
+//! A replica whose seat names another key than the node's is *dormant*: the node has restarted with a new key. It hears
+//! and signs nothing. It applies what it knows to be committed, and keeps its namespaces here until the new key is
+//! admitted in its place.
 
 use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
@@ -43,7 +47,7 @@ pub struct Committees {
 pub struct Admission {
     envelope: Envelope,
     seat: Seat,
-    /// Whether it takes the place of a learner's seat.
+    /// Whether it takes the place of a learner's seat, or of a dormant one.
     replaces: bool,
 }
 
@@ -421,9 +425,11 @@ impl Committees {
         }
         // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
         let is_spent = |old: &Replica| {
-            old.seat.member.number < to.number
-                && !has(old.seat.member)
-                && !old.raft.config().is_voter(old.seat.member)
+            let is_unwanted = !has(old.seat.member) && !old.raft.config().is_voter(old.seat.member);
+            let has_replayed =
+                old.committed_batches().next().is_none() || !rule("core.dormant_seats_end_their_replay");
+            let gives_way = old.is_dormant(host) && has_replayed && rule("core.dormant_seats_give_way");
+            old.seat.member.number < to.number && (is_unwanted || gives_way)
         };
         Some(Admission { envelope, seat, replaces: self.get(&committee).is_some_and(is_spent) })
     }
@@ -487,7 +493,8 @@ impl Committees {
             self.awaiting_disk.insert(committee);
         }
         // A timer that is too early only costs a drive, so it is not moved each time.
-        if let Some(at) = replica.deadline().filter(|at| replica.timer.is_none_or(|set| *at < set)) {
+        let deadline = if replica.is_dormant(host) { replica.wake_at } else { replica.deadline() };
+        if let Some(at) = deadline.filter(|at| replica.timer.is_none_or(|set| *at < set)) {
             if let Some(old) = replica.timer.replace(at) {
                 self.timers.remove(&(old, committee));
             }

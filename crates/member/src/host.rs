@@ -100,7 +100,7 @@ impl Host {
     /// Whether a ticket is worth a check of its signature.
     pub(crate) fn may_count(&self, ticket: &Ticket) -> bool {
         self.apps.has_tickets()
-            && self.is_operator(&ticket.operator)
+            && self.view.roster.has_issuer(ticket)
             && (ticket.writes_until.is_none() || self.version() >= keelway_roster::version::V0_6)
             && !self.is_far_ahead(ticket.issued)
     }
@@ -125,10 +125,6 @@ impl Host {
         } else {
             self.storage.hurry()
         }
-    }
-
-    fn is_operator(&self, key: &PublicKey) -> bool {
-        self.view.roster.operators.contains_key(key)
     }
 
     pub fn is_nearly_full(&self) -> bool {

@@ -94,6 +94,7 @@ pub fn server(
                 obey(node, Command::Transfer { committee, to })
             }),
         )
+        .route("/restart", post(restart))
         .route("/block", post(block))
         .route("/backup", crate::backup::route(founding, node))
         .route("/may-write", may_write(driver.clone(), trust, node))
@@ -118,6 +119,12 @@ fn obey(State(driver): Node, command: Command) -> Result<Json<Value>, Problem> {
         _ => Problem::new(StatusCode::CONFLICT, "command_refused", why, hint),
     })?;
     Ok(Json(json!({ "started": true })))
+}
+
+/// The answer may be lost, if the node stops at once.
+async fn restart(State(driver): Node) -> Json<Value> {
+    tokio::spawn(crate::process::restart(driver));
+    Json(json!({ "started": true }))
 }
 
 /// Answers once the block would outlast a kill.

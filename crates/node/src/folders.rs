@@ -116,9 +116,22 @@ pub struct Label {
 }
 
 impl Label {
+    fn text(node: PublicKey, network: NsId) -> String {
+        format!("node {node} of network {network}")
+    }
+
+    /// Gives `node` a folder that is labelled with its `former` key.
+    pub fn pass_on(data: &Path, former: PublicKey, node: PublicKey, network: NsId) -> Result<()> {
+        let path = data.join("label");
+        if fs::read_to_string(&path).is_ok_and(|found| found.trim() == Self::text(former, network)) {
+            durable::replace(&path, Readers::Owner, Self::text(node, network) + "\n")?;
+        }
+        Ok(())
+    }
+
     /// Refuses a folder that is labelled as another node's or another network's.
     pub fn check(data: &Path, node: PublicKey, network: NsId) -> Result<Self> {
-        let (path, own) = (data.join("label"), format!("node {node} of network {network}"));
+        let (path, own) = (data.join("label"), Self::text(node, network));
         let missing = match fs::read(&path) {
             Ok(found) => {
                 let (found, path) = (String::from_utf8_lossy(&found), path.display());

@@ -1,9 +1,10 @@
 //! A secret key on disk: its seed as 64 hexadecimal digits, readable by its owner alone.
 
 use anyhow::{Context, Result};
-use keelway_format::SecretKey;
-use std::io::Write;
-use std::{fs, os::unix::fs::OpenOptionsExt, path::Path};
+use keelway_format::{PublicKey, SecretKey};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::{fs, io::Write};
 use zeroize::Zeroizing;
 
 /// The DER that comes before an Ed25519 seed (RFC 8410).
@@ -39,4 +40,40 @@ pub fn create(path: &Path) -> Result<SecretKey> {
     };
     save().with_context(|| format!("cannot create the key file {}", path.display()))?;
     Ok(key)
+}
+
+/// Where the key that is to replace the one at `path` waits.
+pub fn next(path: &Path) -> PathBuf {
+    path.with_added_extension("next")
+}
+
+/// Where the replaced key is kept until its seats have gone.
+pub fn former(path: &Path) -> PathBuf {
+    path.with_added_extension("old")
+}
+
+/// The public half of the key at `path`, if there is such a file.
+pub fn find(path: &Path) -> Result<Option<PublicKey>> {
+    path.exists().then(|| Ok(read(path)?.public())).transpose()
+}
+
+/// The next key, which is drawn if there is none yet. Its file has the same owner as the present one's.
+pub fn prepare_next(path: &Path) -> Result<PublicKey> {
+    let (file, present) = (next(path), fs::metadata(path)?);
+    let key = find(&file)?.map_or_else(|| create(&file).map(|key| key.public()), Ok)?;
+    std::os::unix::fs::chown(&file, Some(present.uid()), None)?;
+    Ok(key)
+}
+
+/// Puts the next key in the present one's place. Wherever this stops, `path` holds one of them, and neither is lost.
+pub fn advance(path: &Path) -> Result<()> {
+    let advance = || {
+        if !former(path).exists() {
+            fs::hard_link(path, former(path))?;
+            crate::durable::sync_name(path)?;
+        }
+        fs::rename(next(path), path)?;
+        crate::durable::sync_name(path)
+    };
+    advance().with_context(|| format!("cannot replace the key file {}", path.display()))
 }

@@ -248,9 +248,7 @@ impl Survey {
                 }
             }
         }
-        let mut names = BTreeSet::new();
-        let shared_names =
-            nodes.iter().map(|node| &node.name).filter(|name| !names.insert(*name)).cloned().collect();
+        let shared_names = shared_names(nodes.iter());
         Self {
             nodes: nodes.into_iter().map(|node| (node.key, node)).collect(),
             committees,
@@ -264,6 +262,15 @@ impl Survey {
     pub fn of(nodes: Vec<Node>, directory: &Directory, roster: Option<Roster>) -> Self {
         let usual_members = directory.genesis().settings.members.into();
         Self { usual_members, ..Self::new(nodes, directory.charters(), roster) }
+    }
+
+    /// Leaves out each key that has been replaced and holds no seat, so that its name is its heir's alone.
+    pub fn forget_former_keys(&mut self) {
+        let seated = BTreeSet::from_iter(self.committees.values().flat_map(Committee::everyone));
+        let is_former =
+            |key: &PublicKey| self.roster.as_ref().is_some_and(|roster| roster.heir(*key).is_some());
+        self.nodes.retain(|key, _| !is_former(key) || seated.contains(key));
+        self.shared_names = shared_names(self.nodes.values());
     }
 
     /// Adds a committee, unless a member or a charter has shown it already.
@@ -496,6 +503,11 @@ impl Survey {
         };
         self.committees.iter().filter_map(stall).collect()
     }
+}
+
+fn shared_names<'a>(nodes: impl Iterator<Item = &'a Node>) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    nodes.map(|node| &node.name).filter(|name| !names.insert(*name)).cloned().collect()
 }
 
 /// The generation of each of the `leaders` that most of its members share. A deposed leader has no such following.

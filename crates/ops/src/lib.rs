@@ -8,6 +8,7 @@ pub mod doctor;
 pub mod recovery;
 pub mod relocate;
 pub mod roster;
+pub mod rotation;
 pub mod stop;
 pub mod survey;
 pub mod upgrade;

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use keelway_client::{Access, Client, Draft, Outcome, Read, ReadError};
 use keelway_format::{Action, Author, NodeInfo, NotYet, PublicKey, Role, SecretKey, Seq};
 use keelway_roster::{Ignored, Listing, Record, Roster, Standing};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The roster as it is now. The client's trust learns the handovers in it.
 pub async fn read(client: &Client) -> Result<Roster> {
@@ -23,12 +23,14 @@ fn unread(error: ReadError) -> anyhow::Error {
 /// The node that `operator` means by a key or a name. Its own nodes go first, since it can change no others.
 ///
 /// A retired node's name may be its replacement's too, and then stands for neither: the command may be a repeat.
+/// A node that has only changed its key is still one node.
 pub fn find<'a>(roster: &'a Roster, operator: PublicKey, text: &str) -> Result<&'a Listing> {
     let key = text.parse::<PublicKey>().ok();
     let is_it =
         |one: &&Listing| key.map_or(one.info.name.eq_ignore_ascii_case(text), |key| key == one.info.key);
+    let is_current = |one: &&Listing| key.is_some() || roster.heir(one.info.key).is_none();
     let (own, others): (Vec<_>, Vec<_>) =
-        roster.nodes.values().filter(is_it).partition(|one| one.info.operator == operator);
+        roster.nodes.values().filter(is_it).filter(is_current).partition(|one| one.info.operator == operator);
     let choices = own.iter().map(|one| format!("{} ({})", one.info.key.printed(), one.standing));
     ensure!(
         own.len() < 2,
@@ -70,6 +72,15 @@ pub async fn find_operator(client: &Client, text: &str, local: Option<PublicKey>
             }
         }
     }
+    // A name stays with an operator that changes its key. A key that was asked for stays as it is.
+    let latest = BTreeSet::from_iter(meant.keys().map(|key| roster.latest_key(*key)));
+    let named = latest
+        .iter()
+        .filter(|one| key.is_none() && roster.operators.get(one).is_some_and(|name| name == text));
+    for heir in Vec::from_iter(named.copied()) {
+        meant.retain(|key, _| roster.latest_key(*key) != heir);
+        meant.insert(heir, text.into());
+    }
     if meant.len() > 1 {
         let choices = Vec::from_iter(meant.iter().map(|(key, name)| {
             let state = if roster.operators.contains_key(key) { "listed as" } else { "formerly" };
@@ -85,6 +96,14 @@ pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &
     if card.operator != operator.public() {
         return Err(Ignored::OtherOperator(card.operator).into());
     }
+    // A recovery has lost every trace of a change of this node's key.
+    let former = roster
+        .named(&card.name)
+        .filter(|one| one.info.disk == card.disk && !roster.nodes.contains_key(&card.key));
+    if let Some(former) = former {
+        replace_key(client, operator, roster, (former.info.key, card.key), card.url.clone()).await?;
+        return Box::pin(add(client, operator, &read(client).await?, card)).await;
+    }
     card.check(roster)?;
     // A node posts its own new disks, and its committees' handovers. A listed one's grant may have fallen.
     let listing = roster.nodes.get(&card.key);
@@ -99,6 +118,20 @@ pub async fn add(client: &Client, operator: &SecretKey, roster: &Roster, card: &
         return Ok(());
     }
     publish(client, operator, &node).await
+}
+
+/// Lists `new` in the place of the node `old`.
+pub(crate) async fn replace_key(
+    client: &Client,
+    operator: &SecretKey,
+    roster: &Roster,
+    (old, new): (PublicKey, PublicKey),
+    url: String,
+) -> Result<()> {
+    let record = Record::NodeKey { old, new, url };
+    roster.check(operator.public(), &record)?;
+    saved(client.grant(client.network(), operator, Role::Writer, &[new]).await.saved())?;
+    publish(client, operator, &record).await
 }
 
 /// Whether the node may write by its own operator's grant.

@@ -71,6 +71,14 @@ fn may_sign(survey: &Survey, key: PublicKey) -> bool {
         || survey.nodes.values().any(|node| !node.retired && [node.key, node.operator].contains(&key))
 }
 
+/// Some of `node`'s committees that would stall without it and one more member, if any would.
+pub fn stalls_after_another(survey: &Survey, node: PublicKey) -> Vec<Stall> {
+    let is_its = |stall: &Stall| survey.committees[&stall.committee].concerns(&[node]);
+    let without =
+        |other: &Node| Vec::from_iter(survey.stalls_without(&[node, other.key]).into_iter().filter(is_its));
+    fellows(survey, &[node]).into_iter().map(without).find(|stalls| !stalls.is_empty()).unwrap_or_default()
+}
+
 /// The other nodes that sit with `nodes`, or are about to.
 fn fellows<'a>(survey: &'a Survey, nodes: &[PublicKey]) -> Vec<&'a Node> {
     let theirs = survey.committees.values().filter(|committee| committee.concerns(nodes));

@@ -64,6 +64,7 @@ pub async fn take(client: &Client, http: &Http, urls: &[String]) -> Result<Surve
     let directory = client.trust().directory().context("no node has been reached")?;
     let mut survey = Survey::of(nodes, &directory, roster);
     drop(directory);
+    survey.forget_former_keys();
     add_children(http, &mut survey).await;
     Ok(survey)
 }

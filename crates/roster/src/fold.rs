@@ -4,11 +4,11 @@
 //! it is about its own signer, or its signer's own node. Any other is skipped, never an error.
 
 use crate::version::{FIRST, Version};
-use crate::{Admissions, Record, Standing};
+use crate::{Admissions, Lasting, Record, Standing, Successions};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, Ticket,
-    Time, decode, limits,
+    Action, Author, Change, DecreeProof, Entry, Genesis, Handover, NodeInfo, PublicKey, Role, Seq, Time,
+    decode, limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,7 +34,8 @@ pub struct Roster {
     pub url_since: BTreeMap<PublicKey, Seq>,
     /// The entries whose records have counted and must [last](Record::lasts), in order.
     pub lasting: Vec<Entry>,
-    /// The latest date of the tickets that are withdrawn, by their app and their operator.
+    pub successions: Successions,
+    /// The latest date of the tickets that are withdrawn, by the key that was named and the key that named it.
     pub withdrawals: BTreeMap<(PublicKey, PublicKey), Time>,
 }
 
@@ -75,6 +76,8 @@ pub enum Ignored {
          stewards run `keelway network upgrade`"
     )]
     NeedsVersion(Version),
+    #[error("the new key is in the roster already: make another")]
+    KeyTaken,
 }
 
 impl Roster {
@@ -92,6 +95,7 @@ impl Roster {
             admissions: Admissions::default(),
             url_since: BTreeMap::new(),
             lasting: Vec::new(),
+            successions: Successions::default(),
             withdrawals: BTreeMap::new(),
         }
     }
@@ -113,8 +117,22 @@ impl Roster {
         }
         self.size = entry.seq;
         let decrees = self.admissions.decrees_in(entry);
+        let is_stewards = self.admissions.is_stewards(entry);
+        let lasting =
+            Lasting::of(entry).filter(|said| (is_stewards || !said.needs_stewards) && self.is_news(said));
         let is_kept = self.admissions.take(entry);
+        if let Some(said) = lasting {
+            self.lasting.push(entry.clone());
+            self.successions.note(&said.record, said.time);
+            let folded = match (said.record, said.author) {
+                (Record::OperatorKey { old, new }, _) => self.replace_operator(old, new),
+                (record, Author::Key(signer)) => self.record(signer, record, said.time),
+                _ => Folded::default(),
+            };
+            return Folded { is_kept: true, ..folded };
+        }
         let record = entry.write.payload().and_then(|payload| decode(payload).ok());
+        let record = record.filter(|record: &Record| !record.lasts());
         let folded = match (&entry.write.body.action, entry.write.author(), record) {
             (Action::Change(change), ..) => Folded { nodes: self.change(change), ..Folded::default() },
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
@@ -125,16 +143,34 @@ impl Roster {
             }
             _ => Folded::default(),
         };
-        if is_kept && Record::lasting_in(entry).is_some() {
-            self.lasting.push(entry.clone());
-        }
         Folded { is_kept, decrees, ..folded }
     }
 
     /// Takes in the next of the entries that a stored roster has kept. Its operators and nodes are stored apart.
     pub fn restore(&mut self, entry: Entry) {
         self.admissions.take(&entry);
-        self.lasting.extend(Record::lasting_in(&entry).map(|_| entry));
+        if let Some(said) = Lasting::of(&entry) {
+            self.successions.note(&said.record, said.time);
+            self.lasting.push(entry);
+        }
+    }
+
+    /// Whether it would count in the next entry, and change something.
+    pub fn is_news(&self, Lasting { author, time, record, .. }: &Lasting) -> bool {
+        match (record, *author) {
+            _ if record.since() > self.version() => false,
+            (Record::Version(version), _) => *version > self.version(),
+            (Record::OperatorKey { old, new }, _) => {
+                self.may_succeed(*old, *new) && self.operators.contains_key(new)
+            }
+            (Record::Withdrawal { key, through }, Author::Key(signer))
+                if self.withdrawals.get(&(*key, signer)) >= Some(through.max(time)) =>
+            {
+                false
+            }
+            (_, Author::Key(signer)) => self.check(signer, record).is_ok(),
+            (_, Author::Owners) => false,
+        }
     }
 
     /// Gives a fold that kept no admissions those of these policy entries, which must be all up to its size. It is for a
@@ -167,6 +203,10 @@ impl Roster {
             Some(Listing { standing: Standing::Retired, .. }) => Err(Ignored::Retired),
             Some(listing) => Ok(listing.info.operator),
         };
+        let has_room = || {
+            let held = self.nodes.values().filter(|one| one.info.operator == signer).count();
+            demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
+        };
         match record {
             Record::Name(name) => {
                 is_operator?;
@@ -185,8 +225,13 @@ impl Roster {
                 if self.nodes.contains_key(&info.key) {
                     return is_own(listed(&info.key)?);
                 }
-                let held = self.nodes.values().filter(|one| one.info.operator == signer).count();
-                demand(held < NODES_PER_OPERATOR, Ignored::TooManyNodes)
+                has_room()
+            }
+            Record::NodeKey { old, new, url } => {
+                is_own(listed(old)?)?;
+                demand(is_text(url, URL_BYTES), Ignored::BadText)?;
+                demand(!self.nodes.contains_key(new), Ignored::KeyTaken)?;
+                has_room()
             }
             Record::Standing(node, _) => is_own(listed(node)?),
             Record::Withdrawal { .. } => is_operator,
@@ -195,12 +240,10 @@ impl Roster {
             | Record::Decree(_)
             | Record::Decrees(_)
             | Record::Revocations(_)
-            | Record::Version(_) => Ok(()),
+            | Record::Version(_)
+            | Record::OperatorKey { .. }
+            | Record::Repeated { .. } => Ok(()),
         }
-    }
-
-    pub fn is_withdrawn(&self, ticket: &Ticket) -> bool {
-        self.withdrawals.get(&(ticket.app, ticket.operator)).is_some_and(|through| ticket.issued <= *through)
     }
 
     /// Whether `node` is listed at a place, which belongs to the operator who has listed a node there the longest.
@@ -247,8 +290,17 @@ impl Roster {
                 *latest = through.max(time).max(*latest);
                 folded.withdrawal = Some(((key, signer), *latest));
             }
+            Record::NodeKey { old, new, url } => {
+                self.replace_node(old, new, url);
+                folded.nodes.extend([old, new]);
+            }
             Record::Handovers(handovers) => folded.handovers = handovers,
-            Record::Decree(_) | Record::Decrees(_) | Record::Revocations(_) | Record::Version(_) => {}
+            Record::Decree(_)
+            | Record::Decrees(_)
+            | Record::Revocations(_)
+            | Record::Version(_)
+            | Record::OperatorKey { .. }
+            | Record::Repeated { .. } => {}
         }
         folded
     }

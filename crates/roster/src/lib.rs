@@ -14,11 +14,13 @@ mod record;
 mod recoveries;
 pub mod shares;
 mod site;
+mod successions;
 pub mod version;
 
 pub use admissions::Admissions;
 pub use fit::{Unfit, is_within};
 pub use fold::{Folded, Ignored, Listing, Roster};
-pub use record::{Record, Standing, admission, dismissal};
+pub use record::{Lasting, Record, Standing, admission, dismissal, succession};
 pub use recoveries::Recoveries;
 pub use site::Site;
+pub use successions::Successions;

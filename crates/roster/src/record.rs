@@ -3,8 +3,8 @@
 use crate::version::{FIRST, V0_6, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role, Time,
-    decode, encode,
+    Action, Author, Change, Decree, DecreeProof, DiskId, Entry, Grants, Handover, NodeInfo, PublicKey, Role,
+    Time, decode, encode,
 };
 use std::fmt;
 
@@ -29,9 +29,15 @@ pub enum Record {
     Revocations(Vec<keelway_format::LostRevocation>),
     /// From the stewards: every node must speak this version from now on.
     Version(Version),
-    /// From an operator: it withdraws its tickets for the app `key` that are dated up to `through` or this entry's time,
+    /// From an operator: it withdraws its tickets for the app `key`, or all that its former `key` signed, that are dated up to `through` or this entry's time,
     /// whichever is later.
     Withdrawal { key: PublicKey, through: Time },
+    /// From the stewards: the operator `new` takes the place of `old`, with its name, nodes and tickets.
+    OperatorKey { old: PublicKey, new: PublicKey },
+    /// From a node's operator: the node `old` is retired, and the same data folder goes on as `new`, at this URL.
+    NodeKey { old: PublicKey, new: PublicKey, url: String },
+    /// From the stewards, in a recovery: the encoded record that a lost entry of this author and time held.
+    Repeated { author: Author, time: Time, record: Vec<u8> },
 }
 
 impl Record {
@@ -42,11 +48,10 @@ impl Record {
     /// Whether its loss would undo what must never be undone. Every node keeps such an entry once it has counted, and a
     /// recovery of the roster repeats it.
     pub fn lasts(&self) -> bool {
-        matches!(self, Self::Version(_))
-    }
-
-    pub fn lasting_in(entry: &Entry) -> Option<Self> {
-        decode(entry.write.payload()?).ok().filter(Self::lasts)
+        matches!(
+            self,
+            Self::Version(_) | Self::Withdrawal { .. } | Self::OperatorKey { .. } | Self::NodeKey { .. }
+        )
     }
 
     /// The version from which this kind counts. An older release skips it, so before that every node must.
@@ -61,7 +66,48 @@ impl Record {
             | Self::Decrees(_)
             | Self::Revocations(_)
             | Self::Version(_) => FIRST,
-            Self::Withdrawal { .. } => V0_6,
+            Self::Withdrawal { .. }
+            | Self::OperatorKey { .. }
+            | Self::NodeKey { .. }
+            | Self::Repeated { .. } => V0_6,
+        }
+    }
+}
+
+/// What an entry says that [must last](Record::lasts), at first hand or as a recovery has repeated it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lasting {
+    pub author: Author,
+    pub time: Time,
+    pub record: Record,
+    /// Whether it counts only if the stewards have signed the entry.
+    pub needs_stewards: bool,
+}
+
+impl Lasting {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        Self::said(decode(entry.write.payload()?).ok()?, entry.write.author(), entry.time)
+    }
+
+    pub fn said(record: Record, author: Author, time: Time) -> Option<Self> {
+        let said = match record {
+            Record::Repeated { author, time, record } => {
+                let record = decode(&record).ok().filter(|record| !matches!(record, Record::Version(_)))?;
+                Self { author, time, record, needs_stewards: true }
+            }
+            Record::Version(_) | Record::OperatorKey { .. } => {
+                Self { author, time, record, needs_stewards: true }
+            }
+            _ => Self { author, time, record, needs_stewards: false },
+        };
+        said.record.lasts().then_some(said)
+    }
+
+    /// What the stewards write for it in a roster that has lost it.
+    pub fn repeat(&self) -> Record {
+        match self.record {
+            Record::Version(version) => Record::Version(version),
+            _ => Record::Repeated { author: self.author, time: self.time, record: encode(&self.record) },
         }
     }
 }
@@ -104,4 +150,10 @@ pub fn admission(operator: PublicKey) -> Change {
 /// What the stewards sign to remove an operator, which retires all its nodes.
 pub fn dismissal(operator: PublicKey) -> Change {
     Change::Revoke { keys: vec![operator], grants: Grants::Fall }
+}
+
+/// What the stewards sign, in this order, to replace an operator's key. Its nodes keep their right to write.
+pub fn succession(old: PublicKey, new: PublicKey) -> [Action; 3] {
+    let revocation = Change::Revoke { keys: vec![old], grants: Grants::Stand };
+    [Action::change(admission(new)), Record::OperatorKey { old, new }.action(), Action::change(revocation)]
 }

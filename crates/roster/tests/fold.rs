@@ -1,7 +1,7 @@
 //! Who can change what in the roster.
 
 use keelway_format::*;
-use keelway_roster::{Ignored, Record, Roster, Standing, admission, dismissal};
+use keelway_roster::{Ignored, Record, Roster, Standing, admission, dismissal, version};
 
 const STEWARD: u8 = 1;
 const ACME: u8 = 2;
@@ -210,4 +210,63 @@ fn only_the_stewards_record_a_decree() {
         let folded = roster.fold(&entry(roster.size + 1, signer, decree.action()));
         assert_eq!((folded.decrees.len(), roster.admissions.recoveries.eras.len()), (count, count));
     }
+}
+
+/// A roster whose first entry sets this version.
+fn opened_at(version: version::Version) -> Roster {
+    let (mut roster, name) = (founded(), version::roster_name(version));
+    let plain = FirstPolicy::plain(NsId::default(), key(STEWARD).public(), &name);
+    let first = FirstPolicy { network: Network::Founding(Box::new(genesis())), ..plain };
+    append(&mut roster, STEWARD, Action::Create(Box::new(first)));
+    roster
+}
+
+fn new_key(old: u8, new: u8) -> Record {
+    Record::NodeKey { old: key(old).public(), new: key(new).public(), url: "http://host".into() }
+}
+
+#[test]
+fn a_nodes_key_is_replaced_once_by_its_operator_and_only_after_the_raise() {
+    let mut roster = opened_at(version::FIRST);
+    is_ignored(&mut roster, ACME, new_key(10, 12), Ignored::NeedsVersion(version::V0_6));
+    append(&mut roster, STEWARD, Record::Version(version::V0_6).action());
+    append(&mut roster, STEWARD, Action::change(admission(key(BOLT).public())));
+    is_ignored(&mut roster, BOLT, new_key(10, 12), Ignored::OtherOperator(key(ACME).public()));
+    is_ignored(&mut roster, ACME, new_key(10, 11), Ignored::KeyTaken);
+    [new_key(10, 12), new_key(12, 13)]
+        .iter()
+        .for_each(|record| _ = append(&mut roster, ACME, record.action()));
+    assert_eq!(roster.heir(key(10).public()), Some(key(13).public()));
+    assert_eq!(roster.named("node10").unwrap().info, NodeInfo { key: key(13).public(), ..node(10, ACME) });
+    is_ignored(&mut roster, ACME, new_key(10, 14), Ignored::Retired);
+    is_ignored(&mut roster, ACME, new_key(13, 10), Ignored::KeyTaken);
+}
+
+#[test]
+fn only_the_stewards_replace_an_operators_key_or_repeat_a_record() {
+    let (mut roster, [old, new]) = (opened_at(version::V0_6), [ACME, BOLT].map(|seed| key(seed).public()));
+    let [admission, succession, revocation] = keelway_roster::succession(old, new);
+    append(&mut roster, STEWARD, admission);
+    let repeated =
+        Record::Repeated { author: Author::Key(old), time: Time(0), record: encode(&new_key(10, 12)) };
+    for forged in [succession.clone(), repeated.action()] {
+        assert_eq!(append(&mut roster, BOLT, forged), []);
+    }
+    assert_eq!(append(&mut roster, STEWARD, repeated.action()).len(), 2);
+    [succession, revocation].into_iter().for_each(|action| _ = append(&mut roster, STEWARD, action));
+    assert_eq!(roster.operators, [(new, "acme".into())].into());
+    assert_eq!(
+        roster.named("node10").map(|one| (one.info.operator, one.standing)),
+        Some((new, Standing::Serving))
+    );
+
+    let ticket =
+        |issued| Ticket::draft(key(20).public(), Time(issued), Time(9)).signed(&key(ACME), NsId::default());
+    assert!(roster.has_issuer(&ticket(0)) && !roster.has_issuer(&ticket(1)));
+    append(&mut roster, BOLT, Record::Withdrawal { key: old, through: Time(0) }.action());
+    assert!(roster.is_withdrawn(&ticket(0)));
+
+    let mut stored = founded();
+    roster.lasting.iter().for_each(|entry| stored.restore(entry.clone()));
+    assert_eq!(stored.successions, roster.successions);
 }

@@ -34,7 +34,7 @@ pub struct Process {
     /// Jobs that have not run yet, in the order of their issue.
     pub jobs: BTreeMap<u64, (Duration, Job)>,
     jobs_issued: u64,
-    peers: BTreeSet<PublicKey>,
+    pub(crate) peers: BTreeSet<PublicKey>,
     /// By peer, by whether it is for catch-up, and by whether this end dialled.
     links: BTreeMap<(usize, bool, bool), Socket>,
     /// The world's name for each of its sessions. Like the real driver, each start numbers them from 0.

@@ -51,6 +51,7 @@ enum Fault {
     LyingGateway,
     Standing,
     Retire,
+    NewKey,
     Drain,
     Transfer,
     Vouch,
@@ -60,7 +61,7 @@ enum Fault {
     RogueUser,
 }
 
-const MIX: [(Fault, u32); 37] = [
+const MIX: [(Fault, u32); 38] = [
     (Fault::Kill, 6),
     (Fault::KillTwice, 2),
     (Fault::CutPower, 6),
@@ -91,6 +92,7 @@ const MIX: [(Fault, u32); 37] = [
     (Fault::LyingGateway, 1),
     (Fault::Standing, 1),
     (Fault::Retire, 1),
+    (Fault::NewKey, 2),
     (Fault::Drain, 1),
     (Fault::Transfer, 3),
     (Fault::Vouch, 1),
@@ -106,6 +108,7 @@ pub enum Cure {
     Start(usize),
     Restart(usize),
     Thaw(usize),
+    TakeNewKey(usize),
     Mend,
     Repair(usize),
     RepairAll,
@@ -122,6 +125,7 @@ impl Cure {
                 world.start(node);
             }
             Self::Thaw(node) => world.thaw(node),
+            Self::TakeNewKey(node) => _ = world.take_new_key(node),
             Self::Mend => world.mend(),
             Self::Repair(node) => {
                 let host = &mut world.hosts[node];
@@ -201,7 +205,12 @@ impl Faults {
                 world.isolate(&[anyone]);
                 vec![]
             }
-            Fault::Restore | Fault::Wipe | Fault::FlipBit | Fault::StalePolicy | Fault::Retire
+            Fault::Restore
+            | Fault::Wipe
+            | Fault::FlipBit
+            | Fault::StalePolicy
+            | Fault::Retire
+            | Fault::NewKey
                 if !self.victims.is_empty() =>
             {
                 self.damage(world, fault)
@@ -411,6 +420,12 @@ impl Faults {
             }
             Fault::Wipe => world.wipe(node),
             Fault::Retire => world.post_standing(0, node, Standing::Retired),
+            Fault::NewKey => {
+                if !world.take_new_key(node) {
+                    world.post_new_key(0, node);
+                }
+                return vec![Cure::TakeNewKey(node); 3];
+            }
             Fault::StalePolicy => {
                 say!(world, Story, "n{node} judges by a stale policy until the healing");
                 // A faulty build may come to drop what it has acknowledged, so nobody vouches for it.

@@ -35,6 +35,9 @@ pub struct Host {
     provenance: Provenance,
     pub(crate) needs_new_disk: bool,
     pub(crate) has_new_disk: bool,
+    /// The keys that it has run under before, and the next, with the write that lists that.
+    pub(crate) former_keys: Vec<SecretKey>,
+    pub(crate) next_key: Option<(SecretKey, keelway_protocol::Id)>,
     /// The others must go on without it.
     pub(crate) is_given_up: bool,
     /// A rule that this node's build leaves out.
@@ -64,6 +67,11 @@ pub struct Host {
 }
 
 impl Host {
+    /// Whether the roster lists a disk or a key of its that does not answer. Of two keys, only one runs.
+    pub(crate) fn has_lost_something(&self) -> bool {
+        self.has_new_disk || self.is_given_up || self.next_key.is_some() || !self.former_keys.is_empty()
+    }
+
     pub(crate) fn new(key: SecretKey, id: DiskId, segment_bytes: u32, flush: Duration) -> Self {
         let memory = Memory::with_segment_bytes(segment_bytes);
         let (witness, disk) = Witness::watch(&memory);
@@ -84,6 +92,8 @@ impl Host {
             provenance: Provenance::Original,
             needs_new_disk,
             has_new_disk: false,
+            former_keys: Vec::new(),
+            next_key: None,
             is_given_up: false,
             lacks: None,
             link_rate: None,

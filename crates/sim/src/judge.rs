@@ -18,7 +18,7 @@ const TRIES: usize = 5;
 const REST: Duration = ms(3_000);
 
 impl World {
-    /// Ends every fault. An operator vouches only if a node or disk was lost, and only for disks that
+    /// Ends every fault. An operator vouches only if a node, disk or key was lost, and only for disks that
     /// were never damaged.
     pub fn heal(&mut self) {
         self.tell("everything heals");
@@ -44,9 +44,7 @@ impl World {
 
     pub(crate) fn vouch_if_needed(&mut self) {
         for node in self.nodes() {
-            if self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up)
-                && !self.hosts[node].is_damaged
-            {
+            if self.hosts.iter().any(|host| host.has_lost_something()) && !self.hosts[node].is_damaged {
                 self.command(node, Command::Vouch);
             }
         }
@@ -92,7 +90,7 @@ impl World {
         // A stray copy of a write may yet land, so the record ends before the logs are read.
         let (mut record, roster_log) = (self.record.clone(), self.final_log(user, &roster)?);
         let is_a_nodes =
-            |entry: &&Entry| entry.write.signatures().all(|(key, _)| self.node_with(key).is_some());
+            |entry: &&Entry| entry.write.signatures().all(|(key, _)| self.host_of(key).is_some());
         roster_log.iter().filter(is_a_nodes).for_each(|entry| record.sent(&entry.write));
         let checker = Checker::new(self.network, record);
         checker.whole_log(roster.ns, roster_log);
@@ -206,7 +204,7 @@ impl World {
     }
 
     /// Every entry that can still be read, after the policy entries of what was trimmed.
-    pub(crate) fn final_log(&mut self, user: usize, app: &App) -> Result<Vec<Entry>, Failure> {
+    pub fn final_log(&mut self, user: usize, app: &App) -> Result<Vec<Entry>, Failure> {
         let mut from = 1;
         let mut entries = loop {
             let id = self.call(user, protocol::Command::Read(Read::new(app.ns).key(&app.owner).from(from)));

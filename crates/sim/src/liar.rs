@@ -130,7 +130,7 @@ impl World {
         let statement = Statement { root: items.root(), ..real.statement };
         let (was, is) = (real.statement.digest(self.network), statement.digest(self.network));
         let sign_again = |&(number, signature)| {
-            let mut keys = self.hosts.iter().map(|host| &host.key);
+            let mut keys = self.hosts.iter().flat_map(|host| host.former_keys.iter().chain([&host.key]));
             let signer = keys.find(|key| key.sign(Purpose::Batch, &was) == signature).expect("a node signed");
             (number, signer.sign(Purpose::Batch, &is))
         };

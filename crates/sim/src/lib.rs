@@ -19,6 +19,7 @@ mod judge;
 mod liar;
 mod net;
 mod new_eras;
+mod new_keys;
 mod operators;
 mod plan;
 mod post;

@@ -125,7 +125,7 @@ pub struct World {
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
     pub(crate) terms_led: BTreeSet<(Prefix, Era, u64)>,
-    keys: Vec<PublicKey>,
+    pub(crate) keys: Vec<PublicKey>,
     agenda: Agenda<Event>,
     /// The writes that nodes have been handed, under each tag.
     asked: BTreeMap<(Session, Tag), Vec<Write>>,

@@ -50,7 +50,7 @@ pub fn begin_backup(
                 let entry: Entry = decode(value)?;
                 if entry.seq == 1 || DecreeProof::is_rotation(&entry.write) {
                     notes.push(Note::Stewards(entry));
-                } else if keelway_roster::Record::lasting_in(&entry).is_some() {
+                } else if keelway_roster::Lasting::of(&entry).is_some() {
                     notes.push(Note::Lasting(entry));
                 }
             }

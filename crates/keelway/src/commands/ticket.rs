@@ -35,7 +35,7 @@ pub enum Command {
     },
     /// End, as their operator, the tickets that a key has had from you
     Withdraw {
-        /// The app's key: a public key, or a local key's name
+        /// An app's key, or a former key of your own for all that it signed. A public key, or a local key's name
         #[arg(value_name = "KEY")]
         named: String,
     },
@@ -69,7 +69,7 @@ impl Command {
                 );
                 keelway_ops::roster::withdraw(context.client()?, &signer.key, key, values::local_time())
                     .await?;
-                let text = format!("your tickets for the app {} are withdrawn", key.printed());
+                let text = format!("your tickets for {}, or signed by it, are withdrawn", key.printed());
                 out.result(&json!({"withdrawn": key}), text)?;
             }
         }
@@ -108,7 +108,7 @@ pub async fn keep(context: &Context, text: &str) -> Result<Ticket> {
         }
         Some(roster) => {
             ensure!(
-                roster.operators.contains_key(&ticket.operator),
+                roster.has_issuer(&ticket),
                 wrong("the ticket's issuer is not in `keelway operator list`: ask an operator for one")
             );
             if ticket.writes_until.is_some() {

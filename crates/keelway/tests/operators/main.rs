@@ -8,6 +8,7 @@ mod cold;
 mod commands;
 mod health;
 mod host;
+mod keys;
 mod leaving;
 mod load;
 mod logs;

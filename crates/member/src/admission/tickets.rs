@@ -64,7 +64,7 @@ impl Standing {
     /// The tickets that limit the app's existing namespaces. The first outlasts its operator, or a removal
     /// would leave them with no limit, or with whatever another operator has chosen.
     pub(super) fn limits<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Ticket> {
-        let others = self.tickets.iter().skip(1).filter(|one| roster.operators.contains_key(&one.operator));
+        let others = self.tickets.iter().skip(1).filter(|one| roster.has_issuer(one));
         self.tickets.first().into_iter().chain(others)
     }
 
@@ -83,7 +83,7 @@ impl Standing {
 
     /// The limits of the largest ticket that lets the app come to `wanted` by a creation at `time`.
     pub(super) fn may_create(&self, wanted: Use, roster: &Roster, time: Time) -> Result<Use, NotYet> {
-        let is_valid = |one: &&Ticket| time <= one.expires && roster.operators.contains_key(&one.operator);
+        let is_valid = |one: &&Ticket| time <= one.expires && roster.has_issuer(one);
         let mut valid = self.in_force(roster, time).filter(is_valid).peekable();
         valid.peek().ok_or(NotYet::NoTicket)?;
         let limits = valid.map(|one| Use { namespaces: one.max_namespaces, bytes: one.max_bytes });

@@ -117,7 +117,7 @@ pub struct Replica {
     is_said_to_be_viable: bool,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
-    wake_at: Option<Duration>,
+    pub(crate) wake_at: Option<Duration>,
     /// The node's timer for this replica.
     pub(crate) timer: Option<Duration>,
 }
@@ -480,6 +480,20 @@ impl Replica {
         self.apply(host);
         if self.deliver(host) {
             self.perform_effects(host);
+        }
+    }
+
+    /// Whether its seat is that of a key which the node has since replaced.
+    pub fn is_dormant(&self, host: &Host) -> bool {
+        self.seat.member.node != host.out.me
+    }
+
+    /// All that a dormant replica does in place of [`Replica::advance`].
+    pub fn end_replay(&mut self, host: &mut Host) {
+        self.wake_at = None;
+        if self.applied < self.raft.commit() {
+            self.check(host);
+            self.apply(host);
         }
     }
 

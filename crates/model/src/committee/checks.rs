@@ -18,6 +18,16 @@ pub const FIVE: Bounds =
     Bounds { voters: Members::of(&[0, 1, 2, 3, 4]), terms: [1, 0], writes: 1, ..ONE_RESTORE };
 pub const CHANGE: Bounds = Bounds { new_voters: MOVE, ..Bounds::CALM };
 pub const CHANGE_AND_RESTORE: Bounds = Bounds { new_voters: MOVE, terms: [1, 0], ..ONE_RESTORE };
+/// Member 2 has restarted under a new key, as the newcomer 3, and its old seat says nothing. [`CHANGE`] covers a restart
+/// at any later step, since a member may fall silent there.
+pub const NEW_KEY: Bounds = Bounds {
+    new_voters: Some(Members::of(&[0, 1, 3])),
+    dead: Members::of(&[2]),
+    approvals: true,
+    writes: 1,
+    restarts: 1,
+    ..Bounds::CALM
+};
 pub const CARVE_OUT: Bounds = Bounds { terms: [1, 2], ..ONE_RESTORE };
 pub const VOUCH_AND_PAUSE: Bounds = Bounds { pauses: true, ..VOUCH };
 pub const VOUCH_FOR_A_COPY: Bounds = Bounds { restores_show: true, ..VOUCH };
@@ -101,6 +111,7 @@ const QUICK: &[(&str, Bounds)] = &[
     ("five", FIVE),
     ("change", CHANGE),
     ("change and restore", CHANGE_AND_RESTORE),
+    ("new key", NEW_KEY),
     ("carve-out", CARVE_OUT),
     ("restore of files", Bounds { restores_show: true, reboots: 1, writes: 0, ..RESTORE }),
     ("vouch and pause", VOUCH_AND_PAUSE),

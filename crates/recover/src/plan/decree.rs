@@ -55,8 +55,9 @@ pub(super) fn pins<'a>(
             && rule("recover.moved_namespaces_stay");
         said.copied().unwrap_or(has_moved) && rule("recover.pins_are_kept")
     };
+    let last_key = |member: &Member| inquest.heirs.get(&member.node).copied().unwrap_or(member.node);
     let chosen = harmed.iter().filter_map(|committee| directory.latest(committee)).filter(is_chosen);
-    chosen.map(|one| (one.committee, one.members.iter().map(|member| member.node).collect())).collect()
+    chosen.map(|one| (one.committee, one.members.iter().map(last_key).collect())).collect()
 }
 
 /// A new committee for each harmed one, with no members yet. It keeps each child, whether that lives or is decreed

@@ -5,9 +5,9 @@ use crate::frames::{FileError, FrameReader, FrameWriter, Kind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Author, Change, Decree, DecreeProof, FirstPolicy, Hashed, NodeInfo, NsId, Owners, PublicKey,
-    SecretKey, Write, decode,
+    Role, SecretKey, Time, Write, decode,
 };
-use keelway_roster::Record;
+use keelway_roster::{Lasting, Record};
 use std::sync::Arc;
 
 const PLAN: Kind = Kind { magic: *b"keelwayp", name: "plan" };
@@ -40,21 +40,37 @@ pub fn is_plan(start: &[u8]) -> bool {
     start.starts_with(&PLAN.magic)
 }
 
+fn repeated_in(write: &Write) -> Option<Record> {
+    let said = Lasting::said(decode(write.payload()?).ok()?, Author::Owners, Time(0));
+    said.map(|said| said.record)
+}
+
 impl Plan {
     /// None unless the writes are of the kinds that a recovery needs, so that a steward signs nothing else.
     pub(crate) fn new(head: Head, writes: Vec<Write>) -> Option<Self> {
         let (last, before) = writes.split_last()?;
         let decree = Decree::of(last).filter(Decree::is_well_formed)?;
+        let repeated = Vec::from_iter(before.iter().filter_map(repeated_in));
+        let is_heir = |change: &Change| {
+            repeated.iter().any(|record| match *record {
+                Record::OperatorKey { new, .. } => *change == keelway_roster::admission(new),
+                Record::NodeKey { new, .. } => {
+                    *change == Change::Grant { role: Role::Writer, keys: vec![new] }
+                }
+                _ => false,
+            })
+        };
         let prepares = |write: &Write| match &write.body.action {
             Action::Create(first) => **first == *head.founding,
             Action::Change(change) => {
                 matches!(**change, Change::Resume { era, open: true } if era <= decree.era)
                     || matches!(**change, Change::Revoke { .. })
+                    || is_heir(change)
             }
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
                 matches!(record, Some(Record::Handovers(_) | Record::Decrees(_) | Record::Revocations(_)))
-                    || record.as_ref().is_some_and(Record::lasts)
+                    || repeated_in(write).is_some()
             }
         };
         let is_sound = |write: &Write| {
@@ -81,7 +97,7 @@ impl Plan {
 
     /// The roster's lasting records that it writes again, since the roster's backups lack them.
     pub fn repeated(&self) -> impl Iterator<Item = Record> {
-        self.writes.iter().filter_map(|write| decode(write.payload()?).ok()).filter(Record::lasts)
+        self.writes.iter().filter_map(repeated_in)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, FileError> {

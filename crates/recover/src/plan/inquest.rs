@@ -19,6 +19,8 @@ pub(super) struct Inquest {
     pub said_retired: BTreeMap<PublicKey, Vec<PublicKey>>,
     /// Those that answered.
     pub surveys: BTreeMap<PublicKey, Survey>,
+    /// The keys that the roster has replaced, each with the last that its node has had.
+    pub heirs: BTreeMap<PublicKey, PublicKey>,
     /// Every URL that some source has for each node.
     tried: BTreeSet<(PublicKey, String)>,
 }
@@ -39,11 +41,14 @@ impl Inquest {
             nodes: roster.nodes.iter().map(|(key, listing)| (*key, listing.info.clone())).collect(),
             retired: retired.map(|one| one.info.key).collect(),
             said_retired: BTreeMap::new(),
+            heirs: heirs_in(roster),
             surveys: BTreeMap::new(),
             tried: BTreeSet::new(),
         };
-        let given = urls.iter().map(|(node, url)| Ok(stranger(inquest.find(node)?, url)));
-        let mut given = given.collect::<Result<Vec<_>, Error>>()?;
+        let mut given = Vec::new();
+        for (node, url) in urls {
+            given.extend(inquest.find(node)?.into_iter().map(|key| stranger(key, url)));
+        }
         let mut asked = Vec::from_iter(inquest.nodes.values().cloned());
         let mut tried = BTreeSet::from_iter(asked.iter().map(place));
         let mut believed = BTreeSet::from_iter(asked.iter().chain(&given).map(place));
@@ -84,10 +89,11 @@ impl Inquest {
         self.tried.iter().any(|(_, tried)| tried.trim_end_matches('/') == url.trim_end_matches('/'))
     }
 
-    /// The node with this key, or the only one with this name in any letter case. A retired node's name may have been taken since.
-    pub fn find(&self, text: &str) -> Result<PublicKey, Error> {
+    /// This key, or all the keys of the only node with this name in any letter case. A retired node's name may have been
+    /// taken since.
+    pub fn find(&self, text: &str) -> Result<Vec<PublicKey>, Error> {
         if let Ok(key) = text.parse() {
-            return Ok(key);
+            return Ok(vec![key]);
         }
         let describe = |node: &&NodeInfo| {
             let state = if self.retired.contains(&node.key) { "retired, " } else { "" };
@@ -95,14 +101,25 @@ impl Inquest {
         };
         match &Vec::from_iter(self.nodes.values().filter(|node| node.name.eq_ignore_ascii_case(text)))[..] {
             [] => Err(Error::NoSuchNode(text.into())),
-            [node] => Ok(node.key),
+            all @ [first, ..]
+                if all.iter().all(|node| self.are_one(node.key, first.key) || node.disk == first.disk) =>
+            {
+                Ok(all.iter().map(|node| node.key).collect())
+            }
             several => Err(Error::Namesakes(text.into(), several.iter().map(describe).collect())),
         }
+    }
+
+    /// Whether these are keys of one node.
+    pub fn are_one(&self, one: PublicKey, other: PublicKey) -> bool {
+        let last = |key| self.heirs.get(&key).copied().unwrap_or(key);
+        last(one) == last(other)
     }
 
     /// A name that several nodes have comes with the key.
     pub fn name(&self, keys: impl IntoIterator<Item = PublicKey>) -> Named {
         let name = |key: PublicKey| match self.nodes.get(&key) {
+            Some(node) if self.heirs.contains_key(&key) => format!("{} (a former key)", node.name),
             Some(node) if self.find(&node.name).is_ok() => node.name.clone(),
             Some(node) => format!("{} ({})", node.name, key.printed()),
             None => key.to_string(),
@@ -169,6 +186,10 @@ pub(crate) fn led(surveys: &BTreeMap<PublicKey, Survey>, directory: &Directory) 
     leaders.map(|seat| (seat.committee, era_of(seat.generation))).collect()
 }
 
+pub(super) fn heirs_in(roster: &Roster) -> BTreeMap<PublicKey, PublicKey> {
+    roster.successions.nodes.keys().filter_map(|key| Some((*key, roster.heir(*key)?))).collect()
+}
+
 fn place(node: &NodeInfo) -> (PublicKey, String) {
     (node.key, node.url.clone())
 }
@@ -186,9 +207,23 @@ mod tests {
     #[test]
     fn a_node_whose_name_was_taken_is_named_with_its_key() {
         let [old, new] = [1, 2].map(|byte| PublicKey([byte; 32]));
-        let nodes = [old, new].map(|key| (key, NodeInfo { name: "n3".into(), ..stranger(key, "") })).into();
-        let (said_retired, surveys, tried) = Default::default();
-        let inquest = Inquest { nodes, retired: [old].into(), said_retired, surveys, tried };
+        let nodes = [old, new]
+            .map(|key| {
+                (
+                    key,
+                    NodeInfo {
+                        name: "n3".into(),
+                        disk: keelway_format::DiskId([key.0[0]; 16]),
+                        ..stranger(key, "")
+                    },
+                )
+            })
+            .into();
+        let (said_retired, surveys, heirs, tried) = Default::default();
+        let mut inquest = Inquest { nodes, retired: [old].into(), said_retired, surveys, heirs, tried };
         assert_eq!(inquest.name([old]).to_string(), format!("n3 ({})", old.printed()));
+        assert!(inquest.find("n3").is_err());
+        inquest.heirs.insert(old, new);
+        assert_eq!(inquest.find("n3").unwrap(), [old, new]);
     }
 }

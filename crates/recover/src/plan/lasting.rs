@@ -4,13 +4,14 @@
 //! for it.
 
 use super::revocations::is_signed;
-use keelway_format::{Action, Change, Entry, Hash, NsId, Owners};
-use keelway_roster::{Record, Roster};
+use keelway_format::{Action, Change, Entry, Hash, NsId, Owners, Role};
+use keelway_marks::rule;
+use keelway_roster::{Lasting, Record, Roster, succession};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The signed ones among `found` that `saved` lacks, each once, in the order of their stamps.
 pub(super) fn lacking(saved: &[Entry], found: Vec<Entry>, network: NsId) -> Vec<Entry> {
-    let lasts = |entry: &Entry| entry.write.body.ns == network && Record::lasting_in(entry).is_some();
+    let lasts = |entry: &Entry| entry.write.body.ns == network && Lasting::of(entry).is_some();
     let held = BTreeSet::from_iter(saved.iter().filter(|entry| lasts(entry)).map(|entry| entry.write.hash()));
     let mut lacking = BTreeMap::<Hash, Entry>::new();
     for entry in found.into_iter().filter(lasts) {
@@ -39,10 +40,25 @@ pub(super) fn stewards_since(first: &Owners, rotations: &[Entry]) -> Vec<Owners>
 /// What the stewards write in place of a lost entry. It is nothing if the entry would not count in `roster`.
 pub(super) fn repeat(entry: &Entry, stewards: &[Owners], roster: &Roster) -> Vec<Action> {
     let is_stewards = stewards.iter().any(|owners| owners.are_signers(&entry.write.signers));
-    match Record::lasting_in(entry) {
-        Some(record @ Record::Version(version)) if is_stewards && version > roster.version() => {
-            vec![record.action()]
+    let said = Lasting::of(entry).filter(|said| is_stewards || !said.needs_stewards);
+    let Some(said) = said.filter(|said| {
+        matches!(said.record, Record::Version(_)) || rule("recover.lasting_records_are_repeated")
+    }) else {
+        return Vec::new();
+    };
+    match said.record {
+        // Its new key is admitted first.
+        Record::OperatorKey { old, new } if roster.may_succeed(old, new) => {
+            let [admission, _, revocation] = succession(old, new);
+            vec![admission, said.repeat().action(), revocation]
         }
-        _ => Vec::new(),
+        _ if !roster.is_news(&said) => Vec::new(),
+        Record::NodeKey { new, .. } => {
+            vec![
+                said.repeat().action(),
+                Action::change(Change::Grant { role: Role::Writer, keys: vec![new] }),
+            ]
+        }
+        _ => vec![said.repeat().action()],
     }
 }

@@ -178,7 +178,7 @@ impl<R: Read + Seek> Backups<R> {
             self.read_past_gaps(at, &copy, |data| {
                 if let Data::Entries(entries) = data {
                     let entries = entries.open().unwrap_or_default().into_iter();
-                    found.extend(entries.filter(|entry| keelway_roster::Record::lasting_in(entry).is_some()));
+                    found.extend(entries.filter(|entry| keelway_roster::Lasting::of(entry).is_some()));
                 }
             })?;
         }

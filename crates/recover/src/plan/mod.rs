@@ -118,7 +118,8 @@ pub fn plan(
     let mut inquest =
         Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, lists_all), &options.urls)?;
     let lost = options.lost.iter().filter(|text| !options.silent_urls.contains(text));
-    let mut lost = lost.map(|text| inquest.find(text)).collect::<Result<BTreeSet<_>, _>>()?;
+    let mut lost =
+        BTreeSet::from_iter(lost.map(|text| inquest.find(text)).collect::<Result<Vec<_>, _>>()?.concat());
     let all_surveys = inquest.surveys.clone();
     let answering_lost = inquest.surveys.extract_if(.., |key, _| lost.contains(key)).map(|(key, _)| key);
     let answering_lost = Vec::from_iter(answering_lost);
@@ -182,6 +183,13 @@ pub fn plan(
         .flat_map(|survey| &survey.seats)
         .filter(|seat| decree.replaces(&seat.committee));
     concerned.extend(replaced.flat_map(|seat| &seat.incoming).map(|member| member.node));
+    // A data folder runs under one key at a time, and the key that answers or is named lost speaks for the others.
+    inquest.heirs = inquest::heirs_in(&roster.fold);
+    let accounted = Vec::from_iter(inquest.surveys.keys().chain(&lost).copied());
+    let rotated = inquest.heirs.iter().flat_map(|(former, heir)| [*former, *heir]);
+    let idle = rotated.filter(|key| concerned.contains(key) && !inquest.surveys.contains_key(key));
+    let idle = idle.filter(|key| accounted.iter().any(|other| inquest.are_one(*key, *other)));
+    lost.extend(idle.filter(|_| rule("recover.heirs_answer_for_former_keys")));
     let is_awaited = |key: &PublicKey| {
         !lost.contains(key) && (!inquest.retired.contains(key) || rule("recover.retired_nodes_are_awaited"))
     };
@@ -200,10 +208,17 @@ pub fn plan(
     }
     lost.extend(silent);
     decree.lost.extend(&lost);
+    // An heir that the seed does not list, and that has lost its own copy of the roster, could find no fellow member.
+    let mut listed = roster.fold.clone();
+    listed.nodes.retain(|key, one| {
+        !is_roster_lost
+            || saved.fold.nodes.contains_key(key)
+            || inquest.surveys.get(key).is_none_or(|it| it.disk == one.info.disk)
+    });
     let unseated = decree::seat(
         &mut decree,
         &inquest,
-        (&roster.fold, options.heir),
+        (&listed, options.heir),
         directory.genesis().settings.members.into(),
         (&mut pins, &sites),
     )?;

@@ -26,6 +26,8 @@ pub(crate) struct RosterCopy {
     /// Whether it holds any namespace's lost revocations.
     holds_losses: bool,
     is_empty: bool,
+    /// The keys that no grant may name any more.
+    revoked: BTreeSet<PublicKey>,
     /// Its own lost revocations and lasting records, which the stewards repeat.
     repeats: Vec<Action>,
 }
@@ -52,6 +54,7 @@ impl RosterCopy {
             handovers,
             holds_losses,
             is_empty: entries.is_empty(),
+            revoked: entries.iter().flat_map(|entry| revoked_by(&entry.write.body.action)).collect(),
             repeats: Vec::new(),
         }
     }
@@ -60,6 +63,11 @@ impl RosterCopy {
     /// is seated.
     pub fn repeat(&mut self, actions: impl IntoIterator<Item = Action>, directory: &Directory) {
         for action in actions {
+            // The roster would refuse it, and so the whole plan. Any operator can sign a record that calls for one.
+            if action.changes().iter().flat_map(Change::granted_keys).any(|key| self.revoked.contains(key)) {
+                continue;
+            }
+            self.revoked.extend(revoked_by(&action));
             let creation =
                 (self.fold.size == 0).then(|| Action::Create(Box::new((**directory.founding()).clone())));
             for action in creation.into_iter().chain([action.clone()]) {
@@ -133,6 +141,10 @@ impl RosterCopy {
         }
         create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()
     }
+}
+
+fn revoked_by(action: &Action) -> Vec<PublicKey> {
+    if let [Change::Revoke { keys, .. }] = action.changes() { keys.clone() } else { Vec::new() }
 }
 
 fn id(courier: PublicKey, at: usize) -> WriteId {

@@ -29,6 +29,8 @@ pub struct File {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
     NewDisk,
+    /// It keeps its disk, but its seats are dormant.
+    NewKey,
     /// Its files are put back from this moment, which it can tell.
     Copy(usize),
     /// It cannot tell this.
@@ -68,7 +70,11 @@ impl Outage {
 
     /// Whether most of these nodes are put back, and some of those cannot tell.
     fn may_revive(&self, members: &Nodes) -> bool {
-        let put_back = self.damaged.iter().filter(|(_, fate)| **fate != Fate::NewDisk).map(|(node, _)| *node);
+        let put_back = self
+            .damaged
+            .iter()
+            .filter(|(_, fate)| matches!(fate, Fate::Copy(_) | Fate::Image(_)))
+            .map(|(node, _)| *node);
         is_most(&put_back.collect(), members)
             && members.iter().any(|node| matches!(self.damaged.get(node), Some(Fate::Image(_))))
     }
@@ -182,13 +188,13 @@ impl Run {
             let number = match *fate {
                 Fate::NewDisk => self.disasters,
                 Fate::Copy(at) | Fate::Image(at) => self.moments[at].disk_numbers[node],
-                Fate::Away { .. } => self.disk_numbers[node],
+                Fate::Away { .. } | Fate::NewKey => self.disk_numbers[node],
             };
             self.outage.lacks_a_disk |= std::mem::replace(&mut self.disk_numbers[node], number) != number;
             match fate {
                 Fate::NewDisk => _ = self.restored.remove(&node),
                 Fate::Copy(_) | Fate::Image(_) => _ = self.restored.insert(node),
-                Fate::Away { .. } => {}
+                Fate::Away { .. } | Fate::NewKey => {}
             }
             self.renewed.extend((*fate == Fate::NewDisk).then_some(node));
             match *fate {
@@ -200,7 +206,7 @@ impl Run {
                     self.world.restore_image(node, &self.moments[at].disks[node]);
                 }
                 Fate::Away { runs: false } => self.world.cut_power(node),
-                Fate::Away { runs: true } => {}
+                Fate::Away { runs: true } | Fate::NewKey => {}
             }
         }
         self.mend();

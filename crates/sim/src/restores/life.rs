@@ -36,6 +36,7 @@ pub enum Step {
     Reapply,
     /// An installation of either release, or a raise of the version.
     Upgrade,
+    Rotate,
 }
 
 /// How often one seed takes each step.
@@ -55,6 +56,7 @@ pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
         (Return, 1),
         (Reapply, 1),
         (Upgrade, 2),
+        (Rotate, 2),
     ];
     let rare = [(Retain, 1), (Flood, 1)].into_iter().zip([0.2, 0.02]);
     let chances = others.into_iter().map(|step| (step, 0.6)).chain(rare);
@@ -119,8 +121,9 @@ impl Run {
                 let oldest = keelway_roster::version::founded_at(&self.world.founding);
                 self.world.install(node, self.dice.pick(&[oldest, latest]));
             }
+            Step::Rotate => self.rotate(node)?,
             Step::Tend if !self.ledger.begun.is_empty() => _ = self.tend(at)?,
-            Step::Join if !is_away && self.world.plan.latecomers.contains(&node) => _ = self.join(node)?,
+            Step::Join if !is_away && self.may_be_unlisted().contains(&node) => _ = self.join(node)?,
             Step::BackUp => self.back_up()?,
             Step::Carve if committee.bit_len() < Prefix::WHOLE_ID_BITS => {
                 let prefix = Prefix::of(ns, committee.bit_len() + self.dice.pick(&[1, 1, 256]));

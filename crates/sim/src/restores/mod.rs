@@ -11,6 +11,7 @@ mod life;
 mod owners;
 mod recovery;
 mod returns;
+mod rotations;
 mod seats;
 mod settling;
 
@@ -60,6 +61,8 @@ struct Run {
     restored: Nodes,
     /// The latecomers that their operators have added to the roster, or tried to.
     added: Nodes,
+    /// The nodes that have had another key.
+    rotated: Nodes,
     outage: Outage,
     /// The nodes that are away for good, and that their operators retire.
     gone: Nodes,
@@ -138,6 +141,7 @@ impl Run {
             renewed: Nodes::new(),
             restored: Nodes::new(),
             added: Nodes::new(),
+            rotated: Nodes::new(),
             gone: Nodes::new(),
             disasters: 0,
         })
@@ -179,6 +183,7 @@ impl Run {
     /// Lets time pass, and takes note of what has happened.
     fn wait(&mut self, span: Duration) -> Verdict {
         self.world.run_for(span)?;
+        self.take_new_keys();
         self.seats.look(&self.world, &self.ledger.begun);
         self.outage.damaged.retain(|node, _| !self.seats.has_taken_back(&self.world, *node));
         self.ledger.collect(&mut self.world, &self.seats)?;

@@ -253,7 +253,7 @@ impl Run {
         if !self.stalled().is_empty() && self.vouch() {
             self.await_leaders()?;
         }
-        if !self.world.plan.latecomers.is_empty() && self.try_joining_all()? && !self.stalled().is_empty() {
+        if !self.may_be_unlisted().is_empty() && self.try_joining_all()? && !self.stalled().is_empty() {
             self.await_leaders()?;
         }
         Ok(self.stalled().is_empty())
@@ -298,7 +298,7 @@ impl Run {
     }
 
     fn awaits_vouches(&self) -> bool {
-        self.outage.lacks_a_disk || self.roster_lists_old_disks()
+        self.outage.lacks_a_disk || !self.rotated.is_empty() || self.roster_lists_old_disks()
     }
 
     /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered

@@ -33,7 +33,7 @@ pub fn prefix_of(replica: &ReplicaStatus) -> Prefix {
 }
 
 pub fn nodes_of(world: &World, keys: impl IntoIterator<Item = PublicKey>) -> Nodes {
-    keys.into_iter().filter_map(|key| world.node_with(key)).collect()
+    keys.into_iter().filter_map(|key| world.host_of(key)).collect()
 }
 
 pub fn replicas_of(world: &World, node: usize) -> Vec<ReplicaStatus> {

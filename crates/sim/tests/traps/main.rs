@@ -44,6 +44,7 @@ mod leaps;
 mod level;
 mod members;
 mod moves;
+mod new_keys;
 mod newcomers;
 mod old_entries;
 mod open;

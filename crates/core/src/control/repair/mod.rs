@@ -8,6 +8,7 @@
 //! Needs are always met: a member that is dead, drained or on a new disk, and a namespace's placement.
 //! Mere evenness waits while a member is silent, and never disturbs a busy namespace.
 
+mod heirs;
 mod leaders;
 mod learners;
 mod seats;

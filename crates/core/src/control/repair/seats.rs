@@ -86,6 +86,12 @@ impl Review<'_> {
         };
         // Splitting first means that each move copies only what will stay.
         let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
+        if let Some(plan) = super::heirs::plan(replica, &self.witnesses, host)
+            && replica.judge_move(&plan.members, host).is_ok()
+        {
+            self.carry_out(&plan, "a member has a new key", scale, lead, replica, host);
+            return true;
+        }
         let Some((plan, why)) = self.approvable_plan(lead, replica, scale, tidy, host) else {
             lead.care.absent_asked_at = None;
             return false;

@@ -6,6 +6,7 @@ mod node;
 pub mod plans;
 mod recover;
 pub mod relocate;
+mod rotate;
 mod status;
 pub mod stewards;
 mod unjudged;
@@ -15,7 +16,7 @@ pub use node::Command as NodeCommand;
 
 use super::change::Delivery;
 use crate::{context::Context, exit::Exit, print::Out};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use keelway_ops::{Http, roster};
 use std::time::Duration;
 
@@ -43,6 +44,8 @@ pub enum Operator {
     Admit(Target),
     /// Bar an operator for ever, and retire all its nodes
     Remove(Target),
+    /// Replace an operator's key. Its nodes and its customers' tickets go on as they are
+    Rotate(rotate::OperatorArgs),
     /// List the operators
     List,
 }
@@ -76,8 +79,15 @@ impl Operator {
             Self::Remove(Target { operator, delivery }) => {
                 let local = context.home.public_key(&operator).ok();
                 let key = roster::find_operator(context.client()?, &operator, local).await?;
+                let latest = roster::read(context.client()?).await?.latest_key(key);
+                ensure!(
+                    latest == key,
+                    "that key has been replaced, and the operator's is now {}",
+                    latest.printed()
+                );
                 (delivery, keelway_roster::dismissal(key))
             }
+            Self::Rotate(args) => return args.run(context, out).await,
             Self::List => {
                 let roster = roster::read(context.client()?).await?;
                 for (key, name) in &roster.operators {

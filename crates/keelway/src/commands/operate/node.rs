@@ -43,6 +43,8 @@ pub enum Command {
         #[arg(long, value_name = "FILE", env = "KEELWAY_NODE_CONFIG")]
         config: Option<PathBuf>,
     },
+    /// Replace this running node's key, as its operator. It restarts, and keeps its seats and its data
+    RotateKey(Flags),
     /// Give your word that this node's disk was never restored from a copy, so that it counts at once
     Vouch(Flags),
     /// Disable a stopped node's data folder before you copy it to another disk or host. Start the copy with --arrive
@@ -152,6 +154,7 @@ impl Command {
                 status::list_stalls(out, &survey, &stalls, "would have")?;
                 Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
             }
+            Self::RotateKey(flags) => super::rotate::node(flags, context, out).await,
             Self::Vouch(flags) => {
                 let admin = AdminPort::of(&flags.load()?, http(context))?;
                 admin.get::<serde_json::Value>("/status").await.context(NO_ADMIN)?;

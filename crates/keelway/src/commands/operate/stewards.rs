@@ -17,13 +17,29 @@ fn record_in(action: &Action) -> Option<Record> {
 
 /// What such a record does, for those who sign it. None for any other action.
 pub fn describe(action: &Action) -> Option<String> {
-    deed(record_in(action)?)
+    record_in(action)
+        .filter(|record| matches!(record, Record::Version(_) | Record::OperatorKey { .. }))
+        .and_then(deed)
 }
 
 pub(super) fn deed(record: Record) -> Option<String> {
     match record {
         Record::Version(version) => {
             Some(format!("raise the network to version {version}, after which no node can go back"))
+        }
+        Record::OperatorKey { old, new } => Some(format!(
+            "give the name, nodes and tickets of the operator {} to {}",
+            old.printed(),
+            new.printed()
+        )),
+        Record::NodeKey { old, new, url } => Some(format!(
+            "replace the node {} by {}, at {}",
+            old.printed(),
+            new.printed(),
+            url.escape_debug()
+        )),
+        Record::Withdrawal { key, .. } => {
+            Some(format!("withdraw an operator's tickets for {}", key.printed()))
         }
         _ => None,
     }
@@ -33,6 +49,9 @@ pub(super) fn deed(record: Record) -> Option<String> {
 pub async fn check_proposed(context: &Context, action: &Action, laggards: &Laggards) -> Result<()> {
     match record_in(action) {
         Some(Record::Version(version)) => laggards.check_proposed(context, version).await,
+        Some(Record::OperatorKey { old, new }) => {
+            super::rotate::check_succession(&keelway_ops::roster::read(context.client()?).await?, old, new)
+        }
         _ => Ok(()),
     }
 }
@@ -65,6 +84,9 @@ pub(super) async fn send(
     for (at, action) in steps.into_iter().enumerate() {
         let written = client.send(Draft::shared(client.network(), signer.key.clone(), action)).await;
         if at == last || written.saved().is_err() {
+            if last > 0 && written.saved().is_err() {
+                print::note("This takes several entries, and is safe to repeat until all are saved.");
+            }
             return Report::new(&written, None, Some(&signer.name)).without_flag().show(out);
         }
     }

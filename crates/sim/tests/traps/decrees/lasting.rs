@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::upgrades::knows_raise;
+use keelway_format::{Directory, Ticket};
+use keelway_roster::{Record, Roster, Standing};
 
 const KEPT: &str = "the version does not fall";
 
@@ -33,5 +35,65 @@ fn a_recovery_repeats_a_raise_that_only_another_committees_backup_shows() {
             let backups = stage.backups(&[A])?;
             stage.renew(&Vec::from_iter(stage.nodes())).map(|()| backups)
         })
+    });
+}
+
+fn roster_of(stage: &mut Stage, via: usize) -> Result<Roster, Failure> {
+    let (user, app) = (stage.via(via), stage.roster.clone());
+    let mut roster = Roster::founded(Directory::new(stage.founding.clone()).map_err(tool_failed)?.genesis());
+    stage.final_log(user, &app)?.iter().for_each(|entry| _ = roster.fold(entry));
+    Ok(roster)
+}
+
+#[test]
+fn a_recovery_repeats_changes_of_keys_and_withdrawals_that_its_backups_lack() {
+    const REPEATED: &str = "no leaked key or withdrawn ticket comes back";
+    needs("recover.lasting_records_are_repeated", REPEATED, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let (backups, leaked) = (stage.backups(&[D])?, stage.key_of(C));
+        stage.rotate_key(C, A)?;
+        let former = stage.rotate_operator(C, A)?;
+        let (operator, user, network) = (stage.operator_keys[C].clone(), stage.via(A), stage.network());
+        let ticket = Ticket::draft(stage.app.owner.public(), stage.time(), stage.time().plus_ms(1 << 30));
+        let ticket = ticket.signed(&former, network);
+        let withdrawal = Record::Withdrawal { key: former.public(), through: stage.time() };
+        stage.save(user, network, &operator, withdrawal.action())?;
+        let later = Ticket { issued: stage.time().plus_ms(1), ..ticket }.signed(&operator, network);
+        stage.run_for(ms(15_000))?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        let roster = roster_of(&mut stage, A)?;
+        let heir = roster.nodes.get(&stage.key_of(C));
+        let is_kept = heir
+            .is_some_and(|one| (one.standing, one.info.operator) == (Standing::Serving, operator.public()))
+            && roster.nodes[&leaked].standing == Standing::Retired
+            && !roster.operators.contains_key(&former.public())
+            && roster.is_withdrawn(&ticket)
+            && !roster.is_withdrawn(&later);
+        expect(is_kept, REPEATED)?;
+        stage.bid(C, "through the new key").map(drop)
+    });
+}
+
+#[test]
+fn a_recovery_in_mid_rotation_keeps_what_only_the_dormant_seat_knows_to_be_committed() {
+    needs("core.dormant_seats_end_their_replay", WRONG_LOG, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let user = stage.via(D);
+        stage.post_new_key(user, C);
+        stage.settle()?;
+        stage.bid(A, "second")?;
+        stage.run_for(ms(50))?;
+        stage.tell("C is slow to replay its journal, and is offered its new seat meanwhile");
+        stage.hold(C, keelway_core::Lane::Cpu);
+        stage.hosts[A].withholds.extend(["Offer", "BareOffer"]);
+        expect(stage.take_new_key(C), "the key is listed")?;
+        stage.run_for(ms(1_500))?;
+        stage.lose(&[A, B])?;
+        stage.release(C);
+        let plan = stage.recover()?;
+        stage.judge_afresh();
+        stage.reopen(D, plan.plan.decree().era)?;
+        stage.expect_log(D, &stage.app.clone(), &["first", "second"])
     });
 }

@@ -1,0 +1,25 @@
+//! Gives a member's seat to the new key of the same node, which has the committee's data already.
+
+use crate::host::Host;
+use keelway_format::{Member, PublicKey};
+use keelway_marks::rule;
+use keelway_member::replica::Replica;
+use keelway_roster::placement::Plan;
+
+/// None if no member has an heir that can take its seat. One that stays silent is given up, as a member would be.
+pub(super) fn plan(replica: &Replica, witnesses: &[PublicKey], host: &Host) -> Option<Plan> {
+    let (roster, reports, members) =
+        (&host.control.folded.roster, &host.steering.reports, replica.aimed_at());
+    let can_sit = |heir: &PublicKey| {
+        roster.nodes[heir].standing.may_sit()
+            && members.iter().all(|member| member.node != *heir)
+            && !reports.is_nearly_full(heir)
+            && !reports.is_dead(heir, witnesses, replica.steady_since, host)
+            && rule("core.heirs_take_their_seats")
+    };
+    let heir_of = |member: &Member| Some((member.node, roster.heir(member.node).filter(can_sit)?));
+    // One that has started goes first, since its former key counts no more.
+    let (former, heir) = members.iter().filter_map(heir_of).min_by_key(|(_, heir)| reports.owes(heir))?;
+    let seat = |member: &Member| if member.node == former { heir } else { member.node };
+    Some(Plan { members: members.iter().map(seat).collect(), newcomers: vec![heir] })
+}

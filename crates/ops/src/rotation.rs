@@ -1,0 +1,119 @@
+//! Replaces a running node's key. Each step follows from the key files, the roster and the node's status, so a repeat
+//! goes on from wherever the last try stopped.
+
+use crate::{AdminPort, Card, roster};
+use anyhow::{Context, Result};
+use keelway_client::Client;
+use keelway_format::{NodeInfo, PublicKey, SecretKey, Seq};
+use keelway_node::durable::{self, Readers};
+use keelway_node::{Config, keyfile};
+use serde::Deserialize;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+const GLANCE: Duration = Duration::from_millis(100);
+/// A start may have to replay a long journal.
+const SILENCE: Duration = Duration::from_secs(120);
+
+pub struct Rotation<'a> {
+    config: &'a Config,
+    admin: AdminPort,
+    pub old: PublicKey,
+    /// None until the key files are swapped.
+    new: Option<PublicKey>,
+    /// Whether the node still runs under the old key.
+    pub must_restart: bool,
+}
+
+/// The parts of the admin port's status that matter here.
+#[derive(Deserialize)]
+struct Status {
+    node: PublicKey,
+    listed: bool,
+    roster_size: Seq,
+    replicas: Vec<Replica>,
+}
+
+#[derive(Deserialize)]
+struct Replica {
+    members: Vec<PublicKey>,
+    outgoing: Vec<PublicKey>,
+}
+
+impl<'a> Rotation<'a> {
+    pub async fn of(config: &'a Config, admin: AdminPort, client: &Client) -> Result<Self> {
+        let (key, running) =
+            (keyfile::read(&config.key_file)?.public(), admin.get::<Status>("/status").await?.node);
+        let former = keyfile::former(&config.key_file);
+        let mut old = keyfile::find(&former)?.unwrap_or(key);
+        // The operator may have swapped the two files, and only the roster says which key is the later.
+        if old != key && roster::read(client).await?.heir(key) == Some(old) {
+            anyhow::ensure!(running == key, "the key files are swapped: restart the node, or swap them back");
+            std::fs::rename(former, keyfile::next(&config.key_file))?;
+            old = key;
+        }
+        anyhow::ensure!(
+            [old, key].contains(&running),
+            "the node runs with another key than these settings name"
+        );
+        Ok(Self {
+            config,
+            admin,
+            old,
+            new: Some(key).filter(|key| *key != old),
+            must_restart: running == old,
+        })
+    }
+
+    /// Lists a new key in the roster and on the node's `card`, and puts it in the key file.
+    pub async fn list(&mut self, client: &Client, operator: &SecretKey, card: &Path) -> Result<()> {
+        if self.new.is_some() {
+            return Ok(());
+        }
+        let (old, new) = (self.old, keyfile::prepare_next(&self.config.key_file)?);
+        let mut listed = roster::read(client).await?;
+        if listed.heir(old) != Some(new) {
+            roster::replace_key(client, operator, &listed, (old, new), self.config.listed_url(new)?).await?;
+            listed = roster::read(client).await?;
+        }
+        let listing = listed.nodes.get(&new).context("the node's listing changed meanwhile: repeat this")?;
+        let NodeInfo { key, disk, name, operator, site, address, url } = listing.info.clone();
+        let operator_name = listed.operators.get(&operator).cloned().unwrap_or_default();
+        let text = toml::to_string(&Card { name, site, operator_name, operator, key, disk, address, url })?;
+        durable::replace(card, Readers::Anybody, text)?;
+        self.until(|status| status.roster_size >= listed.size).await?;
+        keyfile::advance(&self.config.key_file)?;
+        self.new = Some(new);
+        Ok(())
+    }
+
+    /// Restarts the node, waits until no seat here names the old key, and deletes that. Returns the new one.
+    pub async fn finish(self) -> Result<PublicKey> {
+        let new = self.new.expect("the new key is listed first");
+        if self.must_restart {
+            // The node may be gone before its answer is.
+            _ = self.admin.post("/restart", serde_json::json!({})).await;
+        }
+        let is_taken = |seat: &Replica| seat.members.contains(&new) && seat.outgoing.is_empty();
+        self.until(|status| status.node == new && status.listed && status.replicas.iter().all(is_taken))
+            .await?;
+        std::fs::remove_file(keyfile::former(&self.config.key_file)).context("cannot delete the old key")?;
+        Ok(new)
+    }
+
+    async fn until(&self, is_so: impl Fn(&Status) -> bool) -> Result<()> {
+        let mut heard_at = Instant::now();
+        loop {
+            match self.admin.get("/status").await {
+                Ok(status) if is_so(&status) => return Ok(()),
+                Ok(_) => heard_at = Instant::now(),
+                Err(error) if heard_at.elapsed() > SILENCE => {
+                    return Err(error)
+                        .context("the node does not answer: see its log, start it, and repeat this");
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(GLANCE).await;
+        }
+    }
+}

@@ -1,0 +1,48 @@
+# A node's new key is a new member with the old data
+
+## The problem
+A leaked operator's key took 21 commands and a rebuild of all its nodes, and a node's key could be replaced only by a new node. A member of a busy committee gains 1.4 TB a day, so copying is no cure.
+
+## A node's key
+A charter names each member by its key, which also signs certificates and proves links.
+
+| Option | Why not |
+|---|---|
+| A lasting ID, and a signing key that the charter names apart | It changes charters, and so every client and every stored proof |
+| The old key signs a delegation to the new one | Whoever has stolen it can do the same |
+| One replica holds both seats through a joint charter | It never lacks a member, but Raft, the restart gate and the links would each need two identities in one process |
+| Drop the replicas at the restart, and keep the namespaces | If another member is lost meanwhile, the committee has lost its majority for good |
+| **Leave the old replicas dormant, and let the usual repair admit the new key** | Chosen |
+
+One record in the roster retires the old key and lists the new one. The node restarts, and each replica whose seat names another key only ends its replay. A leader that has heard from the new key aims at it in place of the old, pinned or not. The admission replaces the dormant replica by an empty learner.
+Catch-up compares the leader's list with the index, which holds only committed entries, and fetches what was written during the restart.
+
+To consensus this is a member that has crashed and a newcomer whose earlier catch-up broke off. So there is no new kind of entry or message, and the model needed no new action: its search `NEW_KEY` adds only the case.
+The leader aims only after the restart, so that entry commits without the old seat. All that the old seat acknowledged is then on a majority of the others, before its tail is dropped.
+
+The price is that each committee lacks a member from the restart until its move ends. A committee of three that loses another in that second stops until it returns, since its joint charter needs both of the node's keys. A trial showed that in five runs of five. The command therefore demands that each could lose one more, which takes five members.
+The figures from here to the next heading are of an earlier attempt, `786e8e4e`. Storms replace keys, and 3 of the first 2,400 found what was not foreseen. A key that is listed and has not started counts as a silent outsider, so the roster's cold start waited for it. Of two keys one is always absent, so a power cut during the change needs a vouch either way. The manual says so, and the simulated operators now vouch there, as for a lost node.
+With keys replaced far more often, one storm found a node that never stopped cleaning its journal. A dormant replica was never checkpointed, so its unapplied entries kept a segment that had to be erased. The first guess blamed the simulator, which had also started a key that the roster had passed over.
+
+One run, with a debug build on a host with a load of 75: a node with 59 seats in committees of three and 105 MB led a namespace that took 500 writes a second. The command took 7.3 s, and the node copied 0.5 MB. Every write was saved, and the longest gap between stamps was 171 ms.
+
+A URL that ends with the old key would strand its clients. The Rust client, and so Python and `join`, takes the key that the roster proves to be its heir. TypeScript reads no roster.
+
+## An operator's key
+The stewards sign, since a thief has the old key. It takes three entries: a grant, a record that hands over the name, nodes and tickets, and a revocation whose grants stand. A record cannot change a policy, and a new kind of change would make the roster unreadable to older clients. Each prefix of the three is a sound state.
+
+A ticket is signed offline, so a node cannot tell a customer's from one that a thief has backdated. Both count until the new key withdraws all of the old one's, which it does once its customers have new ones.
+
+## Recoveries
+
+The earlier attempt knew nothing of what a recovery now promises, and would have broken it in four ways.
+
+| Fault | Cure |
+|---|---|
+| A plan repeated only the roster's revocations. Of an operator's three entries it would have repeated the third, and so retired all its nodes. A lost change of a node's key relisted a leaked key, and a lost withdrawal revived tickets | All three are [lasting records](rolling-upgrades.md#recoveries). The stewards write each again as `Repeated`, with its first author and time, so a ticket that was issued after a withdrawal still counts |
+| A dormant replica was never driven, and an admission dropped its tail. That could be the last copy of entries which the node knew to be committed | It checks and applies those first, and gives way only then |
+| A name that had stood for two keys was refused, so `node retire NAME` and `--lost NAME` failed after each rotation | A name stands for the heir. In a plan, keys that share a succession or a disk are one node |
+| A plan waited for every key that a committee had ever seated, and a former key never answers | The key that answers, or is named lost, speaks for the node's others |
+
+A lost record reaches the plan on its signature alone, and its time on a node's word. So whoever holds an operator's leaked key, and a node to show it from, can slip in a record that was never saved. The plan prints each repeat for the stewards to check.
+An heir that the roster's seed does not list gets no seat if it has also lost its disk, since it could find no fellow member. If no node remembers a change at all, `node add` makes it again.
