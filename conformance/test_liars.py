@@ -12,7 +12,7 @@ YEAR_MS = 365 * 86_400_000
 # The first bytes of messages, as docs/formats.md numbers them.
 WRITE, QUERY = b"\0", b"\1"
 HELLO, DECLINED = b"\0", b"\3"
-SEQ_AHEAD = b"\1\3"
+SEQ_AHEAD, OUTDATED = b"\1\3", b"\1\x12"
 UNAVAILABLE, TOKEN_TIME = b"\3", b"\5"
 
 
@@ -73,6 +73,23 @@ def test_a_gateway_that_only_declines_is_left(network: Network, connect: Connect
 
     client = connect([Liar(network.urls[0], answer=answer).url, network.urls[1]])
     assert fate(client.write(client.create(), b"bid")) == 2
+
+
+def test_a_client_that_a_later_node_calls_outdated_says_so_and_goes_on(
+    network: Network, connect: Connect
+) -> None:
+    direct = connect()
+    old, new = direct.create("old"), direct.create("new")
+
+    def answer(message: bytes) -> bytes | None:
+        is_for_new = message[:1] in (WRITE, QUERY) and bytes.fromhex(new) in message[:64]
+        return DECLINED + message[1:9] + OUTDATED if is_for_new else None
+
+    client = connect([Liar(network.urls[0], answer=answer).url])
+    assert fate(client.write(old, b"bid")) == 2
+    assert fate(client.write(new, b"bid")) == "not_yet: outdated"
+    assert client.read(new) == "outdated"
+    assert fate(client.write(old, b"bid")) == 3
 
 
 def test_nothing_is_refused_because_a_gateway_calls_its_id_unused(network: Network, connect: Connect) -> None:

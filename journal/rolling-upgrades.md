@@ -57,6 +57,15 @@ A recovered roster may lack the raise. Features would then go off while their da
 
 A plan is refused if the roster is past the version of the release that makes it, since that could not tell which records must last.
 
+## Clients
+
+A client of 0.4.0 that met a later kind of entry [took the node for a liar](bugs/old-client-is-not-told-to-upgrade.md), since a node could not tell it from a newer one. Clients now name their version, and know the answer `Outdated`, which ends one request and keeps the connection.
+
+The earlier attempt put the version in the socket's URL, and took a client that named none for 0.4.0. That would have cut off every client of 0.5.0 at its first setting or era.
+The version is now a `Cancel` of a reserved tag, which earlier nodes pass over. A client that names none gets all that 0.5.0 can read, and older words for the five later reasons.
+
+No node of this release has cause to say `Outdated`. The release that adds a kind of write must say it in place of a page that holds one. A client that names no version cannot read that answer, and is told by a second `Hello` with another version.
+
 ## Tests
 
 `crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.

@@ -18,6 +18,7 @@ READ_ERRORS = {
     keelway.Trimmed: "trimmed",
     keelway.Deleted: "deleted",
     keelway.Frozen: "frozen",
+    keelway.Outdated: "outdated",
     keelway.ReadTimeout: "timeout",
     keelway.ProofFailed: "proof_failed",
 }

@@ -311,6 +311,7 @@ fn failure(error: &ReadError) -> Value {
 fn code(error: &ReadError) -> &'static str {
     match error {
         ReadError::NotFound => "no_namespace",
+        ReadError::Outdated => "outdated",
         ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => "not_reader",
         ReadError::Frozen { .. } => "frozen",
         ReadError::Trimmed { .. } => "trimmed",

@@ -45,7 +45,7 @@ impl Outgoing {
         // Room for a typical write at once, in place of several doublings.
         self.filling.reserve(512);
         if *request == Request::STEWARDS {
-            encode_into(&Request::KNOWS_LATER_REASONS, &mut self.filling);
+            encode_into(&Request::speaks(keelway_format::version::LATEST), &mut self.filling);
         }
         encode_into(request, &mut self.filling);
         // The question about stewards opens each connection, and the first write begins a message of its own.

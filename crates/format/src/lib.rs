@@ -38,6 +38,7 @@ mod stewardship;
 mod ticket;
 mod token;
 mod usage;
+pub mod version;
 pub mod wire;
 mod write;
 

@@ -86,7 +86,7 @@ pub enum NotYet {
     OverRate { retry_ms: u64 },
     #[error("the payload is over the namespace's limit of {max_payload} bytes")]
     OverSize { max_payload: u32 },
-    /// A client that has not sent [`KNOWS_LATER_REASONS`](crate::wire::Request::KNOWS_LATER_REASONS) gets `NotEntitled`.
+    /// A client that names no [version](crate::version) gets `NotEntitled`.
     #[error(
         "the namespace would close less than its extension after its last data: sign it with a `close_at` of \
          {close_at} or later"
@@ -105,6 +105,8 @@ pub enum NotYet {
     Forgotten,
     #[error("the app's ticket has lapsed, or its operator has withdrawn it")]
     TicketLapsed,
+    #[error("this client is too old for what the namespace now uses: upgrade it")]
+    Outdated,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -127,23 +129,6 @@ pub enum Decline {
     Trimmed { floor: Seq },
     #[error("the namespace was deleted at {at}")]
     Deleted { at: Seq },
-}
-
-impl Decline {
-    /// What to tell a client that has not sent [`KNOWS_LATER_REASONS`](crate::wire::Request::KNOWS_LATER_REASONS).
-    #[must_use]
-    pub fn before_0_6(self) -> Self {
-        match self {
-            // Nobody has the right to make that write.
-            Self::NotYet(NotYet::ClosesEarly { .. } | NotYet::Unplaceable) => {
-                Self::NotYet(NotYet::NotEntitled)
-            }
-            Self::NotYet(NotYet::TicketLapsed) => Self::NotYet(NotYet::NoTicket),
-            // Its outcome stays unknown, which is the truth.
-            Self::NotYet(NotYet::Forgotten) => Self::Unavailable,
-            _ => self,
-        }
-    }
 }
 
 impl Refusal {
@@ -191,6 +176,7 @@ impl NotYet {
             Self::Unplaceable => "unplaceable",
             Self::Forgotten => "forgotten",
             Self::TicketLapsed => "ticket_lapsed",
+            Self::Outdated => "outdated",
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::recovery::{Call, SignedAnswer};
 use crate::stewardship::Stewardship;
 use crate::ticket::Ticket;
 use crate::token::Token;
+use crate::version::{V0_6, Version};
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -63,9 +64,17 @@ impl Request {
     /// Answered by [`Reply::Stewards`], if they have ever changed or decreed. A node that does not know it passes it over.
     pub const STEWARDS: Self = Self::Cancel { tag: (1 << 53) - 1 };
 
-    /// Says that this connection's client can decode [`crate::NotYet::ClosesEarly`] and the reasons after it.
-    /// It has no answer.
-    pub const KNOWS_LATER_REASONS: Self = Self::Cancel { tag: (1 << 53) - 2 };
+    /// Names the highest [version](crate::version) that this connection's client knows. It has no answer.
+    pub const fn speaks(version: Version) -> Self {
+        Self::Cancel { tag: if version == V0_6 { (1 << 53) - 2 } else { (1 << 52) + version as Tag } }
+    }
+
+    /// The version that this request names, if that is what it does.
+    pub fn spoken(&self) -> Option<Version> {
+        let Self::Cancel { tag } = *self else { return None };
+        let later = || Version::try_from(tag.checked_sub(1 << 52)?).ok().filter(|version| *version > V0_6);
+        if *self == Self::speaks(V0_6) { Some(V0_6) } else { later() }
+    }
 
     /// Answered by [`Reply::Held`], if the node holds any writes back. One that does not know it passes it over.
     pub const HELD: Self = Self::Cancel { tag: (1 << 53) - 3 };

@@ -110,6 +110,7 @@ impl From<&ReadError> for Exit {
             | NotReader
             | Foreign
             | TokenExpired
+            | Outdated
             | Trimmed { .. }
             | Deleted { .. }
             | Frozen { .. } => Self::NotYet,

@@ -10,9 +10,9 @@ use foldhash::HashMap;
 use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into, version};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 use tokio_websockets::CloseCode;
@@ -198,7 +198,7 @@ pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
     outlet: Arc<Outlet>,
-    knows_later_reasons: AtomicBool,
+    version: AtomicU8,
 }
 
 impl OpenSession {
@@ -219,7 +219,7 @@ impl OpenSession {
         driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outlet, knows_later_reasons: false.into() }
+        Self { driver, number, outlet, version: version::UNNAMED.into() }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
@@ -229,8 +229,8 @@ impl OpenSession {
             let (mut inputs, mut bytes) = (Vec::new(), 0);
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
                 let (before, request) = (message.len(), Request::deserialize(&mut message)?);
-                if request == Request::KNOWS_LATER_REASONS {
-                    self.knows_later_reasons.store(true, Relaxed);
+                if let Some(version) = request.spoken() {
+                    self.version.store(version, Relaxed);
                     continue;
                 }
                 bytes += memory_bytes(&request, before - message.len());
@@ -306,8 +306,11 @@ impl OpenSession {
             for (queued, _) in &replies.as_slice()[..count] {
                 match (&queued.charge.1, &queued.reply) {
                     (Some(live), _) => message.extend_from_slice(live.encoded()),
-                    (_, &Reply::Declined { tag, why }) if !self.knows_later_reasons.load(Relaxed) => {
-                        encode_into(&Reply::Declined { tag, why: why.before_0_6() }, &mut message);
+                    (_, &Reply::Declined { tag, why }) => {
+                        encode_into(
+                            &Reply::Declined { tag, why: why.worded_for(self.version.load(Relaxed)) },
+                            &mut message,
+                        );
                     }
                     (_, reply) => encode_into(reply, &mut message),
                 }

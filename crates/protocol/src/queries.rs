@@ -254,6 +254,11 @@ impl Queries {
                 return Ok(Some(ReadError::Frozen { era }));
             }
             (Decline::NotYet(NotYet::Frozen { .. }), _) => (Doubt::Unavailable, THAW_POLL_MS),
+            (Decline::NotYet(NotYet::Outdated), _)
+                if matches!(open.asker, Asker::Reader(_) | Asker::Caller(_)) =>
+            {
+                return Ok(Some(ReadError::Outdated));
+            }
             (Decline::Unavailable | Decline::NotYet(_), _) => (Doubt::Unavailable, 0),
             _ if open.query.locates() || matches!(open.query, Query::Decree { .. }) => {
                 return Err(Fault::lie("it would not locate a namespace"));

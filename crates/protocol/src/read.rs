@@ -159,7 +159,7 @@ pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
     tree
 }
 
-/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted` and `Frozen` are a node's word.
+/// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted`, `Frozen` and `Outdated` are a node's word.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
     #[error("there is no such namespace: create it, or ask to wait for it")]
@@ -193,6 +193,8 @@ pub enum ReadError {
     BadPolicy(TrailError),
     #[error("the client was shut down")]
     Stopped,
+    #[error("{}", NotYet::Outdated)]
+    Outdated,
 }
 
 fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {

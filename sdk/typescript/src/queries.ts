@@ -437,6 +437,7 @@ export class Queries {
       open.question.stalled?.();
       return open.giveUpAt === Infinity ? this.retry(open, "unavailable", THAW_POLL_MS) : end("frozen");
     }
+    if (why.kind === "not_yet" && why.why.kind === "outdated") return end("outdated");
     if (why.kind === "unavailable" || why.kind === "not_yet") {
       if (why.kind === "not_yet" && query.kind === "follow") this.checkAbsence(open);
       open.question.stalled?.();

@@ -33,8 +33,8 @@ const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 const PROBE_EVERY_MS = 10_000;
 /** Asks who the stewards are. A node answers only if they have ever changed. */
 const STEWARDS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER } as const;
-/** Says that this client can decode the reasons from `closes_early` on. */
-const KNOWS_LATER_REASONS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER - 1 } as const;
+/** Names the highest version that this client knows, which is 2. */
+const SPEAKS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER - 1 } as const;
 
 export class Session implements Party {
   readonly link: Link;
@@ -80,7 +80,7 @@ export class Session implements Party {
   }
 
   status(status: Status): void {
-    this.link.send(KNOWS_LATER_REASONS);
+    this.link.send(SPEAKS);
     this.link.send(STEWARDS);
     for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
     if (!status.connected) for (const { withdraw } of this.fetching.values()) withdraw();

@@ -69,6 +69,7 @@ impl From<ReadError> for Problem {
                 new(StatusCode::GONE, "deleted", "its data is gone for good").with("at", at)
             }
             ReadError::Timeout(doubt) => doubt.into(),
+            ReadError::Outdated => NotYet::Outdated.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
             ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
@@ -158,6 +159,7 @@ impl From<NotYet> for Problem {
             }
             NotYet::Unplaceable => early("name more sites or fewer members"),
             NotYet::Forgotten => early("look for it in the log or its archive"),
+            NotYet::Outdated => early("upgrade the program that serves this API"),
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

@@ -68,6 +68,10 @@ class Foreign(NotReader):
     """No owner of the app's catalog listed the namespace. Only a reader of an app gets this."""
 
 
+class Outdated(ReadError):
+    """This client is too old for what the namespace now uses."""
+
+
 class ReadTimeout(ReadError, TimeoutError):
     """No certified answer came in time."""
 

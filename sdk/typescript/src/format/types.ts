@@ -253,6 +253,7 @@ export const NotYet = variants({
   unplaceable: {},
   forgotten: {},
   ticket_lapsed: {},
+  outdated: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

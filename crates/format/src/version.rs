@@ -1,0 +1,86 @@
+//! Which clients can read what. Nodes have versions of their own.
+//!
+//! A client [names](crate::wire::Request::speaks) the highest version that it knows as it opens a connection, so that a
+//! node never sends it what it would take for a lie. Where nothing older will do, the node answers
+//! [`NotYet::Outdated`], which ends that request alone.
+
+use crate::{Decline, NotYet};
+
+pub type Version = u8;
+
+/// That of a client which names none, as those before 0.6.0 do.
+pub const UNNAMED: Version = 1;
+pub const V0_6: Version = 2;
+/// What this release's clients name.
+pub const LATEST: Version = V0_6;
+
+impl Decline {
+    /// The same answer in words that a client of this version can read. There is no wildcard, so a new reason must say
+    /// what older clients get.
+    #[must_use]
+    pub fn worded_for(self, client: Version) -> Self {
+        use NotYet::*;
+        let Self::NotYet(why) = self else { return self };
+        let (since, earlier) = match why {
+            NoNamespace
+            | NotWriter
+            | NotEntitled
+            | SeqAhead { .. }
+            | PredecessorMissing
+            | DeadlineTooFar { .. }
+            | NoTicket
+            | OverQuota
+            | Blocked
+            | DiskFull
+            | OtherEra
+            | Frozen { .. }
+            | OverRate { .. }
+            | OverSize { .. } => return self,
+            // Nobody has the right to make that write.
+            ClosesEarly { .. } | Unplaceable => (V0_6, Self::NotYet(NotEntitled)),
+            // Its outcome stays unknown, which is the truth.
+            Forgotten => (V0_6, Self::Unavailable),
+            TicketLapsed => (V0_6, Self::NotYet(NoTicket)),
+            // 0.5.0 reads this as `stale_copy`, which asks for an upgrade.
+            Outdated => (V0_6, Self::NotYet(OtherEra)),
+        };
+        if client >= since { self } else { earlier }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Request;
+    use crate::{decode, encode};
+
+    #[test]
+    fn a_client_that_names_no_version_gets_only_the_reasons_of_0_5_0() {
+        const REASONS_OF_0_5: u8 = 14;
+        let every = (0..u8::MAX)
+            .filter_map(|tag| (1..=9).find_map(|len| decode(&[tag, 0, 0, 0, 0, 0, 0, 0, 0][..len]).ok()));
+        for why in every.map(Decline::NotYet) {
+            assert_eq!([LATEST, LATEST + 1].map(|client| why.worded_for(client)), [why; 2]);
+            match why.worded_for(UNNAMED) {
+                Decline::NotYet(told) => assert!(encode(&told)[0] < REASONS_OF_0_5, "{why:?}"),
+                told => assert_eq!(told, Decline::Unavailable),
+            }
+        }
+    }
+
+    #[test]
+    fn a_node_hears_the_versions_of_later_clients_and_takes_no_other_request_for_one() {
+        for version in [V0_6, V0_6 + 1, Version::MAX] {
+            assert_eq!(Request::speaks(version).spoken(), Some(version));
+        }
+        for other in [
+            Request::STEWARDS,
+            Request::Ping,
+            Request::Cancel { tag: 7 },
+            Request::Cancel { tag: (1 << 53) - 3 },
+            Request::Cancel { tag: u64::MAX },
+        ] {
+            assert_eq!(other.spoken(), None);
+        }
+    }
+}
