@@ -43,6 +43,9 @@ An earlier attempt, `786e8e4e`, gave each committee a version too. The roster ha
 
 The roster's version needs no row. Entries that raise it are kept with those that bear on admissions, and are replayed at a start.
 
+Releases before 0.6.0 do neither. One that is started with `join` after the raise reads the roster as a client, skips what it does not know, and stores that copy. So a node at the first version that hears of a later one reads the roster again from entry 1, once.
+A trial also showed such a release calling a raised folder damaged, and advising `--new-disk`. The store's own format is therefore 6, which it refuses in plain words.
+
 Deleting the pin's questions removed seven rules and two fields from the leader. Three traps that held a member at version 1 went with them, and four others now run with no rule to leave out.
 
 ## Recoveries

@@ -8,7 +8,7 @@ use crate::silence::Silence;
 use anyhow::{Result, ensure};
 use keelway_core::{Charted, ClockFault};
 use keelway_format::{Charter, Directory, Member, NodeInfo, Prefix, PublicKey};
-use keelway_roster::Roster;
+use keelway_roster::{Roster, version::FIRST};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -330,8 +330,10 @@ impl Survey {
         let behind = behind.map(|member| (self.name(member), "does not store its leader's batches"));
         let full = full.map(|node| (self.name(&node.key), "is out of disk space"));
         let answers = || self.nodes.values().filter_map(|node| node.seats.as_ref());
-        let needed =
-            answers().map(|seats| seats.peer_protocol).chain(self.roster.as_ref().map(Roster::version)).max();
+        let needed = answers()
+            .map(|seats| seats.peer_protocol)
+            .chain(self.roster.as_ref().map(Roster::version).filter(|version| *version > FIRST))
+            .max();
         let apart = answers().filter(|seats| Some(seats.speaks()) < needed).map(|seats| {
             (self.name(&seats.node), "runs a release that is too old for the other nodes: upgrade it")
         });

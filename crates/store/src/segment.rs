@@ -15,9 +15,10 @@ const OFFSET_BITS: u32 = 26;
 pub const SEGMENT_BYTES: u32 = 1 << OFFSET_BITS;
 const MAGIC: [u8; 8] = *b"keelway\n";
 /// The format of the data folder. In a segment's header it covers the records there, batches included, and
-/// in the index's manifest the tables and their rows. Version 1 had another index. Versions 3 to 5 add kinds
-/// of row, of record and of operation in a batch, and read those of the others as they are.
-const VERSION: u32 = 5;
+/// in the index's manifest the tables and their rows. Version 1 had another index. Versions 3 to 6 add kinds
+/// of row, of record and of operation in a batch, and read those of the others as they are. Later kinds wait for
+/// the network's version, which the node records by itself, so this rises only with the store's own layout.
+const VERSION: u32 = 6;
 
 /// The value, marked with the format's version, under a checksum.
 pub(crate) fn seal(value: &impl BorshSerialize) -> Vec<u8> {

@@ -104,3 +104,22 @@ fn a_node_that_is_left_behind_stops_and_keeps_its_seats_once_it_is_upgraded() {
         stage.end()
     });
 }
+
+#[test]
+fn a_node_whose_former_release_skipped_the_raise_reads_the_roster_again() {
+    const KNOWS: &str = "C comes to know of the raise";
+    needs("core.misread_rosters_are_read_again", KNOWS, || {
+        let mut stage = rolled()?;
+        stage.tell("C runs a release before 0.6.0, which skips the records that it does not know");
+        stage.hosts[C].lacks = Some("roster.raises_are_read");
+        stage.raise(A)?;
+        stage.run_for(ms(15_000))?;
+        stage.kill(C);
+        stage.hosts[C].lacks = None;
+        stage.start(C);
+        expect(!knows_raise(&stage, C), "its stored copy lacks the raise")?;
+        stage.run_for(ms(30_000))?;
+        expect(knows_raise(&stage, C), KNOWS)?;
+        stage.end()
+    });
+}

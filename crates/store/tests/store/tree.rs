@@ -189,7 +189,7 @@ fn a_later_format_is_not_called_damage() {
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     memory.create(manifest, &bytes).unwrap();
     let error = tree_on(&memory).err().unwrap();
-    assert!(error == StoreError::Version(6) && !error.to_string().contains("--new-disk"));
+    assert!(error == StoreError::Version(7) && !error.to_string().contains("--new-disk"));
 }
 
 #[test]

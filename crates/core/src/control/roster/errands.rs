@@ -236,6 +236,7 @@ impl Errand {
                             Ok(_) => {
                                 host.finish_roster();
                                 end_read(host);
+                                host.control.folded.reread_if_misread();
                             }
                             // A roster that has yet to be opened shows no move.
                             Err(ReadError::NotFound) if host.control.folded.roster.size == 0 => {

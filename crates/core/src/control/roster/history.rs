@@ -9,8 +9,10 @@
 use super::Folded;
 use crate::host::Host;
 use keelway_format::{Entry, Hash, NodeInfo, NsId, PublicKey, Seq};
+use keelway_marks::rule;
 use keelway_member::messages::record::Row;
 use keelway_protocol::Cursor;
+use keelway_roster::version::{FIRST, Version};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
@@ -22,6 +24,9 @@ pub(super) struct History {
     pub is_doubted: bool,
     /// The size of the last shorter copy that each neighbour has named. One that stays behind is no reason to read again.
     shorter: BTreeMap<PublicKey, Seq>,
+    /// The highest version that a neighbour has named, and whether the roster has been read again for it.
+    heard_version: Version,
+    has_reread: bool,
     /// The real roster so far, while the copy in use is of a lost history.
     pub replacement: Option<Vec<Entry>>,
     /// The nodes that only a lost history lists, or that it lists at another address.
@@ -52,6 +57,24 @@ impl Folded {
             Ordering::Equal => differs,
             Ordering::Greater => false,
         };
+    }
+
+    pub fn hear_of_version(&mut self, version: Version) {
+        if version > self.history.heard_version.max(self.roster.version()) {
+            (self.history.heard_version, self.history.is_doubted) = (version, true);
+        }
+    }
+
+    /// Call this after a whole read. A release before 0.6.0 does not stop at a raise, so its copy may have skipped that
+    /// entry and the later kinds of record.
+    pub(super) fn reread_if_misread(&mut self) {
+        let is_suspect = self.roster.version() == FIRST && self.history.heard_version > FIRST;
+        if is_suspect
+            && rule("core.misread_rosters_are_read_again")
+            && !std::mem::replace(&mut self.history.has_reread, true)
+        {
+            self.start_over();
+        }
     }
 
     pub fn doubt(&mut self) {
