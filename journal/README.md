@@ -144,6 +144,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Seeing the whole network from one node](console.md)
 - [Health checks that try the committee](health-checks.md)
 - [Upgrading one node at a time](rolling-upgrades.md)
+- [A node's new key is a new member with the old data](replacing-keys.md)
 - [Naming the slow member](naming-what-is-slow.md)
 - [Checking that it installs](installing.md)
 
