@@ -231,7 +231,12 @@ impl<N: Network> Caller<'_, N> {
     }
 
     /// The entries that [must last](keelway_roster::Record::lasts) in these nodes' copies of the roster, unchecked.
-    pub fn lasting(&mut self, nodes: &[&NodeInfo]) -> Result<Vec<Entry>, Error> {
+    /// `see` is shown each with the key of a node that holds it.
+    pub fn lasting(
+        &mut self,
+        nodes: &[&NodeInfo],
+        mut see: impl FnMut(PublicKey, &Entry),
+    ) -> Result<Vec<Entry>, Error> {
         let (mut found, mut places, mut counts) =
             (BTreeMap::new(), vec![None; nodes.len()], vec![0; nodes.len()]);
         let openings = nodes.iter().map(|node| (*node, Step::Lasting { after: 0 })).collect();
@@ -242,6 +247,7 @@ impl<N: Network> Caller<'_, N> {
                 return Ok(Next::Unfit);
             }
             let after = page.last().map(|last| last.seq);
+            page.iter().for_each(|entry| see(nodes[at].key, entry));
             found.extend(page.into_iter().map(|entry| (crate::hash("keelway lasting", &entry), entry)));
             Ok(page_on(&mut places[at], after, Step::Lasting { after: after.unwrap_or(0) }))
         })?;

@@ -4,7 +4,7 @@
 //! for it.
 
 use super::revocations::is_signed;
-use keelway_format::{Action, Change, Entry, Hash, NsId, Owners, Role};
+use keelway_format::{Action, Change, Entry, Hash, NsId, Owners, PublicKey, Role};
 use keelway_marks::rule;
 use keelway_roster::{Lasting, Record, Roster, succession};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,11 @@ pub(super) fn lacking(saved: &[Entry], found: Vec<Entry>, network: NsId) -> Vec<
     let mut lacking = Vec::from_iter(lacking.into_values());
     lacking.sort_by_key(|entry| (entry.time, entry.seq));
     lacking
+}
+
+/// The node's key that this entry brings in, if it replaces another.
+pub(super) fn heir_in(entry: &Entry) -> Option<PublicKey> {
+    if let Record::NodeKey { new, .. } = Lasting::of(entry)?.record { Some(new) } else { None }
 }
 
 /// Those who have been the stewards since the best backup, which ends with `first`.

@@ -150,6 +150,7 @@ pub fn plan(
     let committees = decree::committees(&directory, &harmed, &pins, &sites);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
+    let mut aware_heirs = BTreeSet::new();
     let (roster, rotations) = if is_roster_lost {
         let own = options.stewards.into_iter().map(|told| Account { creation: None, told });
         let accounts = Vec::from_iter(backups.accounts().chain(own));
@@ -158,7 +159,9 @@ pub fn plan(
         let revocations = backups.rosters_revocations(&entries)?;
         let mut found = backups.rosters_lasting()?;
         if rule("recover.nodes_show_lasting_records") {
-            found.extend(caller.lasting(&Vec::from_iter(inquest.answering().map(|(node, _)| node)))?);
+            let see =
+                |node, entry: &_| aware_heirs.extend(lasting::heir_in(entry).filter(|heir| *heir == node));
+            found.extend(caller.lasting(&Vec::from_iter(inquest.answering().map(|(node, _)| node)), see)?);
         }
         let (mut roster, stewards) =
             (RosterCopy::new(&entries, &directory), lasting::stewards_since(&saved.stewards, &rotations));
@@ -208,12 +211,13 @@ pub fn plan(
     }
     lost.extend(silent);
     decree.lost.extend(&lost);
-    // An heir that the seed does not list, and that has lost its own copy of the roster, could find no fellow member.
+    // An heir that neither the seed nor its own copy of the roster lists could find no fellow member.
     let mut listed = roster.fold.clone();
-    listed.nodes.retain(|key, one| {
+    listed.nodes.retain(|key, _| {
         !is_roster_lost
             || saved.fold.nodes.contains_key(key)
-            || inquest.surveys.get(key).is_none_or(|it| it.disk == one.info.disk)
+            || aware_heirs.contains(key)
+            || !rule("recover.heirs_must_know_themselves")
     });
     let unseated = decree::seat(
         &mut decree,

@@ -97,3 +97,22 @@ fn a_recovery_in_mid_rotation_keeps_what_only_the_dormant_seat_knows_to_be_commi
         stage.expect_log(D, &stage.app.clone(), &["first", "second"])
     });
 }
+
+#[test]
+fn a_plan_seats_no_heir_whose_old_disk_knows_nothing_of_its_key() {
+    const SEATED: &str = "only nodes that know themselves are seated";
+    needs("recover.heirs_must_know_themselves", SEATED, || {
+        let mut stage = staged(two_committees(6), right())?;
+        let copies = [D, E, F].map(|node| stage.hosts[node].memory.backup());
+        for node in [D, E] {
+            stage.rotate_key(node, A)?;
+            stage.run_for(ms(15_000))?;
+        }
+        [D, E, F].into_iter().zip(&copies).for_each(|(node, copy)| stage.restore(node, copy));
+        [D, E, F].into_iter().for_each(|node| stage.start(node));
+        stage.run_for(ms(3_000))?;
+        let plan = stage.plan_with(PlanInputs { replace: vec![right()], ..Default::default() })?;
+        expect(stage.heirs(&plan, right()).iter().all(|node| ![D, E].contains(node)), SEATED)?;
+        stage.apply(&plan)
+    });
+}
