@@ -6,8 +6,8 @@
 Each scene gets a new network of the binary OLD, and `keelway bench auction` with the arguments after `--`.
 `roll` takes every node to NEW, back to OLD and to NEW again, and raises the version. `kill` and `freeze` hit
 the auction's leader. NEW needs only `node run`: `cargo test --release -p keelway --test upgrade --no-run`
-names one that speaks the next version. It exits with 1 if a bid is not saved, a promise breaks, or a bid waits over
-500 ms in a roll.
+names one that speaks the next version. It exits with 1 if a bid is not saved, a promise breaks, or a bid
+waits over 500 ms in a roll.
 """
 
 import argparse
@@ -134,7 +134,9 @@ def play(scene: str, args: argparse.Namespace) -> None:
             f"to readers p99 {report['read_ms']['p99']:.0f} ms, longest {report['read_ms']['max']:.0f} ms",
             flush=True,
         )
-        if scene == "roll" and (report["saved"] < report["sent"] or report["longest_wait_ms"] > LONGEST_WAIT_MS):
+        if scene == "roll" and (
+            report["saved"] < report["sent"] or report["longest_wait_ms"] > LONGEST_WAIT_MS
+        ):
             raise SystemExit(1)
 
 
