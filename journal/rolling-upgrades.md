@@ -87,6 +87,8 @@ The auction sends 40,000 bids a second from 200,000 bidders. Every bid was saved
 | The leader is killed, once | 43, 44, 60 ms | 51, 48, 63 ms | 15, 15, 17 ms |
 | The leader freezes, once | 481, 465, 469 ms | 511, 505, 506 ms | 414, 385, 388 ms |
 
+The present design has had only a check that the script works: debug builds on a crowded host, at 500 bids a second. The 15 restarts and the raise took 17 s, all 25,000 bids were saved, and the longest wait was 196 ms.
+
 ## Adding a version
 
 1. Add its number in `crates/roster/src/version.rs`, and make it `LATEST`.
