@@ -45,6 +45,13 @@ pub struct Feed {
 }
 
 #[derive(Clone, Copy)]
+pub struct Limits {
+    pub pulse_every: Duration,
+    /// Once all copies of a namespace's pages come to this, few gateways get them from the member.
+    pub heavy_bytes_per_s: usize,
+}
+
+#[derive(Clone, Copy)]
 pub struct Gateway {
     pub key: PublicKey,
     pub site: SiteId,
@@ -193,7 +200,7 @@ impl Feed {
         &mut self,
         Publication { left, ended, copies }: Publication,
         (entries, end, terms): (Run, &Arc<Page>, Terms),
-        (outlook, pulse_every, now): (Outlook, Duration, Duration),
+        (outlook, Limits { pulse_every, heavy_bytes_per_s }, now): (Outlook, Limits, Duration),
         mut send: impl FnMut(PublicKey, ToGateway),
     ) {
         let ns = end.head.item.ns;
@@ -201,7 +208,7 @@ impl Feed {
             self.backlogs.pass(gateway, ns, ToGateway::Ended { ns, readers }, &mut send);
         }
         let is_heavy = self.namespaces.get_mut(&ns).is_some_and(|Subscribers { gateways, .. }| {
-            gateways.traffic.note(entries.writes.len(), gateways.remote(), now);
+            gateways.traffic.note(entries.writes.len(), gateways.remote(), heavy_bytes_per_s, now);
             gateways.is_heavy()
         });
         if copies.iter().any(|(_, part)| matches!(part, Part::Relay(leaves) if !leaves.is_empty())) {

@@ -50,6 +50,8 @@ pub struct Tuning {
     pub restated_heads: Rate,
     /// How many gateways get a namespace's pages from one member, and relay them to the rest. At least 2.
     pub fan_out: usize,
+    /// Once all copies of a namespace's pages come to this, fewer gateways do.
+    pub heavy_bytes_per_s: usize,
     /// How long relays have to pass a page on.
     pub pulse_every: Duration,
     /// How long a member may take to check a batch that a majority has signed, before its gateways go to others.
@@ -170,6 +172,7 @@ impl Default for Tuning {
             refusals: Rate::new(10_000, 40_000),
             restated_heads: Rate::new(50_000, 200_000),
             fan_out: 16,
+            heavy_bytes_per_s: 16_000_000,
             pulse_every: Duration::from_millis(500),
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,

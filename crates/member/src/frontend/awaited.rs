@@ -7,7 +7,7 @@ use crate::messages::batch::Batch;
 use crate::messages::manifest::{Answer, Routed};
 use crate::messages::peer::Message;
 use crate::reads::{Range, Reading, Reason};
-use keelway_feed::{Feed, Gateway, Grant, Publication, SiteId};
+use keelway_feed::{Feed, Gateway, Grant, Limits, Publication, SiteId};
 use keelway_flow::Stage;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
@@ -199,7 +199,9 @@ impl Awaited {
         feed: &mut Feed,
         host: &mut Host,
     ) -> BTreeMap<u32, Certified<Head>> {
-        let (mut heads, when) = (BTreeMap::new(), (outlook, host.tuning.pulse_every, host.now.elapsed));
+        let limits =
+            Limits { pulse_every: host.tuning.pulse_every, heavy_bytes_per_s: host.tuning.heavy_bytes_per_s };
+        let (mut heads, when) = (BTreeMap::new(), (outlook, limits, host.now.elapsed));
         let sections: Vec<_> =
             if self.heads.is_empty() { Vec::new() } else { self.batch.sections().collect() };
         for (at, Stated { head, position, tree, terms, publication }) in &mut self.heads {

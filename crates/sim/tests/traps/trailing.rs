@@ -71,14 +71,11 @@ fn readers_keep_up((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut S
 
 #[test]
 fn a_delay_on_every_path_is_not_taken_for_a_full_link() {
-    // The writers' own credit must not slow the pages down first.
     needs("core.windows_start_ample", KEEP_UP, || {
-        heedless(|| {
-            readers_keep_up(auction()?, |stage, now| {
-                if now == 1_000 {
-                    delay(stage, 60)
-                }
-            })
+        readers_keep_up(auction()?, |stage, now| {
+            if now == 1_000 {
+                delay(stage, 60)
+            }
         })
     });
 }
