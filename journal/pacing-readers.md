@@ -29,10 +29,13 @@ The simulator's auction has five members in three sites and six readers of 2 MB/
 
 A window that only fits the usual round trip throttles readers at once when the path gets longer, before any rule can act. So the room for 300 ms matters most, and the trial is the backstop.
 
+On 15 machines the change was not enough alone. With other tenants taking 26 of 120 cores, writers had a p99 of 748 ms and readers 4,812, since one member ended up sending 81 MB/s through a link that was really full. [Relays](heavy-pages.md) are for that.
+
 ## Wrong guesses
 
 - **Halving is too weak a trial.** On a thin link the writers' own batches fill the room that readers leave, so the delay often did not fall. It was excused, the window grew on top of the excuse, and bids waited over a second. The trial now cuts to a quarter, and a link that has just proved thin gets no window back.
 - **Growing from the window's size** let one quick answer at the head of a burst double a window that was never tested. It now grows from the bytes that were out behind the answer.
+- **The writers' credit watches the same link.** While it took any longer round trip for a queue, only 15 of 20 bids a second were saved behind the readers' 100 ms, and `readers_that_can_reach_no_follower_give_way_too` failed. It passes since the credit was changed.
 - **Half as much again for jitter** let three pages of 250 ms onto a thin link. A quarter lets two.
 
 ## What it costs

@@ -10,3 +10,5 @@ A node has one window for all its readers, and frees it when a majority of its b
 A member whose link has broken, or that has missed three soundings, is no longer awaited, and elections no longer count. If no member is left, a reader's gateway is sounded instead. Dropping the window altogether would be simpler, but a link that is seconds behind also looks as if every member were mute.
 
 The test is `a_committee_without_a_majority_slows_no_reader_of_another`. Members that are frozen, and not killed, still cost the first readers about 3 s, once.
+
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.

@@ -9,3 +9,5 @@ A member counts the large ranges that it has sent until a sounding comes back be
 If the answer was lost on a link whose break only the gateway saw, it never arrived, and nothing removed it.
 
 Soundings come back in order, so the arrival of one now removes that gateway's earlier ones. `a_gateways_ranges_count_again_though_one_sounding_never_came_back` fails without that. It costs nothing.
+
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.

@@ -21,3 +21,5 @@ The three scripts in `traps/members.rs` now run, unchanged. `traps/uplinks.rs` a
 It costs two kinds of message between nodes, and 20 ms or a round trip of delay for readers each time that their traffic first doubles past 256 KiB in that time. If the way to all fellow members suddenly gets 50 ms longer, readers are slowed for about 3 s.
 On real processes with links of 20 Mbit/s, bids that had timed out were saved within 1.5 s in nine runs on a loaded host, with medians of 22 to 146 ms. The readers got 0.9 to 2.4 MB/s of the 6 that are spare.
 What is left: a write can wait for the window that is already on the link, and a node's replies to its own clients are outside the window.
+
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.

@@ -24,3 +24,5 @@ It costs two small messages for each large range, and a few round trips to the g
 What is left: each member that shares a link can have a page on it, and a member's first sounding can still meet a neighbour's page.
 A host that is short of CPU inflated that first round trip too, so [it is now bounded](stall-passes-for-distance.md). Before that, at a load average near 100 on 32 cores, ten runs of `readers-hold-up-writes` had worst waits of 0.2 to 1.5 s. With 54 nodes on four of those cores, one run in 18 passed 2 s, and at a load average of 350 all three did.
 Letting only ranges that met no slow sounding earn more made no clear difference, and was dropped.
+
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.

@@ -16,3 +16,5 @@ With the fix, six runs on such a core had worst waits of 0.3 to 1.2 s, though th
 
 Readers start more slowly where members are about 300 ms or more apart. A first read of 16 MB took 3.4 s in place of 1.7 s with a delay of 280 ms, and 12.4 s in place of 4.4 s with 500 ms. With 100 ms nothing changed.
 A starved node also allows readers [up to 100 ms](starved-node-takes-a-queue-for-none.md) more of its link, and a write still waits for the pages that are on it.
+
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.
