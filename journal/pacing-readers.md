@@ -36,6 +36,7 @@ On 15 machines the change was not enough alone. With other tenants taking 26 of 
 - **Halving is too weak a trial.** On a thin link the writers' own batches fill the room that readers leave, so the delay often did not fall. It was excused, the window grew on top of the excuse, and bids waited over a second. The trial now cuts to a quarter, and a link that has just proved thin gets no window back.
 - **Growing from the window's size** let one quick answer at the head of a burst double a window that was never tested. It now grows from the bytes that were out behind the answer.
 - **The writers' credit watches the same link.** While it took any longer round trip for a queue, only 15 of 20 bids a second were saved behind the readers' 100 ms, and `readers_that_can_reach_no_follower_give_way_too` failed. It passes since the credit was changed.
+- **An excuse that followed the quickest trip** let jitter pass for a queue: the next trip was then too slow, and a quicker one after the cut was taken for proof. With round trips of 250 to 750 ms, `nodes_that_are_very_far_apart_slow_their_readers_only_at_first` failed on six seeds of eight. It fails on none now that an excuse keeps the longer trip, and a cut must save two fifths.
 - **Half as much again for jitter** let three pages of 250 ms onto a thin link. A quarter lets two.
 
 ## What it costs
@@ -43,6 +44,7 @@ On 15 machines the change was not enough alone. With other tenants taking 26 of 
 - When a link becomes thin, a write can wait behind 300 ms of readers' bytes until the first trial, where it was about 50. In the simulator's thin link, pages took up to 0.5 s in that first stage.
 - A sudden delay of over 300 ms still holds readers back. With 200 ms more each way on every path, which also brought elections and moves, writers waited 2.4 s and readers 7 s. That was before the last changes to the trial, and was not measured again.
 - One page of up to 1 MiB is the least that can be on a link, and now and then two are. `bids_are_prompt_though_a_stall_has_met_the_first_sounding` still fails for that reason.
+- `pages_give_way_to_the_signatures_of_followers` fails on one of the first eight seeds, where a bid waits over half a second. That was not traced.
 - A gateway answers one sounding for each 16 to 256 KiB that it is sent.
 
 The soundings of fellow members, the estimate of each one's round trip and the separate account of large ranges are gone.

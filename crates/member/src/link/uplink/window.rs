@@ -146,8 +146,10 @@ impl Window {
 
     fn end_round(&mut self, trip @ Trip { took, out_bytes }: Trip, now: Duration) {
         (self.last, self.usual) = (took, self.usual.min(took));
-        self.excuse =
-            self.excuse.filter(|(_, until)| now < *until).map(|(was, until)| (was.min(took), until));
+        // A long delay varies, so an excuse goes by its longer trips, unless the link has proved thin.
+        let is_thin = now < self.thin_until;
+        let lowered = |was: Duration| if is_thin || took < was / 2 { was.min(took) } else { was };
+        self.excuse = self.excuse.filter(|(_, until)| now < *until).map(|(was, until)| (lowered(was), until));
         let is_quick = took <= self.limit();
         let is_decided = |(before, _): &mut (Trip, usize)| {
             is_quick || out_bytes <= before.out_bytes / 2 || self.bytes == LEAST_BYTES
@@ -155,10 +157,11 @@ impl Window {
         if let Some((before, bytes)) = self.trial.take_if(is_decided) {
             let as_a_queue = before.took.mul_f64(out_bytes as f64 / before.out_bytes as f64);
             let has_stayed =
-                took > before.took * 3 / 4 && !is_quick && rule("core.delays_that_stay_are_excused");
+                took > before.took * 3 / 5 && !is_quick && rule("core.delays_that_stay_are_excused");
             if has_stayed {
                 mark("core.delay_excused");
-                self.excuse = Some((took, now + self.excuse_lasts.max(EXCUSED_TRIPS * took)));
+                let excused = if is_thin { took } else { took.max(before.took) };
+                self.excuse = Some((excused, now + self.excuse_lasts.max(EXCUSED_TRIPS * took)));
                 self.excuse_lasts = LONGEST_EXCUSE.min(2 * self.excuse_lasts);
             } else if took >= as_a_queue / 2 {
                 (self.excuse_lasts, self.thin_until, self.ample_bytes) = (FIRST_EXCUSE, now + THIN_FOR, 0);
