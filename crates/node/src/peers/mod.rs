@@ -17,7 +17,6 @@ mod tls;
 mod twin;
 
 pub use connection::{call, serve};
-pub use gather::sweep;
 pub use strangers::introduce;
 pub use twin::give_way_to_twin;
 
@@ -84,7 +83,7 @@ pub struct Peers {
     /// Who may talk as a peer, and where to dial them.
     book: RwLock<HashMap<PublicKey, Arc<NodeInfo>>>,
     table: Mutex<Table>,
-    gatherer: gather::Gatherer,
+    pub gatherer: gather::Gatherer,
     /// When the log last named a node of another version.
     mismatch_logged_at: Mutex<Option<Instant>>,
 }

@@ -20,16 +20,17 @@ use keelway_core::{Input, PeerMessage};
 use keelway_format::{DecodeError, PublicKey, decode, encode_into};
 use parking_lot::Mutex;
 use plan::{Parting, Plan};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::Notify;
 
 /// A larger message fills its own packets.
 const PARCEL_BYTES: usize = 4 << 10;
 /// After a message that cannot be a parcel, those that can stay on the link's connection for this long. A link that
 /// carries pages has packets to spare, and each page would have the parcels before it sent again.
 const DIRECT_FOR: Duration = Duration::from_millis(10);
-const SWEEP_EVERY: Duration = Duration::from_millis(100);
+/// The time between two sweeps. Most are part of a turn that comes anyway, and so take no wake-up.
+const SWEEPS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
 /// A link leaves a hub through which nothing has gone for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 
@@ -68,10 +69,8 @@ pub struct Gatherer {
     plan: Mutex<Plan>,
     /// For the plan's next review. No other lock is taken under this one, or under the next.
     partings: Mutex<Vec<Parting>>,
-    /// The links that may have a hub.
-    swept: Mutex<Vec<Arc<Link>>>,
-    /// Ends the wait for the next sweep.
-    pub sweep_is_due: Notify,
+    /// The links that may have a hub, and when they were last swept.
+    swept: Mutex<(Vec<Arc<Link>>, Option<Duration>)>,
 }
 
 /// One link's part, from the first word of a hub on.
@@ -157,11 +156,7 @@ impl Gathered {
             gatherer.partings.lock().push(Parting { leaf: link.peer, hub: old.node, has_failed });
         }
         if self.hub.is_some() && !std::mem::replace(&mut self.is_swept, true) {
-            let mut swept = gatherer.swept.lock();
-            swept.push(link.clone());
-            if swept.len() == 1 {
-                gatherer.sweep_is_due.notify_one();
-            }
+            gatherer.swept.lock().0.push(link.clone());
         }
     }
 
@@ -337,19 +332,26 @@ pub(super) fn carry(from: PublicKey, Carriage { node, can_wait, parcel }: Carria
 
 impl Gatherer {
     pub fn new(most_gateways: usize) -> Self {
-        let (plan, partings, swept, sweep_is_due) = Default::default();
-        Self { most_gateways, plan, partings, swept, sweep_is_due }
+        let (plan, partings, swept) = Default::default();
+        Self { most_gateways, plan, partings, swept }
     }
-}
 
-/// Confirms parcels and leaves hubs that have failed, for ever. It sleeps while no link has a hub.
-pub async fn sweep(driver: Arc<Driver>) {
-    let gatherer = &driver.peers.gatherer;
-    loop {
-        let (mut links, now) = (std::mem::take(&mut *gatherer.swept.lock()), driver.clock.origin.elapsed());
-        links.retain(|link| link.gathered.lock().as_mut().is_some_and(|one| one.sweep(link, &driver, now)));
-        let wait = if links.is_empty() { Duration::MAX } else { SWEEP_EVERY };
-        gatherer.swept.lock().append(&mut links);
-        _ = tokio::time::timeout(wait, gatherer.sweep_is_due.notified()).await;
+    /// A link has ended, which may be one to a hub.
+    pub fn hurry(&self) {
+        self.swept.lock().1 = None;
+    }
+
+    /// Confirms parcels and leaves hubs that have failed. It is called in each turn, and returns when it needs another.
+    pub fn sweep(&self, driver: &Driver, now: Duration) -> Option<Duration> {
+        let mut swept = self.swept.lock();
+        if swept.1.is_none_or(|at| at + SWEEPS.start <= now) {
+            let (mut links, _) = std::mem::replace(&mut *swept, (Vec::new(), Some(now)));
+            drop(swept);
+            links
+                .retain(|link| link.gathered.lock().as_mut().is_some_and(|one| one.sweep(link, driver, now)));
+            swept = self.swept.lock();
+            swept.0.append(&mut links);
+        }
+        (!swept.0.is_empty()).then(|| swept.1.map_or(now, |at| at + SWEEPS.end))
     }
 }
