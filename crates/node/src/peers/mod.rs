@@ -117,6 +117,8 @@ struct Link {
     delivering: Mutex<()>,
     /// The address that the peer's connections have.
     host: OnceLock<IpAddr>,
+    /// When the peer last brought a parcel, as a hub.
+    carried_at: Mutex<Duration>,
     /// It may be locked under `delivering`.
     gathered: Mutex<Option<Box<gather::Gathered>>>,
     ended: CancellationToken,
@@ -310,6 +312,7 @@ impl Table {
             wants_bulk: Notify::new(),
             delivering: Mutex::new(()),
             host: OnceLock::new(),
+            carried_at: Mutex::default(),
             gathered: Mutex::default(),
             ended: CancellationToken::new(),
         };

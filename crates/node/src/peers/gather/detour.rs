@@ -18,7 +18,7 @@ const WINDOW: usize = 256;
 const CONFIRM_AFTER: Duration = Duration::from_millis(100);
 /// A parcel that is not confirmed after this long is overdue.
 const OVERDUE_AFTER: Duration = Duration::from_millis(400);
-/// A hub has failed if a parcel that is sent again after this long arrives before its copy.
+/// A parcel that is sent again after this long is late, and is missed if it arrives before its copy from the hub.
 const LATE_AFTER: Duration = Duration::from_millis(50);
 const NUMBER_BYTES: usize = 8;
 
@@ -33,6 +33,13 @@ fn nonce(number: u64) -> Nonce {
     Nonce::assume_unique_for_key(bytes)
 }
 
+/// How a parcel has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Hub,
+    Resent { is_late: bool },
+}
+
 pub struct Detour {
     sealing: LessSafeKey,
     opening: Option<LessSafeKey>,
@@ -44,13 +51,25 @@ pub struct Detour {
     /// The messages that have overtaken an earlier number.
     early: BTreeMap<u64, Vec<u8>>,
     owes_since: Option<Duration>,
+    /// A late parcel's number and when it came, until that one or a later one comes through the hub. It is no proof
+    /// against the hub, since a slow end reads and writes its connections in any order.
+    pub missed: Option<(u64, Duration)>,
 }
 
 impl Detour {
     /// The other end must be told `key`, on the link's own connection.
     pub fn new(key: &Key) -> Self {
         let (kept, early) = Default::default();
-        Self { sealing: cipher(key), opening: None, sent: 0, delivered: 0, kept, early, owes_since: None }
+        Self {
+            sealing: cipher(key),
+            opening: None,
+            sent: 0,
+            delivered: 0,
+            kept,
+            early,
+            owes_since: None,
+            missed: None,
+        }
     }
 
     pub fn hear_key(&mut self, key: &Key) {
@@ -91,13 +110,14 @@ impl Detour {
         self.sent
     }
 
-    /// Takes a parcel, and appends the messages that are now due. Returns whether it is genuine, and the first copy.
-    pub fn open(&mut self, parcel: &[u8], due: &mut Vec<Vec<u8>>, now: Duration) -> bool {
+    /// Takes a parcel, and appends the messages that are now due. Returns whether it is genuine, and news.
+    pub fn open(&mut self, parcel: &[u8], way: Way, due: &mut Vec<Vec<u8>>, now: Duration) -> bool {
         let Some(((number, sealed), key)) = parcel.split_first_chunk().zip(self.opening.as_ref()) else {
             return false;
         };
         let number = u64::from_le_bytes(*number);
-        if !(self.delivered + 1..=self.delivered + 1 + WINDOW as u64).contains(&number) {
+        let was_missed = way == Way::Hub && self.missed.is_some_and(|(missed, _)| missed <= number);
+        if (number <= self.delivered && !was_missed) || number > self.delivered + 1 + WINDOW as u64 {
             return false;
         }
         let mut message = sealed.to_vec();
@@ -105,6 +125,12 @@ impl Detour {
         let Some((body, confirmed)) = opened.ok().and_then(|opened| opened.split_last_chunk()) else {
             return false;
         };
+        self.missed.take_if(|_| was_missed);
+        if number <= self.delivered {
+            return true;
+        } else if way == (Way::Resent { is_late: true }) {
+            self.missed.get_or_insert((number, now));
+        }
         let len = body.len();
         self.confirm(u64::from_le_bytes(*confirmed));
         message.truncate(len);
@@ -174,7 +200,7 @@ mod tests {
     fn take(end: &mut Detour, item: Direct, got: &mut Vec<Vec<u8>>, now: Duration) {
         match item {
             Direct::Plain(message) => got.push(message),
-            Direct::Parcel(parcel) => _ = end.open(&parcel, got, now),
+            Direct::Parcel(parcel) => _ = end.open(&parcel, Way::Resent { is_late: true }, got, now),
             Direct::Fence(number) => end.pass(number, got, now),
             Direct::Confirm(number) => end.confirm(number),
         }
@@ -212,7 +238,7 @@ mod tests {
                         at if at < 2 * parcel.len() => parcel.truncate(at - parcel.len()),
                         _ => {}
                     }
-                    ends[1 - from].open(&parcel, &mut got[from], now);
+                    ends[1 - from].open(&parcel, Way::Hub, &mut got[from], now);
                 }
             }
             for from in 0..2 {
@@ -227,13 +253,31 @@ mod tests {
     }
 
     #[test]
+    fn a_late_parcel_is_missed_until_the_hub_brings_its_genuine_copy() {
+        let ([mut leaf, mut member], mut got) = (ends(), Vec::new());
+        let copies = [1, 2].map(|byte| leaf.seal(0, |bytes| bytes.push(byte), Duration::ZERO));
+        member.open(&copies[0], Way::Hub, &mut got, Duration::ZERO);
+        for (parcel, is_late) in leaf.recall(LATE_AFTER) {
+            member.open(&parcel, Way::Resent { is_late }, &mut got, LATE_AFTER);
+        }
+        let forged = [&copies[1][..NUMBER_BYTES], &copies[0][NUMBER_BYTES..]].concat();
+        for (parcel, missed) in [(&copies[0][..], Some(2)), (&forged, Some(2)), (&copies[1], None)] {
+            member.open(parcel, Way::Hub, &mut got, LATE_AFTER);
+            assert_eq!(member.missed.map(|(number, _)| number), missed);
+        }
+        assert_eq!(got, [[1], [2]]);
+    }
+
+    #[test]
     fn a_hub_cannot_read_a_parcel_and_an_answer_confirms_it() {
         let ([mut leaf, mut member], mut got, now) = (ends(), Vec::new(), Duration::ZERO);
         let parcel = leaf.seal(0, |bytes| bytes.extend(b"a sealed bid"), now);
         assert!(!parcel.windows(6).any(|window| window == b"sealed"));
-        assert!(member.open(&parcel, &mut got, now) && !member.open(&parcel, &mut got, now));
+        assert!(
+            member.open(&parcel, Way::Hub, &mut got, now) && !member.open(&parcel, Way::Hub, &mut got, now)
+        );
         assert!(leaf.is_overdue(OVERDUE_AFTER));
-        assert!(leaf.open(&member.seal(0, |bytes| bytes.push(1), now), &mut got, now));
+        assert!(leaf.open(&member.seal(0, |bytes| bytes.push(1), now), Way::Hub, &mut got, now));
         assert!(!leaf.is_overdue(OVERDUE_AFTER) && member.take_owed(OVERDUE_AFTER).is_none());
         assert_eq!((leaf.take_owed(now), leaf.take_owed(CONFIRM_AFTER)), (None, Some(1)));
         assert_eq!(got, [&b"a sealed bid"[..], &[1]]);

@@ -15,7 +15,7 @@ use crate::driver::Driver;
 use crate::outbox::{Message, Writer};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use detour::{Detour, Key};
+use detour::{Detour, Key, Way};
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{DecodeError, PublicKey, decode, encode_into};
 use parking_lot::Mutex;
@@ -31,6 +31,10 @@ const PARCEL_BYTES: usize = 4 << 10;
 const DIRECT_FOR: Duration = Duration::from_millis(10);
 /// The time between two sweeps. Most are part of a turn that comes anyway, and so take no wake-up.
 const SWEEPS: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(160);
+/// A hub has failed a link if a parcel has been [missed](Detour::missed) for this long.
+const MISSED_FOR: Duration = Duration::from_secs(2);
+/// Or for this long, if the hub has brought the member nothing for any leaf meanwhile.
+const SILENT_FOR: Duration = Duration::from_millis(150);
 /// A link leaves a hub through which nothing has gone for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
 
@@ -92,6 +96,15 @@ struct Hub {
     used_at: Duration,
 }
 
+impl Hub {
+    fn has_failed(&self, missed_at: Option<Duration>, now: Duration) -> bool {
+        let link = self.link.as_ref().map(|link| link.upgrade().filter(|link| !link.ended.is_cancelled()));
+        let carried_at = link.iter().flatten().next().map_or(Duration::ZERO, |link| *link.carried_at.lock());
+        let is_silent = |since| self.is_own_choice && carried_at.max(since) + SILENT_FOR <= now;
+        matches!(link, Some(None)) || missed_at.is_some_and(|at| at + MISSED_FOR <= now || is_silent(at))
+    }
+}
+
 impl Link {
     fn is_up(&self) -> bool {
         self.peers_id.get().is_some() && !self.ended.is_cancelled()
@@ -151,6 +164,7 @@ impl Gathered {
         let gatherer = &driver.peers.gatherer;
         // What is late is so by the old hub's fault, so it must not be held against the next.
         self.recall(link, Duration::ZERO).into_iter().for_each(Writer::wake);
+        self.detour.missed = None;
         driver.metrics.hubs_lost.inc_by((has_failed && self.hub.is_some()).into());
         if let Some(old) = std::mem::replace(&mut self.hub, hub).filter(|old| old.is_own_choice) {
             gatherer.partings.lock().push(Parting { leaf: link.peer, hub: old.node, has_failed });
@@ -168,11 +182,13 @@ impl Gathered {
     /// Returns whether the link still has a hub.
     fn sweep(&mut self, link: &Arc<Link>, driver: &Driver, now: Duration) -> bool {
         self.detour.take_owed(now).into_iter().for_each(|number| link.tell(Note::Confirm(number)));
+        if self.detour.is_overdue(now) {
+            self.recall(link, now).into_iter().for_each(Writer::wake);
+        }
         if let Some(hub) = &self.hub {
-            let is_gone = |hub: &Weak<Link>| hub.upgrade().is_none_or(|hub| hub.ended.is_cancelled());
             if link.ended.is_cancelled() || hub.used_at + IDLE_AFTER <= now {
                 self.change_hub(None, false, link, driver);
-            } else if hub.link.as_ref().is_some_and(is_gone) || self.detour.is_overdue(now) {
+            } else if hub.has_failed(self.detour.missed.map(|(_, at)| at), now) {
                 self.lose_hub(link, driver);
             }
         }
@@ -216,11 +232,12 @@ impl<'a> Delivery<'a> {
 
     /// The same for a parcel that `hub` has brought. One that is not genuine is dropped.
     pub fn carried(&mut self, hub: &Arc<Link>, Carriage { node, parcel, .. }: Carriage) -> bool {
+        *hub.carried_at.lock() = self.now;
         let Some(link) = self.driver.peers.link(node) else { return false };
         let delivered = self.deliver(&link, |this| {
             let (mut gathered, mut due) = (link.gathered.lock(), Vec::new());
             let Some(Gathered { detour, hub: chosen, .. }) = gathered.as_deref_mut() else { return Ok(()) };
-            if detour.open(&parcel, &mut due, this.now)
+            if detour.open(&parcel, Way::Hub, &mut due, this.now)
                 && let Some(chosen) = chosen.as_mut().filter(|chosen| chosen.node == hub.peer)
             {
                 chosen.link.get_or_insert_with(|| Arc::downgrade(hub));
@@ -276,9 +293,7 @@ impl<'a> Delivery<'a> {
             }
             Note::Fence(number) => gathered.detour.pass(number, &mut due, now),
             Note::Resent { parcel, is_late } => {
-                if gathered.detour.open(&parcel, &mut due, now) && is_late {
-                    gathered.lose_hub(link, driver);
-                }
+                gathered.detour.open(&parcel, Way::Resent { is_late }, &mut due, now);
             }
             Note::Confirm(number) => gathered.detour.confirm(number),
             Note::Lost(_) | Note::Carry(_) | Note::Carried(_) => {}
