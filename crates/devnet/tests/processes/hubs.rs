@@ -27,6 +27,7 @@ fn writes_go_through_a_hub_and_are_saved_once_though_it_freezes_or_dies() {
             (config.peers.most_gateways, config.repair.balance) = (0, Some(false))
         });
     }
+    let members = &BTreeSet::from_iter(0..7) - &gateways;
     let mut written = Vec::new();
     let mut write_on_each = |gateways: &BTreeSet<usize>| {
         for at in gateways {
@@ -40,11 +41,15 @@ fn writes_go_through_a_hub_and_are_saved_once_though_it_freezes_or_dies() {
     for fail in [Devnet::freeze, Devnet::kill] {
         let mut hub = None;
         eventually("a hub carries the others' writes and their receipts", || {
-            let before =
-                Vec::from_iter(gateways.iter().map(|at| (*at, counter(&net, *at, "parcels_carried"))));
+            let running = gateways.iter().chain(&members);
+            let before = Vec::from_iter(running.map(|at| (*at, counter(&net, *at, "parcels_carried"))));
             write_on_each(&gateways);
             let least = 2 * (gateways.len() as u64 - 1);
             hub = before.into_iter().find(|(at, then)| counter(&net, *at, "parcels_carried") >= then + least);
+            // A member is a gateway too as it starts, and the committee could not spare two.
+            if let Some((member, _)) = hub.take_if(|(hub, _)| members.contains(hub)) {
+                net.devnet.restart(member).unwrap();
+            }
             hub.is_some()
         });
         let (hub, _) = hub.unwrap();
