@@ -45,6 +45,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [A seat makes a peer, and the roster only says where](newcomers.md)
 - [When every address changes](new-addresses.md)
 - [Links between nodes](links.md)
+- [A thousand gateways send through hubs](hubs.md)
+- [A trace that stays in the product](trace.md)
 - [Who may send each message between nodes](senders.md)
 - [Packing writes on a link](packing-writes.md)
 
