@@ -66,3 +66,17 @@ On the 15 machines the packets on the members' machines halved. With the other c
 
 A leaf takes 260 to 600 µs for a bid, where a busy gateway takes 4 for its turn. Its profile is flat: the kernel has a fifth, Tokio a tenth, and no function of ours over 2%.
 Each wake-up runs through hundreds of small functions with cold caches. That is a matter only where many nodes share a machine: at 33 bids a second it is 2% of one core.
+
+Two changes went after that. Each pair of runs shared a crowded host at the same moment, with 82 gateways of 40 bids a second and builds without link-time optimisation. The figures are the median gateway's µs for a bid.
+
+| | Before | After |
+|---|---|---|
+| **Timers are served in turns that come anyway.** A leaf woke for deadlines that had been put off: the ping's, the check for stalls, and the sweep of its parcels | 240, 250, 212, 218, 243 | 216, 219, 200, 196, 235 |
+| **The program's code is kept in huge pages** (`node/code.rs`) | 235, 235 | 190, 195 |
+
+The waits of those runs were the host's own, 100 to 800 ms, and were longer with the timers' change in four pairs of five. On a quiet host in one site, where few timers come due, putting off the alarm changed neither the waits nor the cores.
+
+Huge pages need the linker to align the program to 2 MiB, which takes 9 bits from the randomness of its address. Every node then shows all 43 MB of the program as resident, though a host holds them once.
+**They did not take effect on a second host,** for a reason that was not found, and nothing changed there. `FilePmdMapped` in `/proc/PID/smaps_rollup` shows whether they have.
+
+Running all nodes under `SCHED_BATCH` saved about 1%. Leaving out the parts of a turn that concern no gateway was not tried: by the profile they are about a tenth.
