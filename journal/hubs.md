@@ -76,6 +76,9 @@ Two changes went after that. Each pair of runs shared a crowded host at the same
 
 The waits of those runs were the host's own, 100 to 800 ms, and were longer with the timers' change in four pairs of five. On a quiet host in one site, where few timers come due, putting off the alarm changed neither the waits nor the cores.
 
+**Only the driver's half of the first change is kept:** the sweep, and an alarm that is put off. Its gain alone was not measured. [The core's half](hubs-early-timers.patch) changes the simulator's schedules.
+With it two traps of thin links failed that were not known to, and three traps that failed without it passed. That suggests that they rest on their random draws, which was not looked into.
+
 Huge pages need the linker to align the program to 2 MiB, which takes 9 bits from the randomness of its address. Every node then shows all 43 MB of the program as resident, though a host holds them once.
 **They did not take effect on a second host,** for a reason that was not found, and nothing changed there. `FilePmdMapped` in `/proc/PID/smaps_rollup` shows whether they have.
 

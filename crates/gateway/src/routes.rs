@@ -98,8 +98,7 @@ impl Routes {
     /// Seeks members for the routes that have stalled.
     pub fn check(&mut self, give_up: Duration, out: &mut Outbox, cx: Context<'_>) -> Overdue {
         let mut overdue = Overdue::default();
-        // A turn that comes anyway saves a wake-up.
-        if self.check_at.take_if(|at| *at <= cx.now + STALL / 4).is_none() {
+        if self.check_at.take_if(|at| *at <= cx.now).is_none() {
             return overdue;
         }
         self.active.retain(|committee| self.all[committee].waiting > 0);

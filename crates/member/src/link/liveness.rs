@@ -32,7 +32,6 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const LATE_ANSWERS: u32 = 4;
 /// Anybody may ask for a roll call, so there is at most one in this time.
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
-const LOOK_AHEAD: Duration = Duration::from_millis(60);
 /// How long an answer is reported.
 const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
 
@@ -100,7 +99,6 @@ pub struct Liveness {
     peers: HashMap<PublicKey, Peer>,
     /// No later than any peer's deadline.
     due: Option<Duration>,
-    looked_at: Duration,
     next_roll_call: Duration,
 }
 
@@ -237,12 +235,9 @@ impl Liveness {
         tuning: &Tuning,
         out: &mut Outbox,
     ) -> Vec<PublicKey> {
-        // Most deadlines have been put off by then, and a turn that comes anyway finds that out without a wake-up.
-        let may_look_early = self.looked_at + LOOK_AHEAD / 4 <= now;
-        if self.due.is_none_or(|due| now + LOOK_AHEAD * u32::from(may_look_early) < due) {
+        if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.looked_at = now;
         let is_due =
             |(_, peer): &(&PublicKey, &mut Peer)| peer.deadline(tuning).is_some_and(|due| due <= now);
         let mut due: Vec<_> = self.peers.iter_mut().filter(is_due).collect();
