@@ -44,6 +44,20 @@ The pool's own model was run with about 100 settings. Each cell has the share of
 
 I had expected a floor under the length of a round to cure the last column, and it did nothing.
 
+## Measured
+
+`workloads/level 3 45000 100000 500000` offers each rate for 3 s to six nodes that share three cores, on a quiet 32-core EPYC without IFMA. Each cell has three runs, in turn with `9805840e`.
+The later build also has every other change since then, such as the four-lane checks, so **the higher rate is not this design's gain.** What it shows is that the rate does not fall with the load.
+
+| Offered a second | Thousands saved a second, before | After | Neighbours' p99 in ms, before | After |
+|---|---|---|---|---|
+| 45,000 | 31, 30, 31 | 43, 42, 43 | 367, 431, 382 | 321, 422, 323 |
+| 100,000 | 33, 32, 33 | 54, 50, 54 | 736, 1,022, 2,424 | 443, 488, 477 |
+| 500,000 | Stopped unfinished, 65 s after the first rate began | 59, 54, 59 | | 1,656, 2,887, 1,412 |
+
+Every write was saved in the runs that ended. Neighbours wait far too long in the largest flood, and where they wait was not traced. A flood over many namespaces was not measured.
+At 50 writes a second on three nodes, the median was 1.8, 2.3 and 2.4 ms before, and 2.0, 2.3 and 2.2 after. The p99 was 3.1, 3.3 and 3.8, and then 3.5, 3.8 and 3.8.
+
 ## Staying with a full node
 
 A client left a node that had given it no receipt for 2 s, and sent everything again to another, which had to hold it too. It now asks after 1 s which committees' writes the node holds back.
@@ -55,7 +69,7 @@ On a link of 20 Mbit/s, a client's bids waited behind the pages of its own read.
 In the other direction, a small write passes other namespaces' backlogs in the Rust client: 86 ms in the median beside an upload.
 A fair queue of all namespaces was not built there. Pings mark the end of a backlog, and the oldest write must be answered first, or the node is taken to have stalled.
 
-The TypeScript client probed a full node 40 times a second, even while answers were on their way. With receipts 2 s late, 60 writes took 210 requests, and now take 104. That is why its test of the brakes had needed an allowance for time.
+The TypeScript client probed a full node 40 times a second, even while answers were on their way. With receipts 2 s late, 60 writes took 210 requests, and now take 104. Its test of the brakes had been given an allowance for those probes, which is gone again. That test's time-outs on a crowded host were not reproduced. Its stand-in for a full node had kept the place of each write that the real node declined, which would explain them.
 
 ## What is left
 
