@@ -25,7 +25,7 @@ An entry in the committee's log could make them forget together, but it would ne
 
 ## What is weaker
 
-- An ordered writer names its last saved write however long it has been idle, so refusing a forgotten predecessor would have stopped every slow writer in a log with a retention. A write with an automatic ID is let through. It follows a gap only if its signer named, over an hour after the deadline, a write that was never saved or that a recovery lost.
+- An ordered writer names its last saved write however long it has been idle, and gets `Forgotten` once that is trimmed and old. The Rust client, and so Python and the command line, then sign the same ID again without it. A writer in TypeScript or of an earlier release fails, and the program must open a new one.
 - Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would go unnoticed.
 - A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
 - A write that never landed is `Forgotten` too, and not `Expired`, if its deadline lies among the forgotten ones. `keelway fate` then searches what is left of the log.
@@ -35,4 +35,5 @@ An entry in the committee's log could make them forget together, but it would ne
 ## Wrong guesses
 
 - The first rule called every unknown old ID in a trimmed log `Forgotten`. Two traps about clocks that jump showed that slow clocks depend on `Expired`.
+- To spare idle writers, a leader first let an automatic write pass a forgotten predecessor, since its signer must long have known that one's fate. A writer that was cut off for hours had not, and [skipped a line](bugs/forgotten-predecessor-lets-writer-skip.md).
 - I first meant followers to be lenient with any batch that is old by their own clocks. A clock that is behind would then have rejected a committed batch.

@@ -252,6 +252,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Sixteen connections took all the room for follows](follow-room-taken.md) | `follow-room-taken` |
 | [A running follow of an app never reads a lot whose deletion a recovery lost](follower-skips-undeleted-lot.md) | `follower-skips-undeleted-lot` |
 | [One foreign listing makes every grant of its app fail](foreign-listing-fails-every-app-grant.md) | `foreign-listing-fails-every-app-grant` |
+| [An ordered writer that was cut off for hours skips a line of a trimmed log](forgotten-predecessor-lets-writer-skip.md) | `forgotten-predecessor-lets-writer-skip` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
 | [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
 | [A former steward could make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |

@@ -222,6 +222,11 @@ impl Writes {
             Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(why @ NotYet::Forgotten) => {
+                if !self.drop_predecessor(link, tag) {
+                    self.finish(link, tag, Outcome::NotYet(why), None);
+                }
+            }
             Decline::NotYet(why) => {
                 if let NotYet::DeadlineTooFar { now } = why {
                     slow_clock(link, write.body.ns, now);
@@ -396,6 +401,30 @@ impl Writes {
         let Some(before) = writer.open.range(..tag).next_back() else { return writer.last_saved };
         let before = self.calls.get(*before)?;
         before.what.draft.as_ref()?.id()
+    }
+
+    /// Signs a write again without its predecessor, if that was reported saved so long ago that it may be forgotten.
+    /// It keeps its ID, so it lands only once whatever a node has said.
+    fn drop_predecessor(&mut self, link: &mut Link, tag: Tag) -> bool {
+        let Some(open) = self.calls.get(tag).map(|call| &call.what) else { return false };
+        let (Some((write, _)), Some(drafted), Some(writer)) = (&open.signed, &open.draft, open.writer) else {
+            return false;
+        };
+        let now = link.clock.for_deadline(link.now, write.body.ns);
+        let is_old = |id: &WriteId| id.deadline().plus_ms(keelway_format::limits::TRIMMED_IDS_KEPT_MS) < now;
+        let saved = self.writers.get(&writer).and_then(|writer| writer.last_saved).filter(is_old);
+        if saved.is_none()
+            || saved != write.body.order.predecessor().map(|before| before.id)
+            || !rule("protocol.idle_writers_go_on")
+        {
+            return false;
+        }
+        let order = keelway_format::Order::in_era(drafted.era.unwrap_or_default(), None);
+        let again = (tag, drafted.draft.key.clone(), keelway_format::Body { order, ..write.body.clone() });
+        self.wait_turn(link, tag, Doubt::NoAnswer, 0);
+        self.calls.get_mut(tag).into_iter().for_each(|call| call.what.signed = None);
+        link.run(Work::Sign(vec![again]));
+        true
     }
 
     /// Starts afresh with a draft that expired before its time, and with all that waited for it.

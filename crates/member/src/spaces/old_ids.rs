@@ -21,18 +21,9 @@ impl Tip {
         is_before(key, self.forgotten_before) && self.ids.get(&key).is_none()
     }
 
-    /// An ordered writer names its last saved write however long it has been idle. It signed this write, which has
-    /// yet to expire, long after it learned that one's fate. A named write could be a stale copy.
-    pub(super) fn presumes_predecessor(&self, write: &Hashed) -> bool {
-        write.id_key().bucket.is_some()
-            && write.after.is_some_and(|key| self.may_have_forgotten(key))
-            && rule("core.idle_writers_go_on")
-    }
-
-    /// Whether a leader may rightly have accepted the write at `time`, though its predecessor is not found here.
-    pub(super) fn cannot_deny_predecessor(&self, write: &Hashed, time: Time) -> bool {
-        let was_presumed = |key| write.id_key().bucket.is_some() && is_before(key, horizon_at(time));
-        write.after.is_some_and(|key| self.may_have_forgotten(key) || was_presumed(key))
+    /// Whether a leader may rightly have accepted the write, though its predecessor is not found here.
+    pub(super) fn cannot_deny_predecessor(&self, write: &Hashed) -> bool {
+        write.after.is_some_and(|key| self.may_have_forgotten(key))
             && rule("core.forgotten_predecessors_pass")
     }
 

@@ -70,15 +70,13 @@ impl Tip {
 
     /// Judges a write as a committee of `era` does.
     pub(crate) fn judge(&self, write: &Hashed, time: Time, era: Era) -> Decision {
-        let mut known = self.known(write);
-        known.predecessor = known.predecessor || self.presumes_predecessor(write);
-        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, known)))
+        self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, self.known(write))))
     }
 
     /// Whether a write that a leader has given the next number may have it. A copied entry may be of any era.
     pub(crate) fn allows(&self, write: &Hashed, time: Time, era: Option<Era>) -> bool {
         let mut known = self.known(write);
-        known.predecessor = known.predecessor || self.cannot_deny_predecessor(write, time);
+        known.predecessor = known.predecessor || self.cannot_deny_predecessor(write);
         let decision = self.at_tip(self.log.judge_numbered(write, time, known));
         era.map_or(decision, |era| self.log.in_era(era, write, decision)) == Decision::Accept
     }

@@ -2,7 +2,7 @@
 
 use crate::stage::*;
 use keelway_format::{Action, Change, NotYet, Refusal, Seq, Time, Write, WriteId, limits};
-use keelway_protocol::{Draft, Outcome};
+use keelway_protocol::{Command, Draft, Outcome};
 use keelway_sim::{Failure, ms};
 
 const FORGOTTEN: Outcome = Outcome::NotYet(NotYet::Forgotten);
@@ -108,13 +108,32 @@ fn a_newcomer_copies_an_entry_whose_predecessor_is_forgotten() {
 
 #[test]
 fn an_ordered_writer_goes_on_after_its_last_write_is_forgotten() {
-    const GOES_ON: &str = "its next write is saved";
-    needs("core.idle_writers_go_on", GOES_ON, || {
+    const GOES_ON: &str = "its next writes are saved in order";
+    needs("protocol.idle_writers_go_on", GOES_ON, || {
         let mut stage = Stage::new()?;
-        let first = stage.signed_bid("first", 30_000);
-        let floor = save(&mut stage, &first)? + 1;
+        let (user, ns, key) = (stage.via(D), stage.app.ns, stage.bidder.clone().into());
+        let writer = stage.call(user, Command::OpenWriter { ns, key });
+        let append = |stage: &mut Stage| {
+            stage.call(user, Command::Append { writer, action: Action::data("line"), timeout: ms(10_000) })
+        };
+        let first = append(&mut stage);
+        expect(stage.await_outcome(first)? == Outcome::Saved(3), "its first write is saved")?;
+        trim_and_age(&mut stage, 4)?;
+        for (write, seq) in [append(&mut stage), append(&mut stage)].into_iter().zip(6..) {
+            expect(stage.await_outcome(write)? == Outcome::Saved(seq), GOES_ON)?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn no_write_passes_a_predecessor_that_was_never_saved_and_may_be_forgotten() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let unsent = stage.signed_bid("never sent", 30_000);
+        let floor = stage.bid(A, "trimmed")? + 1;
         trim_and_age(&mut stage, floor)?;
-        expect(matches!(bid_after(&mut stage, &first)?, Outcome::Saved(_)), GOES_ON)?;
+        expect(bid_after(&mut stage, &unsent)? == FORGOTTEN, "the next is held back")?;
         stage.end()
     });
 }
