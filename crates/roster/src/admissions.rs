@@ -77,7 +77,7 @@ impl Admissions {
             return Some(version::founded_at(founding));
         }
         match decode(entry.write.payload().filter(|_| self.is_stewards(entry))?) {
-            Ok(Record::Version(version)) if keelway_marks::rule("roster.raises_are_read") => Some(version),
+            Ok(Record::Version(version)) => Some(version),
             _ => None,
         }
     }

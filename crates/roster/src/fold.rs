@@ -116,6 +116,9 @@ impl Roster {
             return Folded::default();
         }
         self.size = entry.seq;
+        if !keelway_marks::rule("roster.raises_are_read") && Lasting::of(entry).is_some() {
+            return Folded::default();
+        }
         let decrees = self.admissions.decrees_in(entry);
         let is_stewards = self.admissions.is_stewards(entry);
         let lasting =
