@@ -11,9 +11,11 @@ impl Run {
     /// As the command, it begins only in a network that is whole, and the node restarts once it has read the record.
     pub(super) fn rotate(&mut self, node: usize) -> Verdict {
         let is_ready = |node| {
-            self.world
-                .status(node)
-                .is_some_and(|it| it.ready && it.listed && it.network_version == it.version)
+            self.seats.has_taken_back(&self.world, node)
+                && self
+                    .world
+                    .status(node)
+                    .is_some_and(|it| it.ready && it.listed && it.network_version == it.version)
         };
         if !(self.outage.lost().is_empty() && (0..NODES).all(is_ready))
             || self.world.hosts[node].next_key.is_some()
