@@ -45,7 +45,7 @@ The earlier attempt knew nothing of what a recovery now promises, and would have
 | A plan waited for every key that a committee had ever seated, and a former key never answers | The key that answers, or is named lost, speaks for the node's others |
 
 Storms and restores both replace nodes' keys. Operators' keys are replaced only in scripts and on real nodes.
-Restore 1115 stalled a committee of three by a change of key beside a member that was still seated under a lost disk. The command refuses that, and the simulated operator now does too.
+Restore 1115 left two moves unfinished. The first guess blamed a change of key beside a member that had lost its disk. In fact the simulated operator had listed an heir again without the grant that `node add` gives, so the heir could not post its new disk, and each move then aimed at the old one.
 
 A lost record reaches the plan on its signature alone, and its time on a node's word. So whoever holds an operator's leaked key, and a node to show it from, can slip in a record that was never saved. The plan prints each repeat for the stewards to check.
 An heir that the roster's seed does not list gets no seat unless its own copy of the roster does, since it could find no fellow member. The first guess asked only whether it still had its disk. Restore 835 then seated three heirs that ran on copies from before their changes of key, and the roster never came up. If no node remembers a change at all, `node add` makes it again.

@@ -16,6 +16,7 @@ fn seeds() -> Range<u64> {
 fn restores_that_have_failed_pass() {
     for seed in [
         835,
+        1_115,
         480_021_214,
         440_082_379,
         420_055_620,

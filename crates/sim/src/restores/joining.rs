@@ -5,7 +5,7 @@ use crate::dice::ms;
 use crate::trace::say;
 use crate::world::Failure;
 use keelway_core::Command;
-use keelway_format::{Entry, NsId};
+use keelway_format::{Action, Change, Entry, NsId, Role};
 use keelway_marks::mark;
 use keelway_protocol::{self as protocol, Draft, Read};
 
@@ -34,6 +34,12 @@ impl Run {
             if self.rotated.contains(&node) && fold.version() < self.world.plan.tuning.version {
                 let raise = self.world.post_raise(user);
                 self.world.await_outcome(raise)?;
+            }
+            if self.rotated.contains(&node) {
+                let grant = Change::Grant { role: Role::Writer, keys: vec![self.world.key_of(node)] };
+                let grant = Draft::new(roster, &self.world.operator_keys[node], Action::change(grant));
+                let sent = self.world.send(user, grant, ms(5_000));
+                self.world.await_outcome(sent)?;
             }
             let card = self.listing(node, &fold).action();
             let sent =
