@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { connect, saved } from "keelway";
 import { folderStore } from "keelway/node";
-import type { Reply } from "../src/format/types.js";
+import { bitsOf, type Reply } from "../src/format/types.js";
 import { behind, cli, client, dev, home, type Meddler, numbers, texts } from "./network.js";
 
 const lies: Record<string, Meddler> = {
@@ -244,23 +244,22 @@ test("a backlog for a full node waits in the client", (t) => sendBacklog(t, 1000
 
 test("a slow node that owes answers is not probed for room", (t) => sendBacklog(t, 60, 2000));
 
-/** A node that drops every write, and says whenever it is asked that it holds those of this committee. */
-const holding = (committee: string, asked: () => void): Meddler => ({
-  request(request, answer) {
-    if (request.kind === "write") return [];
-    if (request.kind !== "cancel" || request.tag !== Number.MAX_SAFE_INTEGER - 2) return [request];
-    answer({ kind: "held", committees: [committee] });
-    return (asked(), []);
-  },
-});
-
 test("a client stays with a node that holds its write, until half of its time-out is gone", async (t) => {
   let questions = 0;
-  const { bus, ns, left } = await behind(
-    t,
-    holding("", () => questions++),
-  );
-  saved(await bus.write(ns, "bid", { timeoutMs: 20_000 }));
-  assert(questions > 8, `${questions} questions`);
+  let hello: Reply | undefined;
+  // The stand-in answers pings itself, so that a late real node does not get it left for silence.
+  const { bus, ns, left } = await behind(t, {
+    request(request, answer) {
+      if (request.kind === "ping" && hello?.kind === "hello") answer({ ...hello, time: Date.now() });
+      else if (request.kind === "cancel" && request.tag === Number.MAX_SAFE_INTEGER - 2) {
+        questions++;
+        answer({ kind: "held", committees: [bitsOf(ns, 256)] });
+      } else if (request.kind !== "write") return [request];
+      return [];
+    },
+    reply: (reply) => ((hello ??= reply), [reply]),
+  });
+  saved(await bus.write(ns, "bid"));
   assert.match(left[0]!, /waiting too long/);
+  assert(questions > 8, `${questions} questions`);
 });
