@@ -31,7 +31,7 @@ const DOUBT_FOR: Duration = Duration::from_secs(1);
 const CREDIT_LASTS: Duration = Duration::from_secs(1);
 /// How long an offer waits for a better one.
 const OFFER_WAIT: Duration = Duration::from_millis(10);
-/// How often a route that is in use asks after the members that it would prefer.
+/// About how often a route that is in use asks after the members that it would prefer.
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// A member that has kept something back or forged a page is not believed for this long.
 const SHUN_FOR: Duration = Duration::from_secs(60);
@@ -286,7 +286,9 @@ impl Route {
 
     /// Asks after the leader if it is avoided, and after the members that would be better than the one in use.
     fn review(&mut self, out: &mut Outbox, cx: Context<'_>) {
-        self.review_at = cx.now + REVIEW_EVERY;
+        // Each gateway has a period of its own, so that those which have left a member do not return together.
+        let part = (salt(&out.me.0) % 1024) as u32;
+        self.review_at = cx.now + REVIEW_EVERY / 2 + REVIEW_EVERY * part / 1024;
         let Some(present) = self.member.map(|member| self.rank(member, out.me, cx)) else { return };
         for node in self.members(cx) {
             if self.is_better(self.rank_if_well(node, out.me, cx), present)

@@ -3,6 +3,8 @@
 //! A member lags when a majority has signed a batch that it has not checked for some time after. So a committee that
 //! is slow as a whole has no member that lags, and a pause of this member's own does not count, since it learns of
 //! the signatures only as the pause ends. A member whose jobs hang lags too, since it may check batches and read no range.
+//!
+//! It sends them away a few at a time, since it may need to lose only a few, and all at once would swamp the next member.
 
 use keelway_marks::rule;
 use keelway_raft::Index;
@@ -13,12 +15,20 @@ use std::time::Duration;
 const FIRST_CAUTION: Duration = Duration::from_secs(1);
 const MOST_CAUTION: Duration = Duration::from_secs(64);
 const MOST_OWED: usize = 64;
+/// A member that lags sends one gateway in so many away at each step. One that checks nothing at all loses more, and all of a few.
+const STEP: Duration = Duration::from_millis(50);
+const SHARE: usize = 16;
+const SHARE_IF_STUCK: usize = 4;
+const LEAST_IF_STUCK: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Lag {
     /// Some of the batches that others have signed and this member has not checked, and when each will be overdue.
     owed: VecDeque<(Index, Duration)>,
     is_hung: bool,
+    /// The last batch that it has checked, and when it counts as stuck if it checks no other.
+    checked: (Index, Duration),
+    next_step_at: Duration,
     reluctant_until: Duration,
     caution: Duration,
 }
@@ -34,6 +44,9 @@ impl Lag {
         now: Duration,
     ) {
         self.is_hung = is_hung;
+        if self.checked.0 != checked {
+            self.checked = (checked, now + allowed);
+        }
         while self.owed.pop_front_if(|(index, _)| *index <= checked).is_some() {}
         // With only one, a member that is seconds behind would seem on time whenever it had just passed that.
         let is_next = |(index, due): &(Index, Duration)| {
@@ -46,6 +59,22 @@ impl Lag {
         if self.is_overdue(now) {
             self.be_reluctant(now);
         }
+    }
+
+    /// How many of its gateways an overdue member sends away now.
+    pub fn step(&mut self, gateways: usize, now: Duration) -> usize {
+        if !rule("core.gateways_leave_a_few_at_a_time") {
+            return gateways;
+        } else if now < self.next_step_at {
+            return 0;
+        }
+        self.next_step_at = now + STEP;
+        let is_stuck = self.is_hung || self.checked.1 <= now;
+        if is_stuck { LEAST_IF_STUCK.max(gateways / SHARE_IF_STUCK) } else { gateways.div_ceil(SHARE) }
+    }
+
+    pub fn next_step_at(&self) -> Duration {
+        self.next_step_at
     }
 
     pub fn be_reluctant(&mut self, now: Duration) {

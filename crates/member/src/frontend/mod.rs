@@ -37,6 +37,7 @@ use keelway_raft::{Config, Index, Term};
 use keelway_store::Growth;
 use lag::Lag;
 use locate::Locator;
+use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -210,13 +211,10 @@ impl Frontend {
     }
 
     /// Takes on a gateway's requests. False if this member cannot serve.
-    pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
+    pub fn admit(&mut self, gateway: PublicKey) -> bool {
         self.is_wanted = true;
         if self.serving.is_some() {
             self.gateways.entry(gateway).or_default();
-            if self.lag.is_overdue(host.now.elapsed) {
-                self.send_away(gateway, host);
-            }
         }
         self.serving.is_some()
     }
@@ -419,7 +417,7 @@ impl Frontend {
             mark("core.batch_never_checked");
             self.reset(host);
         }
-        self.watch_lag(progress, host);
+        let step_at = self.watch_lag(progress, host);
         self.send_bundle(host);
         for namespaces in
             self.feed.take_deserted().chunks(NAMESPACES_PER_UNFOLLOW).filter(|_| leader != self.me)
@@ -436,11 +434,17 @@ impl Frontend {
         let oldest = self.awaited.front().and_then(|awaited| awaited.due.0).into_iter();
         let expiry = oldest.chain(self.manifests.front().map(|(since, ..)| *since + CERTIFICATE_WAIT));
         let overdue_at = self.lag.deadline().filter(|at| now < *at && !self.gateways.is_empty());
-        expiry.chain(pulse_at).chain(report_at).chain(overdue_at).chain(self.forwarder.deadline()).min()
+        expiry
+            .chain(pulse_at)
+            .chain(report_at)
+            .chain(overdue_at)
+            .chain(step_at)
+            .chain(self.forwarder.deadline())
+            .min()
     }
 
-    /// Sends the gateways away while this member lags, and offers to serve while it does not.
-    fn watch_lag(&mut self, Progress { checked, signed, .. }: Progress, host: &mut Host) {
+    /// Sends the gateways away while this member lags, and offers to serve while it does not. Returns when to go on.
+    fn watch_lag(&mut self, Progress { checked, signed, .. }: Progress, host: &mut Host) -> Option<Duration> {
         let now = host.now.elapsed;
         let is_hung = host.link.watchdog.is_hung() && rule("core.hung_members_send_gateways_away");
         // A late node sits on many quiet committees, and every gateway that leaves one must dial.
@@ -454,9 +458,12 @@ impl Frontend {
         if self.lag.is_overdue(now) {
             let untold =
                 self.gateways.iter().filter(|(_, was_told)| !**was_told).map(|(gateway, _)| *gateway);
-            for gateway in untold.collect::<Vec<_>>() {
-                self.send_away(gateway, host);
+            let untold = Vec::from_iter(untold);
+            let count = if untold.is_empty() { 0 } else { self.lag.step(self.gateways.len(), now) };
+            for gateway in Vec::from_iter(untold.sample(&mut host.random, count)) {
+                self.send_away(*gateway, host);
             }
+            return (count < untold.len()).then(|| self.lag.next_step_at());
         } else if let Some(outlook) = self.outlook() {
             for gateway in std::mem::take(&mut self.seekers) {
                 let serving =
@@ -464,5 +471,6 @@ impl Frontend {
                 host.out.send(gateway, Message::Gateway(serving));
             }
         }
+        None
     }
 }

@@ -30,7 +30,7 @@ impl Replica {
     /// Takes on a gateway's requests. False if this member cannot serve.
     pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
         self.update_frontend(host);
-        self.frontend.admit(gateway, host)
+        self.frontend.admit(gateway)
     }
 
     /// Takes a manifest from the leader, which may be this member.

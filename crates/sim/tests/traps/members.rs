@@ -359,3 +359,20 @@ fn a_busy_leader_serves_its_site_only_when_the_follower_there_is_lost() {
         stage.end()
     });
 }
+
+#[test]
+fn a_member_that_is_late_for_a_moment_loses_only_some_of_its_gateways() {
+    const SOME: &str = "only some leave";
+    needs("core.gateways_leave_a_few_at_a_time", SOME, || {
+        let (mut stage, readers) = audience(busy(Plan::calm(43, &[&[A, B, C]]).near(B, 3..43)), 3..43)?;
+        keep_bidding(&mut stage, ms(500))?;
+        stage.hold(B, Lane::Cpu);
+        stage.bid(A, "late at B")?;
+        stage.run_for(ms(130))?;
+        stage.release(B);
+        keep_bidding(&mut stage, ms(200))?;
+        expect((1..=10).contains(&counters(&stage, B).gateways_sent_away), SOME)?;
+        expect(is_live(&mut stage, &readers)?, "every reader is live")?;
+        stage.end()
+    });
+}
