@@ -27,6 +27,10 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Quiet namespaces share a committee](shared-committees.md)
 - [Our own Raft](own-raft.md)
 - [Telling overload from failure](failure-detection.md)
+- [What a lone write costs afterwards](quiet-committees.md)
+- [A failover at peak](failover-at-peak.md)
+- [A leader that is slow and still answers](sick-leaders.md)
+- [Gateways that move as a herd](herds.md)
 - [Each leader repairs its own committee](self-repair.md)
 - [Approving moves](approving-moves.md)
 - [A namespace's sites are a rule, and no longer a preference](chosen-sites.md)

@@ -70,6 +70,11 @@ once after creating 10,000 namespaces and once just after creating a million.
 | A longer fixed time-out | Stalls of seconds would need one that T5 forbids |
 | Doubling a follower's time-out after each false suspicion | A late answer says how long to wait, where a count only says that it was too short |
 
+### One kind of ping
+
+Pings, the marks of a link's window and the echoes of a leader's survey are three probes with three estimates of the same round trips. One version joined them: a single ping with a time and a mark, and one record for each peer, whose second shortest trip of the last five to ten minutes was the distance.
+It failed three scripts of leader placement, which lengthen the paths after the network has started. The likely cause is that the short trips from before were remembered, as they would be after a real change of route, while a survey starts afresh in each term. It was not kept.
+
 ## What the simulator caught
 - **Readers stuck on a cut-off gateway.** My first gateway kept a silent leader for ever. Granted follows wait for no answer, so they never timed out. Hence the one second.
 - **A deadlock that was there before.** New timing led one seed to cut every node's power just after a move. No directory had the new charter on disk, so a member that had missed the move
