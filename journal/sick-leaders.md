@@ -26,7 +26,7 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 |---|---|
 | It hands over at 7 s | A closing spike lasts 3 s, and its backlog about as long |
 | It is 3 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
-| It is 3 s too if a batch takes a second | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
+| It is 3 s too if a batch takes a second, and no member is benched | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
 | The heir is one that checks batches within twice the time of the quickest | In that run the lead went to a neighbour that was starved too, though not enough to be held up |
 | It is 20 s if the link is full and nothing else is wrong | Credit then keeps the batches on time, and that is just what an overload looks like |
 | It is 20 s too while readers' bytes queue on its link | They are held back or sent away first |
@@ -37,7 +37,19 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 | The node is then **benched** for 5 minutes, and twice as long at each relapse | It leads least, so the balancing would hand the lead straight back |
 | Each benched member makes the next leader wait four times as long | Nothing shows that a follower's link is better, since it sends little. The reports carry this, so no leader needs its predecessor's history |
 
-If all three links are too thin, the lead moves after about 7 s, again after 12 to 28 s, and then stays until a bench ends.
+If all three links are too thin, the lead moves after about 7 s, again after about 28 s, and then stays until a bench ends.
+
+## Measured
+
+Three real nodes ran on a crowded host, once each, with the scripts in `bugs/scripts/`. No write failed.
+
+| The leader | It handed over after | The median of the worst 2 s | From 15 s on: median, p99 |
+|---|--:|--:|--:|
+| Its link carries 10 Mbit/s, under 100 writes of 10 kB a second | 4 s | 1,329 ms | 7, 33 ms |
+| It runs for 5 ms of every 100, under 2,000 writes a second | 8 s | 440 ms | 19, 52 ms |
+| Its flushes take 300 ms | 7 s | 16 ms | 7, 31 ms |
+
+So waits are normal within 15 s, but not within the 3 s that are the target. The slow disk cost these writers nothing, since the other two members commit without it.
 
 ## Wrong guesses
 

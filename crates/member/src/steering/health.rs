@@ -22,7 +22,7 @@ const LATE_BY: Duration = Duration::from_millis(150);
 const GRAVE_FLIGHT: Duration = Duration::from_secs(1);
 /// How long the waits must last. A spike of load is over sooner.
 const PATIENCE: Duration = Duration::from_secs(7);
-/// The same if the rate has fallen, or batches take a second, neither of which overload causes,
+/// The same if the rate has fallen, or batches take a second, which overload seldom causes,
 const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(3);
 /// or else if the link is full and credit keeps the batches on time, as it does in any overload.
 const PATIENCE_WITH_FULL_LINK: Duration = Duration::from_secs(20);
@@ -103,7 +103,7 @@ impl Health {
         (self.has_waited, self.last_flight) = (self.is_slow || link_is_full, took);
     }
 
-    fn patience(&self, host: &Host) -> Duration {
+    fn patience(&self, tries: u32, host: &Host) -> Duration {
         let (link, now) = (&host.link, host.now.elapsed);
         // Readers that fill the link are held back or sent away first, and would fill the next leader's too.
         if (link.uplink.is_slow(now) || !link.uplink.backlog(now).is_zero()) && !link.strain.is_held_up(now) {
@@ -112,7 +112,9 @@ impl Health {
         let has_fallen =
             self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
         let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
-        match ((has_fallen && is_known) || self.last_flight >= GRAVE_FLIGHT, self.is_slow) {
+        // Batches that were as late under the last leader say nothing of this one.
+        let is_grave = self.last_flight >= GRAVE_FLIGHT && tries == 0;
+        match ((has_fallen && is_known) || is_grave, self.is_slow) {
             (true, _) => PATIENCE_WHEN_SURE,
             (false, true) => PATIENCE,
             (false, false) => PATIENCE_WITH_FULL_LINK,
@@ -191,7 +193,7 @@ impl Care {
         let benched = others().filter(|voter| report(voter.node).is_some_and(|report| report.is_benched));
         let tries = if rule("core.vain_handovers_back_off") { benched.count() as u32 } else { 0 };
         if self.health.batches < LEAST_BATCHES
-            || lasted < self.health.patience(host) * PATIENCE_PER_BENCHED.pow(tries)
+            || lasted < self.health.patience(tries, host) * PATIENCE_PER_BENCHED.pow(tries)
             || others().filter(|voter| is_well(voter.node)).count() < voters.len() / 2
         {
             return;
