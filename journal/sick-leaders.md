@@ -20,7 +20,7 @@ The hard part is the opposite case. A handover costs a busy auction about 300 ms
 ## What is built
 
 A node is **held up** while stalls, jobs of checks or flushes of 25 ms or more fill over a third of its time. It says so in its report.
-A leader counts the time in which its batches are 150 ms later than its quickest, its link has a standing queue, or it is held up itself. The count falls half as fast as it rises.
+A leader counts the time in which its batches are 150 ms later than its quickest or it is held up itself. The count falls half as fast as it rises.
 
 | Rule | Why |
 |---|---|
@@ -28,8 +28,7 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 | It is 3 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
 | It is 3 s too if a batch takes a second, and no member is benched | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
 | The heir is one that checks batches within twice the time of the quickest | In that run the lead went to a neighbour that was starved too, though not enough to be held up |
-| It is 20 s if the link is full and nothing else is wrong | Credit then keeps the batches on time, and that is just what an overload looks like |
-| It is 20 s too while readers' bytes queue on its link | They are held back or sent away first |
+| It is 20 s while readers' bytes queue on its link | They are held back or sent away first |
 | At least eight batches must have waited, and the followers' round trips to each other must be short | One large write on a thin link, or a delay on every path, would be as late under any leader. Older scripts caught both |
 | The count starts again while too few members are well | Followers check the same signatures and flush the same bytes, so overload holds them up too |
 | One stall counts for a second at most | It is over by the time that it is seen |
@@ -54,6 +53,7 @@ So waits are normal within 15 s, but not within the 3 s that are the target. The
 ## Wrong guesses
 
 - The first version only looked at the followers when the count was full. When all disks had been slow for minutes and then recovered, the followers were well first, and the leader handed over just as the trouble ended. An older script, `a_leader_stays_when_every_flush_takes_longer_than_a_job_may`, caught that.
+- I expected credit to hide a thin link by keeping the batches on time, and counted a queue on the link too. Its script passed without it, since credit lets that queue reach 200 ms, so it was taken out.
 - A new leader's first burst passed for its usual rate, so its rate had "fallen" at once. The usual rate now needs a second of calm.
 
 `crates/sim/tests/traps/sick_leaders.rs` has the scripts.

@@ -334,9 +334,6 @@ impl Lead {
         let is_full = self.queues.has_ready() || self.queues.has_aside();
         let queue = if is_full { wait } else { wait.mul_f64(self.queued_share) };
         let on_links = self.links.queue;
-        if !on_links.is_zero() {
-            self.care.link_is_full(host.now.elapsed);
-        }
         self.pool.end(wait + on_links, queue + on_links, host.tuning.credit(), host.now.elapsed);
     }
 

@@ -24,8 +24,8 @@ const GRAVE_FLIGHT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(7);
 /// The same if the rate has fallen, or batches take a second, which overload seldom causes,
 const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(3);
-/// or else if the link is full and credit keeps the batches on time, as it does in any overload.
-const PATIENCE_WITH_FULL_LINK: Duration = Duration::from_secs(20);
+/// and while readers' bytes queue on the leader's link.
+const PATIENCE_BESIDE_READERS: Duration = Duration::from_secs(20);
 /// Fewer late batches may be a few large writes.
 const LEAST_BATCHES: u32 = 8;
 const PATIENCE_PER_BENCHED: u32 = 4;
@@ -35,8 +35,6 @@ const FALLEN: f64 = 0.8;
 const USUAL_SPAN: Duration = Duration::from_secs(4);
 /// A node that is held up delays the requests that come between two batches, for at most this long.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
-/// Credit empties a full link's queue, so the writers go on waiting for about this long after one is seen.
-const FULL_LINK_LASTS: Duration = Duration::from_millis(500);
 /// Once the waits have lasted this long, the members are asked this often how they are.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// An heir in the leader's own site comes first, unless it checks batches half as fast as another, beyond this margin.
@@ -56,14 +54,11 @@ struct Tally {
 pub(crate) struct Health {
     waits: Delays,
     certified_at: Option<Duration>,
-    link_is_full_until: Duration,
     /// What was certified before the waits began, and since.
     usual: Tally,
     lately: Tally,
     /// Whether the last batch has waited, if there has been no verdict since.
     has_waited: bool,
-    /// Whether it was late, or this node held up.
-    is_slow: bool,
     last_flight: Duration,
     /// How many batches have waited since the waits began.
     batches: u32,
@@ -78,18 +73,18 @@ impl Health {
         let now = host.now.elapsed;
         let gap = self.certified_at.replace(now).map_or(took, |last| now - last);
         let is_late = took >= quickest + LATE_BY;
-        let (is_held_up, link_is_full) = (host.link.strain.is_held_up(now), now < self.link_is_full_until);
+        let is_held_up = host.link.strain.is_held_up(now);
         if is_late {
             // One stall, however long, is not a wait that lasts.
             let is_first = self.waits.excess(now.saturating_sub(took)).is_zero();
             self.waits.note(if is_first { took.min(LONGEST_GAP) } else { took }, now);
         }
-        if is_held_up || link_is_full {
+        if is_held_up {
             self.waits.note(gap.min(LONGEST_GAP), now);
         }
         self.lately.bytes += bytes as f64;
         self.lately.seconds += gap.as_secs_f64();
-        self.batches += u32::from(is_late || is_held_up || link_is_full);
+        self.batches += u32::from(is_late || is_held_up);
         if self.waits.excess(now).is_zero() {
             (self.batches, self.followers_trips) = Default::default();
             let Tally { bytes, seconds } = std::mem::take(&mut self.lately);
@@ -99,26 +94,21 @@ impl Health {
                 seconds: kept * self.usual.seconds + seconds,
             };
         }
-        self.is_slow = is_late || is_held_up;
-        (self.has_waited, self.last_flight) = (self.is_slow || link_is_full, took);
+        (self.has_waited, self.last_flight) = (is_late || is_held_up, took);
     }
 
     fn patience(&self, tries: u32, host: &Host) -> Duration {
         let (link, now) = (&host.link, host.now.elapsed);
         // Readers that fill the link are held back or sent away first, and would fill the next leader's too.
         if (link.uplink.is_slow(now) || !link.uplink.backlog(now).is_zero()) && !link.strain.is_held_up(now) {
-            return PATIENCE_WITH_FULL_LINK;
+            return PATIENCE_BESIDE_READERS;
         }
         let has_fallen =
             self.lately.bytes * self.usual.seconds < FALLEN * self.usual.bytes * self.lately.seconds;
         let is_known = self.usual.seconds >= USUAL_SPAN.as_secs_f64() / 4.0;
         // Batches that were as late under the last leader say nothing of this one.
         let is_grave = self.last_flight >= GRAVE_FLIGHT && tries == 0;
-        match ((has_fallen && is_known) || is_grave, self.is_slow) {
-            (true, _) => PATIENCE_WHEN_SURE,
-            (false, true) => PATIENCE,
-            (false, false) => PATIENCE_WITH_FULL_LINK,
-        }
+        if (has_fallen && is_known) || is_grave { PATIENCE_WHEN_SURE } else { PATIENCE }
     }
 }
 
@@ -148,13 +138,6 @@ impl Care {
     pub(crate) fn followers_trip(&mut self, took: Duration) {
         let quickest = &mut self.health.followers_trips[1];
         *quickest = Some(quickest.map_or(took, |known| known.min(took)));
-    }
-
-    /// A queue stands on the leader's links to its followers.
-    pub(crate) fn link_is_full(&mut self, now: Duration) {
-        if rule("core.full_links_keep_writers_waiting") {
-            self.health.link_is_full_until = now + FULL_LINK_LASTS;
-        }
     }
 
     pub(crate) fn make_way_if_sick(&mut self, replica: &mut Replica, host: &mut Host) {

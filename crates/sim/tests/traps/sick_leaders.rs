@@ -72,8 +72,8 @@ fn a_leader_whose_link_is_thin_hands_over() {
 }
 
 #[test]
-fn so_does_one_whose_credit_keeps_the_queue_off_its_link() {
-    needs("core.full_links_keep_writers_waiting", NORMAL, || {
+fn so_does_one_whose_gateways_have_little_credit() {
+    needs("core.sick_leaders_make_way", NORMAL, || {
         let mut plan = crate::audience::busy(plan());
         plan.tuning.first_credit_bytes = 4 << 10;
         let mut load = Load::with(plan)?;
