@@ -25,8 +25,8 @@ A leader counts the time in which its batches are 150 ms later than its quickest
 | Rule | Why |
 |---|---|
 | It hands over at 7 s | A closing spike lasts 3 s, and its backlog about as long |
-| It is 3 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
-| It is 3 s too if a batch takes a second, and no member is benched | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
+| It is 4 s if the committee's rate has fallen by a fifth | Overload raises the rate or keeps it, and sickness lowers it. One that is sick from its first batch has no earlier rate |
+| It is 4 s too if a batch takes a second, and no member is benched | On 15 machines a leader had lost half of its cores from the start. Its writers waited 6 s, and it took 10 s to hand over |
 | The heir is one that checks batches within twice the time of the quickest | In that run the lead went to a neighbour that was starved too, though not enough to be held up |
 | It is 20 s while readers' bytes queue on its link | They are held back or sent away first |
 | At least eight batches must have waited, and the followers' round trips to each other must be short | One large write on a thin link, or a delay on every path, would be as late under any leader. Older scripts caught both |
@@ -40,7 +40,7 @@ If all three links are too thin, the lead moves after about 7 s, again after abo
 
 ## Measured
 
-Three real nodes ran on a crowded host, once each, with the scripts in `bugs/scripts/`. No write failed.
+Three real nodes ran on a crowded host, once each, with the scripts in `bugs/scripts/`. No write failed. The shortest patience was then 3 s.
 
 | The leader | It handed over after | The median of the worst 2 s | From 15 s on: median, p99 |
 |---|--:|--:|--:|
@@ -54,6 +54,7 @@ So waits are normal within 15 s, but not within the 3 s that are the target. The
 
 - The first version only looked at the followers when the count was full. When all disks had been slow for minutes and then recovered, the followers were well first, and the leader handed over just as the trouble ended. An older script, `a_leader_stays_when_every_flush_takes_longer_than_a_job_may`, caught that.
 - I expected credit to hide a thin link by keeping the batches on time, and counted a queue on the link too. Its script passed without it, since credit lets that queue reach 200 ms, so it was taken out.
+- The shortest patience was 3 s, and a link that was thin for 2 s could outlast that with its backlog.
 - A new leader's first burst passed for its usual rate, so its rate had "fallen" at once. The usual rate now needs a second of calm.
 
 `crates/sim/tests/traps/sick_leaders.rs` has the scripts.

@@ -23,7 +23,7 @@ const GRAVE_FLIGHT: Duration = Duration::from_secs(1);
 /// How long the waits must last. A spike of load is over sooner.
 const PATIENCE: Duration = Duration::from_secs(7);
 /// The same if the rate has fallen, or batches take a second, which overload seldom causes,
-const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(3);
+const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(4);
 /// and while readers' bytes queue on the leader's link.
 const PATIENCE_BESIDE_READERS: Duration = Duration::from_secs(20);
 /// Fewer late batches may be a few large writes.

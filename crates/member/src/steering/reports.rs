@@ -64,6 +64,8 @@ impl Report {
         // The asker's copy of the roster may be older.
         let is_drained = host.view.roster.nodes.get(&me).is_some_and(|listing| !listing.standing.may_sit())
             && rule("core.drained_nodes_decline");
+        // The node has not run since a long flush began, if it had nothing else to do.
+        host.link.strain.flushing(host.storage.flush_age(now), now);
         let mut report = Self {
             version: host.view.roster.version(),
             disk: committees.disk,
