@@ -60,14 +60,15 @@ pub fn read(path: &Path) -> Result<Directory> {
 
 /// The first committees, each with positions in `nodes`. A committee's first seat leads first.
 ///
-/// In order of weight: members come from distinct operators, no site holds a majority, and every
-/// node holds as many seats as any other.
+/// In order of weight: members come from distinct operators, no site holds a majority, every
+/// node holds as many seats as any other, and no two members share a host.
 pub fn lay_out(nodes: &[NodeInfo], members: usize) -> Vec<(Prefix, Vec<u32>)> {
     if nodes.len() <= members {
         return vec![(Prefix::default(), (0..nodes.len() as u32).collect())];
     }
     let count = 1usize << keelway_roster::placement::prefix_bits(nodes.len(), members);
     let leader = |committee: usize| committee % nodes.len();
+    let hosts = Vec::from_iter(nodes.iter().map(|node| node.address.rsplit_once(':').map(|(host, _)| host)));
     let mut seats = vec![0; nodes.len()];
     (0..count).for_each(|committee| seats[leader(committee)] += 1);
     let fill = |committee: usize| {
@@ -78,7 +79,8 @@ pub fn lay_out(nodes: &[NodeInfo], members: usize) -> Vec<(Prefix, Vec<u32>)> {
                 let colleagues = others().filter(|other| other.operator == nodes[at].operator).count();
                 let neighbours = others().filter(|other| Site(&other.site) == Site(&nodes[at].site)).count();
                 let past_minority = (neighbours + 1).saturating_sub(members / 2);
-                (colleagues, past_minority, seats[at], neighbours, scramble(committee, at))
+                let housemates = chosen.iter().filter(|other| hosts[**other] == hosts[at]).count();
+                (colleagues, past_minority, seats[at], housemates, neighbours, scramble(committee, at))
             };
             let free = (0..nodes.len()).filter(|at| !chosen.contains(at));
             let best = free.min_by_key(cost).expect("there are more nodes than members");
@@ -129,6 +131,16 @@ mod tests {
     #[test]
     fn a_network_with_no_spare_node_has_one_committee() {
         assert_eq!(lay_out(&nodes(3, 3, 1), 3), [(Prefix::default(), vec![0, 1, 2])]);
+    }
+
+    #[test]
+    fn members_seldom_share_a_host() {
+        let mut nodes = nodes(1200, 70, 3);
+        nodes.iter_mut().enumerate().for_each(|(at, node)| node.address = format!("host{}:{at}", at % 15));
+        let committees = lay_out(&nodes, 5);
+        let hosts = |chosen: &[u32]| BTreeSet::from_iter(chosen.iter().map(|at| at % 15)).len();
+        let sharing = committees.iter().filter(|(_, chosen)| hosts(chosen) < 5).count();
+        assert!(sharing * 50 < committees.len(), "{sharing} of {} do", committees.len());
     }
 
     #[test]
