@@ -29,6 +29,11 @@ pub(crate) const STALL: Duration = Duration::from_millis(250);
 const DOUBT_FOR: Duration = Duration::from_secs(1);
 /// Credit that has gone unused for this long lapses, since all gateways may wake at once.
 const CREDIT_LASTS: Duration = Duration::from_secs(1);
+/// A committee's first answers say that it is quiet even as a crowd arrives. So a new route keeps to its member for this
+/// long, or a thousand gateways would dial the leader together.
+const NEW_FOR: Duration = Duration::from_secs(1);
+/// A network with fewer nodes has no such crowds.
+const CROWD_NODES: usize = 50;
 /// How long an offer waits for a better one.
 const OFFER_WAIT: Duration = Duration::from_millis(10);
 /// About how often a route that is in use asks after the members that it would prefer.
@@ -116,6 +121,8 @@ pub(crate) struct Route {
     /// Since the last answer, however many requests have been given up meanwhile.
     seeks_in_vain: u32,
     review_at: Duration,
+    first_answered_at: Option<Duration>,
+    may_be_in_crowd: bool,
 }
 
 impl Route {
@@ -145,6 +152,8 @@ impl Route {
             seeks: 0,
             seeks_in_vain: 0,
             review_at: now,
+            first_answered_at: None,
+            may_be_in_crowd: cx.nodes.len() >= CROWD_NODES,
         }
     }
 
@@ -215,6 +224,7 @@ impl Route {
             {
                 self.member
             }
+            Kind::Write if self.is_new() => self.member.or(leader),
             // The way through a member is longer, so a write that left it would overtake those that are on it.
             Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
             Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),
@@ -232,6 +242,10 @@ impl Route {
             out.outputs.extend((is_new || self.waiting == 1).then_some(Output::Expect(target)));
         }
         Some(target)
+    }
+
+    fn is_new(&self) -> bool {
+        self.may_be_in_crowd && self.first_answered_at.is_none_or(|at| self.heard_at < at + NEW_FOR)
     }
 
     pub fn release(&mut self, target: PublicKey, out: &mut Outbox) {
@@ -257,6 +271,7 @@ impl Route {
 
     pub fn answered(&mut self, by: PublicKey, now: Duration) {
         (self.heard_at, self.seeks, self.seeks_in_vain, self.probe) = (now, 0, 0, None);
+        self.first_answered_at.get_or_insert(now);
         self.doubted.take_if(|(node, _)| *node == by);
     }
 
@@ -453,7 +468,11 @@ impl Route {
     }
 
     /// As [`Route::seek`], but with all members at once, which has each of them look after its leader.
+    /// A route that has had no answer yet may be one of a crowd that the member is still greeting, and adds no such dials.
     pub fn seek_everyone(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
+        if self.may_be_in_crowd && self.first_answered_at.is_none() && self.member.is_some() {
+            return self.seek(out, cx);
+        }
         self.seek_among(self.members(cx).collect(), out, cx)
     }
 
