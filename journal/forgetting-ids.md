@@ -25,7 +25,7 @@ An entry in the committee's log could make them forget together, but it would ne
 
 ## What is weaker
 
-- An ordered writer names its last saved write however long it has been idle, and gets `Forgotten` once that is trimmed and old. The Rust client, and so Python and the command line, then sign the same ID again without it. A writer in TypeScript or of an earlier release fails, and the program must open a new one.
+- An ordered writer names its last saved write however long it has been idle, and gets `Forgotten` once that is trimmed and old. The clients then sign the same ID again without it. A writer of an earlier release fails, and the program must open a new one.
 - Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would go unnoticed.
 - A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
 - A write that never landed is `Forgotten` too, and not `Expired`, if its deadline lies among the forgotten ones. `keelway fate` then searches what is left of the log.

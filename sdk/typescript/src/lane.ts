@@ -59,6 +59,8 @@ export interface OpenWrite {
   before?: OpenWrite | undefined;
   /** Signs or fetches its spare, which may be sent only when all the writes before it are saved. */
   spare?: (() => Promise<Signed>) | undefined;
+  /** Present if the write that it names as its predecessor was reported saved. It signs the same ID without that. */
+  alone?: { after: WriteId; sign: () => Promise<Signed> } | undefined;
   /** Whether the last answer said that the signing which it waits for is missing. */
   wasEarly?: boolean;
   /** Whether it was last sent after `before` and all earlier writes were saved. */

@@ -2,7 +2,8 @@
  * Open writes, from draft to outcome.
  *
  * A write is only ever sent again as the same bytes, so it lands at most once. The exceptions are a
- * draft whose bytes a committee has certified dead, and a spare, which has the same ID. `saved` and `refused` come from a checked
+ * draft whose bytes a committee has certified dead, and a spare or a write without its forgotten predecessor, which keep their IDs.
+ * `saved` and `refused` come from a checked
  * certificate, or from this client's own check of the bytes, and never from a node's word.
  */
 
@@ -51,6 +52,9 @@ const MOST_GIVEN_UP = 1024;
 export const RESIGNINGS = 3;
 /** A closing time that is older than this is taken for a slip, such as seconds for milliseconds. */
 const LONG_PAST_MS = 86_400_000;
+
+/** The automatic ID of a trimmed entry may be forgotten this long after its deadline. */
+const TRIMMED_IDS_KEPT_MS = 3_600_000;
 
 const LATE = { outcome: "unknown", reason: "timeout" } as const;
 
@@ -299,6 +303,7 @@ export class Writes {
         write.wasEarly = why.kind === "predecessor_missing" && (write.before ?? write.spare) !== undefined;
         if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
           return this.retry(write, write.doubt);
+        if (why.kind === "forgotten" && this.dropPredecessor(write)) return;
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
         return this.finish(write, notYet(why));
       }
@@ -502,6 +507,7 @@ export class Writes {
       const id = (write.id =
         text === undefined ? { kind: "auto", deadline, nonce: this.nextNonce() } : parseId(text, deadline));
       const before = lane.last;
+      write.alone = undefined;
       lane.last = write;
       const after = before
         ? { id: before.id!, signing: hasGivenId(before) ? before.nonce! : null }
@@ -517,8 +523,9 @@ export class Writes {
       write.spare = followsSigning
         ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: { ...after, signing: null } }))
         : undefined;
-      const signIn = (era: number) =>
-        signWith(nonce === undefined ? inEra(era, after?.id) : { kind: "signing", nonce, after });
+      const signIn = (era: number, follows = after) =>
+        signWith(nonce === undefined ? inEra(era, follows?.id) : { kind: "signing", nonce, after: follows });
+      if (after && !before) write.alone = { after: after.id, sign: async () => signIn(await era, null) };
       // A takeover is stored at once, for the era that is known, and sent only when the node has named the present one.
       const known = typeof era === "number" ? era : this.link.directory.era(ns);
       const settle =
@@ -614,6 +621,20 @@ export class Writes {
     expired.lane.rewind();
     for (const write of writes) this.enlist(write);
     for (const write of writes) if (this.isOpen(write)) this.sign(write);
+    return true;
+  }
+
+  /**
+   * Signs a write again without its predecessor, if that was reported saved so long ago that it may be forgotten.
+   * It keeps its ID, so it lands only once whatever a node has said.
+   */
+  private dropPredecessor(write: OpenWrite): boolean {
+    const { alone } = write;
+    if (alone?.after.kind !== "auto" || alone.after.deadline + TRIMMED_IDS_KEPT_MS >= this.clock.time())
+      return false;
+    [write.alone, write.spare] = [undefined, alone.sign];
+    this.retry(write, write.doubt);
+    this.release(write);
     return true;
   }
 

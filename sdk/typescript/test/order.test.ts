@@ -4,9 +4,10 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Options, saved, type Store, type Written } from "keelway";
+import { Clock } from "../src/clock.js";
 import { decode } from "../src/format/codec.js";
 import { type Reply, type Request, Write } from "../src/format/types.js";
-import { payloadOf, split } from "../src/format/write.js";
+import { payloadOf, predecessorOf, split } from "../src/format/write.js";
 import { Writer } from "../src/writer.js";
 import { memoryStore } from "./memory.js";
 import { behind, client, gateway, numbers, texts } from "./network.js";
@@ -432,3 +433,30 @@ test("retries leave no copy of a saved write in the outbox", async (t) => {
   await bus.head(ns, patient);
   assert.deepEqual(await store.names(), []);
 });
+
+for (const [hours, isNamed] of [
+  [2, false],
+  [2, true],
+  [0, false],
+] as const) {
+  const told = `${isNamed ? "named" : "automatic"} write is told that one of ${hours} hours ago is forgotten`;
+  test(`a writer ${hours ? "goes on" : "stops"} when its ${told}`, async (t) => {
+    let aheadMs = 0;
+    t.mock.method(Clock.prototype, "time", () => Date.now() + aheadMs);
+    const { bus, ns } = await behind(t, {
+      request(request, answer) {
+        if (request.kind !== "write" || !carries(request, "1")) return [request];
+        const namesIt = predecessorOf(decode(Write, request.write).order) !== null;
+        aheadMs = namesIt ? hours * 3_600_000 : 0;
+        if (!namesIt) return [request];
+        answer({ kind: "declined", tag: request.tag, why: { kind: "not_yet", why: { kind: "forgotten" } } });
+        return [];
+      },
+    });
+    const writer = bus.writer(ns);
+    saved(await writer.write("0"));
+    const [first] = await Promise.all(["1", "2"].map((id) => writer.write(id, isNamed ? { id } : {})));
+    assert.equal(first!.outcome, hours ? "saved" : "not_yet");
+    assert.deepEqual(await texts(bus.read(ns)), hours ? ["0", "1", "2"] : ["0"]);
+  });
+}
