@@ -31,7 +31,9 @@ Sending the time along with a question would save one more packet. It hid two ru
 
 ## Measured
 
-`tidewell.toml --seconds 16` with 100,000 quiet namespaces, on 32 cores without IFMA, one run each, with the counting patch. The first build had the first three changes, and the fifth. The second also asked members one at a time and on a budget, and had the first three savings above. Their own gains were not measured, and other changes to credit came between them.
+`keelway dev --nodes 1200 --detach` at `9777ab25` succeeded ten times in a row on 32 cores, in 9 to 18 s, and once on 8 cores, in 23 s. Each network then had 60,000 to 63,000 sockets. From 30 to 50 s after one of those foundings, with no namespaces, the nodes took 1.05 cores in all.
+
+`tidewell.toml --seconds 16` with 100,000 quiet namespaces, on 32 cores without IFMA, one run each, with the counting patch. The first build had all the changes in the first table but the fourth. The second also asked members one at a time and on a budget, and had the first three savings above. Their own gains were not measured, and other changes to credit came between them.
 
 | | First build | Second build |
 |---|---|---|
