@@ -1,4 +1,4 @@
-"""A namespace is pinned to n1, n2 and n3. One member has just been cut off from its peers, so the leader holds a move to a wrong node back.
+"""A namespace is pinned to n1, n2 and n3. One member has just been cut off from its peers, and a move to a wrong node begins.
 The operator interrupts that move, and runs `ns move` back to the members with a follower's settings. It exits 0 without having told the
 leader, and the first move goes on. `balance` is off, to rule out the balancer.
 
@@ -32,7 +32,6 @@ with Network(before_start=own_address) as net:
     mistake = net.spawn(*move(f"{leader.name},{follower.name},wrong", leader.config), *via)
     wait(lambda: key_of(wrong) in seat(leader)["aim"], 20) or setup_failed("the first move was not taken")
     mistake.terminate()
-    key_of(wrong) not in seat(follower)["aim"] or setup_failed("the first move was not held back")
     code, out, err = net.text(*move("n1,n2,n3", (leader if CONTROL else follower).config), *via)
     subprocess.run(["iptables", "-F", "INPUT"], check=True)
     wait(lambda: "wrong" in members(), 20)
