@@ -37,6 +37,7 @@ On 15 machines the change was not enough alone. With other tenants taking 26 of 
 - **Growing from the window's size** let one quick answer at the head of a burst double a window that was never tested. It now grows from the bytes that were out behind the answer.
 - **The writers' credit watches the same link.** While it took any longer round trip for a queue, only 15 of 20 bids a second were saved behind the readers' 100 ms, and `readers_that_can_reach_no_follower_give_way_too` failed. It passes since the credit was changed.
 - **An excuse that followed the quickest trip** let jitter pass for a queue: the next trip was then too slow, and a quicker one after the cut was taken for proof. With round trips of 250 to 750 ms, `nodes_that_are_very_far_apart_slow_their_readers_only_at_first` failed on six seeds of eight. It fails on none now that an excuse keeps the longer trip, and a cut must save two fifths.
+- **The simulator's thin links passed, and a real one did not.** In `readers-hold-up-writes` the worst bids of four runs took 3.6 to 8.9 s, against 0.9 before. A trace showed pages of 1 MiB following each other with no pause, so every batch waited 400 ms. Refusing to excuse such a page's own time left 5.2 s. With a rest after each, three runs had 0.4, 0.4 and 0.9 s, and readers got 1.4 to 1.7 MB/s, against 1.7 and 1.8. Its price is that readers over about 110 ms away may get only one such page at a time, which was not measured.
 - **Half as much again for jitter** let three pages of 250 ms onto a thin link. A quarter lets two.
 
 ## What it costs

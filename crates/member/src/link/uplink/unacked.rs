@@ -46,6 +46,8 @@ pub(super) struct Unacked {
     unsounded_bytes: usize,
     /// How often debts have lapsed since the last answer. The slow part may be this node's own link.
     lapses: u32,
+    /// See [`Window::rest_after`].
+    rests_until: Option<Duration>,
 }
 
 impl Unacked {
@@ -55,7 +57,9 @@ impl Unacked {
         let (owed, has_lapsed) = debt.map_or((0, false), |debt| (debt.bytes, debt.has_lapsed));
         let share = self.window.bytes() / (self.debts.len() + 1);
         let is_within_share = owed + parcel.bytes <= share && self.bytes < 2 * self.window.bytes();
-        (owed < GATEWAY_BYTES && (is_within_share || (self.bytes < self.window.bytes() && !has_lapsed)))
+        (self.rests_until.is_none()
+            && owed < GATEWAY_BYTES
+            && (is_within_share || (self.bytes < self.window.bytes() && !has_lapsed)))
             || !rule("core.strained_leaders_shed_readers")
     }
 
@@ -88,10 +92,13 @@ impl Unacked {
         });
         self.lapses = 0;
         self.window.carried(bytes, now);
+        let rest = self.window.rest_after(bytes, now - at, now);
+        self.rests_until = self.rests_until.max((!rest.is_zero()).then_some(now + rest));
         self.window.acknowledged(from, Trip { took: now - at, out_bytes }, self.debts.len(), now)
     }
 
     pub fn lapse(&mut self, now: Duration) {
+        self.rests_until.take_if(|until| *until <= now);
         let patience =
             (3 * self.window.last).max(LAPSES_AFTER.0 * (1 << self.lapses.min(4))).min(LAPSES_AFTER.1);
         let overdue = self.debts.iter().filter(|(_, debt)| debt.sent[0].at + LOST_AFTER <= now);
@@ -160,7 +167,7 @@ mod tests {
                 free_at = free_at.max(now) + takes;
                 link.push_back((free_at, page.to, unacked.send(&page, now).unwrap()));
             }
-            assert!((1..=2).contains(&link.len()), "{now:?}");
+            assert!(link.len() <= 2 && now <= free_at + Duration::from_secs(1), "{now:?}");
         }
     }
 

@@ -25,6 +25,7 @@ const AMPLE: Duration = Duration::from_millis(300);
 const RATE_PERIOD: Duration = Duration::from_millis(300);
 /// A link that has proved full is taken to be thin for this long.
 const THIN_FOR: Duration = Duration::from_secs(4);
+const LONGEST_REST: Duration = Duration::from_millis(700);
 const SHORTEST_ROUND: Duration = Duration::from_millis(20);
 const STANDS_FOR: Duration = Duration::from_millis(200);
 /// The first rounds may have met a queue or a stall. A longer path than this is excused as any other delay is.
@@ -103,6 +104,14 @@ impl Window {
         }
     }
 
+    /// How long readers must rest after so many bytes took so long. A page that is far larger than a thin link's window
+    /// has held writes up for all that time, and they get as long to catch up.
+    pub fn rest_after(&self, bytes: usize, took: Duration, now: Duration) -> Duration {
+        let has_held_up =
+            bytes > FIRST_BYTES.max(self.bytes()) && took > self.limit() && now < self.thin_until;
+        if has_held_up { took.min(LONGEST_REST) } else { Duration::ZERO }
+    }
+
     /// So many gateways now owe acknowledgements.
     pub fn used(&mut self, gateways: usize) {
         self.round.most_gateways = self.round.most_gateways.max(gateways);
@@ -156,8 +165,12 @@ impl Window {
         };
         if let Some((before, bytes)) = self.trial.take_if(is_decided) {
             let as_a_queue = before.took.mul_f64(out_bytes as f64 / before.out_bytes as f64);
-            let has_stayed =
-                took > before.took * 3 / 5 && !is_quick && rule("core.delays_that_stay_are_excused");
+            // One large page cannot be cut, and its own time on a thin link is no distance.
+            let is_tested = out_bytes <= FIRST_BYTES.max(before.out_bytes / 2);
+            let has_stayed = is_tested
+                && took > before.took * 3 / 5
+                && !is_quick
+                && rule("core.delays_that_stay_are_excused");
             if has_stayed {
                 mark("core.delay_excused");
                 let excused = if is_thin { took } else { took.max(before.took) };
