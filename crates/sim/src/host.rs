@@ -67,11 +67,6 @@ pub struct Host {
 }
 
 impl Host {
-    /// Whether the roster lists a disk or a key of its that does not answer. Of two keys, only one runs.
-    pub(crate) fn has_lost_something(&self) -> bool {
-        self.has_new_disk || self.is_given_up || self.next_key.is_some() || !self.former_keys.is_empty()
-    }
-
     pub(crate) fn new(key: SecretKey, id: DiskId, segment_bytes: u32, flush: Duration) -> Self {
         let memory = Memory::with_segment_bytes(segment_bytes);
         let (witness, disk) = Witness::watch(&memory);

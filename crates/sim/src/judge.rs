@@ -18,7 +18,7 @@ const TRIES: usize = 5;
 const REST: Duration = ms(3_000);
 
 impl World {
-    /// Ends every fault. An operator vouches only if a node, disk or key was lost, and only for disks that
+    /// Ends every fault. An operator vouches only if a node or disk was lost or a key is being replaced, and only for disks that
     /// were never damaged.
     pub fn heal(&mut self) {
         self.tell("everything heals");
@@ -43,8 +43,10 @@ impl World {
     }
 
     pub(crate) fn vouch_if_needed(&mut self) {
+        let lacks_a_member =
+            self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up) || self.is_changing_a_key();
         for node in self.nodes() {
-            if self.hosts.iter().any(|host| host.has_lost_something()) && !self.hosts[node].is_damaged {
+            if lacks_a_member && !self.hosts[node].is_damaged {
                 self.command(node, Command::Vouch);
             }
         }

@@ -47,6 +47,18 @@ impl World {
         self.start(node);
     }
 
+    /// Whether a key has yet to start, or a former one still has a seat. Either is then a node that cannot answer.
+    pub(crate) fn is_changing_a_key(&self) -> bool {
+        let is_former = |key: PublicKey| self.node_with(key).is_none() && self.host_of(key).is_some();
+        let has_former_seat = || {
+            let replicas =
+                self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.replicas);
+            replicas.flat_map(|replica| [replica.members, replica.outgoing]).flatten().any(is_former)
+        };
+        self.hosts.iter().any(|host| host.next_key.is_some())
+            || (self.hosts.iter().any(|host| !host.former_keys.is_empty()) && has_former_seat())
+    }
+
     /// The node that runs under this key, or has before.
     pub fn host_of(&self, key: PublicKey) -> Option<usize> {
         let had_it = |host: &crate::host::Host| host.former_keys.iter().any(|former| former.public() == key);
