@@ -100,6 +100,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 ### The speed of a write
 
+- [The auction at full size, on separate machines](full-size.md)
+- [Checking signatures without IFMA](four-lanes.md)
 - [The baseline](baseline.md)
 - [The write path's speed](write-path.md)
 - [Following a bid through the auction](following-a-bid.md) (partly replaced since)
@@ -159,6 +161,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 ### Testing
 
+- [Trying to break the later fixes and the speed work of 0.6.0](breaking-0.6.0.md)
+- [Checking recoveries from outside](recoveries-under-load.md)
 - [The simulator](simulator.md)
 - [Traps](traps.md)
 - [Why a million seeds missed wrong clocks, falling floors and full disks](what-seeds-missed.md)

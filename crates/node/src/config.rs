@@ -320,8 +320,7 @@ mod tests {
     #[test]
     fn a_typo_is_named_with_its_file_its_line_and_the_cure() {
         let error = read("[peers]\n\nlistn = '10.0.0.1:9'\n").1.unwrap_err().to_string();
-        let expected =
-            "node.toml, line 3: unknown field `listn`, expected one of `listen`, `advertise`, `dial_from`";
+        let expected = "node.toml, line 3: unknown field `listn`, expected one of `listen`, `advertise`, `dial_from`, `most_gateways`";
         assert!(error.ends_with(expected), "{error}");
     }
 }
