@@ -224,7 +224,9 @@ impl Route {
             {
                 self.member
             }
-            Kind::Write if self.is_new() => self.member.or(leader),
+            Kind::Write if self.is_new() && rule("gateway.busy_writes_use_a_member") => {
+                self.member.or(leader)
+            }
             // The way through a member is longer, so a write that left it would overtake those that are on it.
             Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
             Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),

@@ -223,7 +223,12 @@ impl Writes {
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
             Decline::NotYet(why @ NotYet::Forgotten) => {
+                let ns = write.body.ns;
                 if !self.drop_predecessor(link, tag) {
+                    // The log's time may be far ahead of every clock, and the next write must be signed by it.
+                    if self.time_questions.iter().all(|(asked, _)| *asked != ns) {
+                        self.time_questions.push((ns, link.after(ERA_WITHIN)));
+                    }
                     self.finish(link, tag, Outcome::NotYet(why), None);
                 }
             }
