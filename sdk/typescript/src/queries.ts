@@ -214,8 +214,8 @@ export class Queries {
     if (latest !== undefined) this.clock.allow(this.link.directory.committee(nearby), latest);
   }
 
-  /** Learns a certified time from the very committee that judges tokens for `ns`. A replay only makes them early. */
-  private probeForTokens(ns: string): Promise<void> {
+  /** Learns a certified time from the very committee that judges tokens and deadlines for `ns`. A replay only makes them early. */
+  probeOwnCommittee(ns: string): Promise<void> {
     return this.learnTime(ns, async () => (await this.inquire(ns, TIME, PROBE_WITHIN_MS))?.head.item.time);
   }
 
@@ -459,7 +459,7 @@ export class Queries {
     } else {
       this.challenges.delete(committee);
       this.clock.say(committee, why.now);
-      if (this.clock.doubts(ns, why.now)) void this.probeForTokens(ns);
+      if (this.clock.doubts(ns, why.now)) void this.probeOwnCommittee(ns);
     }
     this.retry(open, "timeout");
   }

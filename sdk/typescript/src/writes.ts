@@ -303,7 +303,11 @@ export class Writes {
         write.wasEarly = why.kind === "predecessor_missing" && (write.before ?? write.spare) !== undefined;
         if ((why.kind === "predecessor_missing" && !isStranded) || isProvedSaved(write))
           return this.retry(write, write.doubt);
-        if (why.kind === "forgotten" && this.dropPredecessor(write)) return;
+        if (why.kind === "forgotten") {
+          if (this.dropPredecessor(write)) return;
+          // The log's time may be far ahead of every clock, and the next write must be signed by it.
+          void this.queries.probeOwnCommittee(write.ns);
+        }
         if (why.kind === "deadline_too_far") this.clock.say(this.link.directory.committee(write.ns), why.now);
         return this.finish(write, notYet(why));
       }

@@ -137,3 +137,16 @@ fn no_write_passes_a_predecessor_that_was_never_saved_and_may_be_forgotten() {
         stage.end()
     });
 }
+
+#[test]
+#[ignore = "fails: a new write's deadline lies among the forgotten ones"]
+fn a_clients_first_write_is_saved_once_fast_clocks_are_put_right() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let floor = stage.bid(A, "trimmed")? + 1;
+        stage.restart_with_clocks(86_400_000)?;
+        trim_and_age(&mut stage, floor)?;
+        stage.restart_with_clocks(0)?;
+        expect(matches!(stage.try_bid(D, "the first")?, Outcome::Saved(_)), "it is saved")
+    });
+}
