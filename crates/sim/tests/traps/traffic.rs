@@ -196,8 +196,8 @@ fn one_lucky_round_trip_does_not_move_the_lead() {
         stage.make_leader(root(), B)?;
         bid_everywhere(&mut stage, &users, ms(8_000), apart)?;
         let term = stage.term(B);
-        stage.tell("for one survey, A seems close to all the others");
-        let lucky = |one, other| if one == A { ms(1) } else { apart(one, other) };
+        stage.tell("for one survey, A seems close to D and E");
+        let lucky = |one, other| if (one, other) == (A, D) { ms(1) } else { apart(one, other) };
         bid_everywhere(&mut stage, &users, ms(5_000), lucky)?;
         bid_everywhere(&mut stage, &users, ms(12_000), apart)?;
         expect(stage.term(B) == term, "the lead stays")?;
