@@ -193,6 +193,8 @@ fn one_lucky_round_trip_does_not_move_the_lead() {
         stage.remove_jitter();
         let users = [F, G, 7].map(|node| stage.via(node));
         bid_everywhere(&mut stage, &[], ms(2_000), apart)?;
+        stage.tell("the round trips from before the sites were apart are forgotten");
+        stage.run_for(ms(600_000))?;
         stage.make_leader(root(), B)?;
         bid_everywhere(&mut stage, &users, ms(8_000), apart)?;
         let term = stage.term(B);
