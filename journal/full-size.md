@@ -68,6 +68,35 @@ All have 1,200 gateways and the spike, on machines with IFMA. Each is one run. A
 - **Readers' bytes fill the members' machines.** A follower sent 40 to 190 MB/s, while the ten machines without a member had room.
 - **Two members shared a machine** in three of the five runs with hubs, and all three were among the bad ones. A founding now avoids that where it costs no evenness.
 
+## A cold start
+
+On a fifth set, whose tenants took 23 to 28 cores, two runs had a writers' p99 of 12 and 19 s, and `09b51ef6` had 8.9. The metrics of each second showed that the wait was all from the first four seconds of the warm-up, in which almost nothing was saved.
+Each of 1,200 gateways dialled its nearest member. The first answers said that the committee was quiet, so each dialled the leader too, and after 250 ms without an answer all the other members. The leader's socket thread, with a fifth of a core, lost its followers and stepped down.
+Handshakes were a small part of its profile, so I did not move them to other threads. A new route now keeps to its member for a second, and asks the others one at a time.
+
+On a sixth set, members then had 700 to 1,030 sockets in place of 1,205, and the writers' p99 in the first measured second was 339 and 191 ms. It had been 664 to 15,176 in seven of the nine earlier runs with the spike since the new credit. The machines differed, so that is not the change's own gain.
+
+## In turn with `09b51ef6`
+
+This is `053f243b` on a seventh set, with IFMA. The full size has 4 million namespaces, 500 writes a second to them, and the largest operator lost in the spike. Both builds had the same generator.
+
+| | Build | Readers' p99 | Their median | Writers' p99 | Cores lost to tenants |
+|---|---|---|---|---|---|
+| 1,200 nodes | `09b51ef6` | 8,214, 3,870, 4,535 | 1,007, 103, 147 | 2,137, 1,328, 1,438 | 10, 7, 5 |
+| | `053f243b` | 1,526, 3,720, 6,873 | 103, 83, 173 | 578, 1,090, 2,553 | 11, 9, 7 |
+| 75 nodes, no fault | `09b51ef6` | 123, 103, 78 | 56, 55, 50 | 121, 94, 77 | 6, 5, 5 |
+| | `053f243b` | 97, 88, 86 | 53, 56, 53 | 90, 83, 81 | 9, 7, 6 |
+
+**The ranges overlap, so no gain in the main figure is shown.** All machines together took 54 to 55 cores at full size in place of 65 to 67. On 75 nodes the nodes took 14 in place of 11.5.
+On one host without IFMA, `auction.toml` for 10 s had a readers' p99 of 25.3, 24.9 and 23.8 against 33.4, 32.4 and 33.9, on as many cores, and namespaces were created at 67,000 to 70,000 a second against 40,000 to 46,000.
+
+## What is left
+
+- **The spike is more than the members' machines carry.** Before it the readers' p99 is mostly 115 to 260 in each second, and the seconds begin with it, before the operator is lost. The worst site is one whose follower's machine is at 5.5 cores or more, with checks of 524 at the p99.
+  The follower is 1.3 of those cores. The rest is the machine's other 79 nodes, the tunnel and the load, so the largest lever is what a gateway pays for one bid.
+- **Readers trail writers by 2.6 to 3.4 times,** and take up to ten seconds to catch up. In two of the three runs pages waited at most 524 at their members, so the rest is in relays, moves between members and fills, which the trace does not time.
+- **With the clients on 75 of the 1,200 nodes, the p99 was 367** before hubs, the new credit or the readers' new pace. Steering clients to a few gateways of their site is not built, and would save the leaves' wake-ups, which hubs do not.
+
 ## Wrong guesses
 
 - **Lost packets.** A machine had 312,000 TCP time-outs after two trials, which looked like the cause of the seconds. Nearly all came from the founding. Under the load, all machines together sent 10 to 140 segments a second again.
