@@ -57,3 +57,5 @@ In that run the members' flushes took 36 ms on average, and no member's core was
 - I expected the redials of the 77 dead nodes to matter. They are about 1,000 a second, and fail at once. The handshakes with living nodes were the cost.
 - I first took the rule of the start for the whole cause of the failed founding. Two more stood behind it.
 - Asking one member at a time in every case made a frozen leader's replacement slower. The question is also what makes each follower look after its leader.
+
+Sending the time with each routine question saves a packet, but hides two rules from their traps. It is kept as [a patch](clock-with-questions.patch).

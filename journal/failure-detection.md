@@ -72,6 +72,7 @@ once after creating 10,000 namespaces and once just after creating a million.
 
 ### One kind of ping
 
+Its code is kept as [a patch](one-kind-of-ping.patch), which predates `lead/links.rs`.
 Pings, the marks of a link's window and the echoes of a leader's survey are three probes with three estimates of the same round trips. One version joined them: a single ping with a time and a mark, and one record for each peer, whose second shortest trip of the last five to ten minutes was the distance.
 It failed three scripts of leader placement, which lengthen the paths after the network has started. The likely cause is that the short trips from before were remembered, as they would be after a real change of route, while a survey starts afresh in each term. It was not kept.
 

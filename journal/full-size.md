@@ -74,7 +74,7 @@ On a fifth set, whose tenants took 23 to 28 cores, two runs had a writers' p99 o
 Each of 1,200 gateways dialled its nearest member. The first answers said that the committee was quiet, so each dialled the leader too, and after 250 ms without an answer all the other members. The leader's socket thread, with a fifth of a core, lost its followers and stepped down.
 Handshakes were a small part of its profile, so I did not move them to other threads. A new route now keeps to its member for a second, and asks the others one at a time.
 
-On a sixth set, members then had 700 to 1,030 sockets in place of 1,205, and the writers' p99 in the first measured second was 339 and 191 ms. It had been 664 to 15,176 in seven of the nine earlier runs with the spike since the new credit. The machines differed, so that is not the change's own gain.
+On a sixth set, members then had 700 to 1,030 sockets in place of 1,205, and the writers' p99 in the first measured second was 339 and 191 ms. It had been 664 to 22,550 in seven of the nine earlier runs with the spike since the new credit. The machines differed, so that is not the change's own gain.
 
 ## In turn with `09b51ef6`
 
