@@ -77,4 +77,6 @@ On `1de050b6`, storms 700000000..700020000 pass. Of restores 710000000..71001500
 On `fe939df1`, storms 720000000..720040000 pass, and so do restores 730000000..730005000 and 740000000..740007500. The host was too busy for 100,000 of either:
 with 32 cores shared with builds and tests, 20,000 storms took 12 to 16 minutes, and 5,000 restores 5 to 14.
 
+On `99757c61`, storms from 810000000 were swept. In 810058444 a first entry is never read, and that is not cured: while all disks were nearly full, one member of three found rot and got a new disk, and another had no room to catch up, so no majority was left.
+
 Under `STAGE_SEED` 1100, 1200 and so on to 3000, three of its traps fail once each, and have not been cured: `a_long_log_that_comes_through_a_small_window_is_no_loop` (1300), `arrears_wait_at_no_gateway` (2400) and `the_leaders_messages_do_not_grow_with_gateways_that_write_and_read` (3000). `distance_alone_holds_no_reader_back` has failed under 100.
