@@ -43,8 +43,8 @@ impl Host {
     pub fn for_edge(&mut self) -> (View<'_>, intake::Context<'_>) {
         let keelway_member::host::Host { directory, nodes, apps, tuning, out, counters, now, .. } =
             &mut self.member;
-        let now = now.elapsed;
-        let network = keelway_gateway::Context { now, directory, nodes };
+        let (now, wall) = (now.elapsed, now.wall);
+        let network = keelway_gateway::Context { now, wall, directory, nodes };
         (View { network, creators: apps }, intake::Context { now, tuning, out, counters })
     }
 

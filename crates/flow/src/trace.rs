@@ -17,7 +17,7 @@ macro_rules! stages {
         }
 
         impl Stage {
-            /// In the order of a write's way, and then the threads' own.
+            /// In the order of a write's way, a page's way, and then the threads' own.
             pub const ALL: &[Self] = &[$(Self::$stage,)+];
 
             pub fn name(self) -> &'static str {
@@ -52,6 +52,28 @@ stages! {
     MemberCertify = "member_certify",
     /// The wait of a page or a range for room on the node's link.
     MemberPage = "member_page",
+    /// From an entry's stamp until a live page brings it from a member. The stamp is by another node's clock.
+    PageDirect = "page_direct",
+    /// The same, from a relay.
+    PageRelayed = "page_relayed",
+    /// The same, if the gateway had missed it and its member has sent it again.
+    PageResent = "page_resent",
+    /// The same, until it goes to the readers' connections, by any of those ways.
+    PageHanded = "page_handed",
+    /// The same, until a fill's answer brings it from a member.
+    PageFilled = "page_filled",
+    /// From the last page of a stream until a new grant shows that it has missed entries.
+    GapGrant = "gap_grant",
+    /// The same, until a pulse shows it.
+    GapPulse = "gap_pulse",
+    /// The same, until a later page shows it.
+    GapPage = "gap_page",
+    /// The same, until its readers are left to ask for the entries themselves.
+    GapLeft = "gap_left",
+    /// The wait of a client's oldest reply, when live pages had to be dropped from its queue.
+    GapClient = "gap_client",
+    /// From the coming of a fill or a range until its answer.
+    GatewayRange = "gateway_range",
     /// A rest of the socket thread, for which requests lie unread.
     NodeUnread = "node_unread",
     /// From the first input that waits for the core until its turn.

@@ -1,7 +1,7 @@
 //! What goes into a gateway and what comes out.
 
 use keelway_format::wire::Reply;
-use keelway_format::{Directory, NodeInfo, Prefix, PublicKey};
+use keelway_format::{Directory, NodeInfo, Prefix, PublicKey, Time};
 use keelway_peer::{Ask, Session, ToGateway, ToMember};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +11,8 @@ use std::time::Duration;
 pub struct Context<'a> {
     /// Monotonic, from any origin.
     pub now: Duration,
+    /// Only for the trace.
+    pub wall: Time,
     pub directory: &'a Directory,
     pub nodes: &'a BTreeMap<PublicKey, NodeInfo>,
 }

@@ -8,6 +8,7 @@ use crate::follows::Follows;
 use crate::sessions::{Call, Open};
 use crate::{BUSY_RETRY_MS, Context, Gateway, Kind, Way};
 use foldhash::HashMap;
+use keelway_flow::Stage;
 use keelway_format::wire::{Query, Reply, Tag};
 use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq, Time};
 use keelway_marks::{mark, rule};
@@ -196,6 +197,7 @@ impl Gateway {
             _ => None,
         };
         if let (Some(page), Need::Entries(_)) = (page, id.need) {
+            self.out.time_page(Stage::PageFilled, page, cx.wall);
             self.follows.recent.keep(page, cx.now);
         }
         // Otherwise a line that was formed again would settle only one fill in each round trip.

@@ -608,6 +608,9 @@ impl Gateway {
             self.cut_arrears_short(ns, call.0);
             return true;
         }
+        if open.brings_entries() {
+            self.out.trace.ended(Stage::GatewayRange, open.ask.came_at, cx.now);
+        }
         if let What::Write(write) = &open.ask.what {
             if let Some(sent_at) = open.sent_at {
                 self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);

@@ -1,9 +1,9 @@
 //! What a gateway has to say, with the requests for each member gathered into paced bundles.
 
 use crate::{Counters, Output};
-use keelway_flow::{Bundle, Trace};
+use keelway_flow::{Bundle, Stage, Trace};
 use keelway_format::wire::{Reply, Tag};
-use keelway_format::{Decline, Prefix, PublicKey};
+use keelway_format::{Decline, Page, Prefix, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_peer::{Ask, Asker, Forwarded, Session, ToGateway, ToMember};
 use rand::{Rng, rngs::ChaCha8Rng};
@@ -47,6 +47,13 @@ impl Outbox {
 
     pub fn reply(&mut self, session: Session, reply: Reply) {
         self.outputs.push(Output::Reply(session, reply));
+    }
+
+    /// Notes the age of a page's first entry.
+    pub fn time_page(&mut self, stage: Stage, page: &Page, wall: Time) {
+        if let Some(run) = page.runs.first() {
+            self.trace.note(stage, Duration::from_millis(wall.0.saturating_sub(run.time.0)));
+        }
     }
 
     pub fn decline(&mut self, session: Session, tag: Tag, why: Decline) {

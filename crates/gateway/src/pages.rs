@@ -3,6 +3,7 @@
 use crate::follows::SCOUT;
 use crate::sessions::{Call, Open};
 use crate::{Answer, Context, Gateway, Output, Way};
+use keelway_flow::Stage;
 use keelway_format::wire::{Query, Reply};
 use keelway_format::{Head, NsId, Page, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
@@ -49,6 +50,9 @@ impl Gateway {
             let is_alone = self.follows.audience(ns).next().is_none();
             self.follows.recent.grant_at(ns, size, is_alone);
             let had = self.follows.size(ns).unwrap_or(size);
+            if is_alone && had < size {
+                self.time_gap(Stage::GapGrant, ns, cx);
+            }
             if self.follows.has(ns) && !self.follows.resumes.granted(from.1, page, had, cx.now) {
                 self.follows.tell(page);
             }
@@ -139,6 +143,8 @@ impl Gateway {
         cx: Context<'_>,
     ) {
         if self.is_source(from, page, cx) {
+            let stage = if matches!(part, Part::Same) { Stage::PageResent } else { Stage::PageDirect };
+            self.out.time_page(stage, page, cx.wall);
             self.pass_on(page, terms, part, cx);
             self.take_part(from, page.head.item.ns, part);
             self.hand_out(from, page, terms, cx);
@@ -159,6 +165,12 @@ impl Gateway {
             let expired = self.follows.expired(ns, time, latest);
             self.resend(expired, cx);
         }
+        self.out.time_page(Stage::PageHanded, page, cx.wall);
+        if self.follows.size(ns).is_some_and(|had| had < page.left.size())
+            && page.left.size() > self.follows.recent.streamed(ns)
+        {
+            self.time_gap(if page.runs.is_empty() { Stage::GapLeft } else { Stage::GapPage }, ns, cx);
+        }
         self.follows.recent.heed(ns, (source, terms.era));
         self.follows.recent.keep_live(page, cx.now);
         self.follows.publish(page, &mut self.out, cx.now);
@@ -166,6 +178,10 @@ impl Gateway {
             // A private page is only for those who are granted now.
             self.follows.flush(ns, &mut self.out);
         }
+    }
+
+    pub(crate) fn time_gap(&mut self, stage: Stage, ns: NsId, cx: Context<'_>) {
+        self.out.trace.ended(stage, self.follows.recent.last_came_at(ns).unwrap_or(cx.now), cx.now);
     }
 
     /// A member has cut these readers off. They are asked for again, which brings them the reason.

@@ -116,6 +116,10 @@ impl Recent {
         self.streams.get(&page.head.item.ns).is_some_and(|stream| stream.origin.1 == era)
     }
 
+    pub fn last_came_at(&self, ns: NsId) -> Option<Duration> {
+        self.pages.range((ns, 0)..=(ns, Seq::MAX)).next_back().map(|(_, kept)| kept.came_at)
+    }
+
     pub fn holds(&self, ns: NsId, seq: Seq) -> bool {
         self.pages.range((ns, 0)..=(ns, seq)).next_back().is_some_and(|(_, kept)| seq <= kept.last)
     }

@@ -10,6 +10,7 @@
 use crate::early::Relayed;
 use crate::scrutiny::check_page;
 use crate::{Context, Gateway};
+use keelway_flow::Stage;
 use keelway_format::{Head, NsId, Page, Prefix, ProofError, PublicKey, Seal, SealKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Part, Terms, ToGateway, ToMember};
@@ -93,6 +94,7 @@ impl Gateway {
             _ => {
                 self.witnesses.brought(ns, page.last(), cx.now);
                 self.out.counters.relayed_pages += 1;
+                self.out.time_page(Stage::PageRelayed, page, cx.wall);
                 self.hand_out(source, page, terms, cx);
             }
         }
@@ -120,6 +122,7 @@ impl Gateway {
         }
         if is_withheld {
             mark("core.relay_behind");
+            self.time_gap(Stage::GapPulse, ns, cx);
             self.replace_relay(ns, cx);
         }
     }

@@ -56,7 +56,8 @@ pub struct Host {
 
 impl Host {
     pub fn context(&self) -> keelway_gateway::Context<'_> {
-        keelway_gateway::Context { now: self.now.elapsed, directory: &self.directory, nodes: &self.nodes }
+        let (now, wall) = (self.now.elapsed, self.now.wall);
+        keelway_gateway::Context { now, wall, directory: &self.directory, nodes: &self.nodes }
     }
 
     /// The era of the committee that orders `ns`, by the decrees that this node knows.

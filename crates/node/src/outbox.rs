@@ -69,6 +69,8 @@ struct Queue<T> {
     sweep_at_bytes: usize,
     /// Until when no page is dropped. None if it has not been far behind since it was last empty.
     burst_until: Option<Instant>,
+    /// Whether pages have been dropped since that was last asked.
+    has_dropped: bool,
     end: Option<End>,
     writer: Option<Waker>,
     pump: Option<Arc<Pump>>,
@@ -144,6 +146,7 @@ impl<T> Default for Outbox<T> {
             ranges: 0,
             sweep_at_bytes: LIVE_BYTES,
             burst_until: None,
+            has_dropped: false,
             end: None,
             writer: None,
             pump: None,
@@ -233,6 +236,11 @@ impl<T: Message> Outbox<T> {
         .await
     }
 
+    /// Whether live pages have been dropped since the last call.
+    pub fn take_dropped(&self) -> bool {
+        std::mem::take(&mut self.queue.lock().has_dropped)
+    }
+
     /// Whether more waits than one write takes.
     pub fn is_behind(&self) -> bool {
         self.queue.lock().bytes > WRITE_BYTES
@@ -272,6 +280,7 @@ impl<T: Message> Queue<T> {
                 self.messages.push_front((message, len));
             } else {
                 self.bytes -= len + OVERHEAD_BYTES;
+                self.has_dropped = true;
             }
         }
         self.sweep_at_bytes = LIVE_BYTES.max(2 * self.bytes);

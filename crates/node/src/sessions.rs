@@ -283,7 +283,8 @@ impl OpenSession {
     pub async fn next_replies(&self) -> Vec<(Queued, usize)> {
         let replies = self.outlet.outbox.take_up_to(|| self.driver.sessions.budget.share()).await;
         if let Some((first, _)) = replies.first() {
-            self.driver.threads.stages.note(Stage::NodeReply, first.queued_at.elapsed());
+            let stage = if self.outlet.outbox.take_dropped() { Stage::GapClient } else { Stage::NodeReply };
+            self.driver.threads.stages.note(stage, first.queued_at.elapsed());
         }
         replies
     }
