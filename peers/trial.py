@@ -121,7 +121,8 @@ class Trial:
         print("go", file=machine.children["load"].stdin, flush=True)
         started = time.monotonic()
         pids = {name: child.pid for name, child in machine.children.items()}
-        meter = Meter(machine.hosts[machine.index - 1], pids, started + WARM_UP_S, machine.seconds)
+        watched = [*committee["members"], "load"]
+        meter = Meter(machine.hosts[machine.index - 1], pids, watched, started + WARM_UP_S, machine.seconds)
         if self.args.fault:
             self.strike(started + WARM_UP_S, committee)
         result = meter.result() | machine.output("load", self.args.drain + STEP_LIMIT_S)
