@@ -14,21 +14,24 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     settle(net, "before the upgrade")
     for node in net.nodes:
         node.stop()
-        (node.folder / "data").rename(node.folder / "old")
+        shutil.copytree(node.folder / "data", node.folder / "old")
     use_binary(NEW)
+    for node in net.nodes:
+        net.ok("node", "depart", "--config", node.config)
+        (node.folder / "data").rename(node.folder / "departed")
 
-    def start_copies(*flags: str) -> None:
+    def start_copies(source: str, *flags: str) -> None:
         for node in net.nodes:
-            shutil.copytree(node.folder / "old", node.folder / "data")
-            if not node.start(*flags) and "has arrived here before" not in node.log():
+            shutil.copytree(node.folder / source, node.folder / "data")
+            if not node.start(*flags) and "cannot arrive" not in node.log():
                 setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
 
-    start_copies("--arrive")
+    start_copies("departed", "--arrive")
     first = net.ok("write", "orders", "first", "--timeout", "30s")[0]["seq"]
     cut_power(net.nodes)
     for node in net.nodes:
         shutil.rmtree(node.folder / "data")
-    start_copies(*["--arrive"] * (not CONTROL))
+    start_copies("old", *["--arrive"] * (not CONTROL))
     code, results, _ = net.run("write", "orders", "second", "--timeout", "15s")
     second = None if code else results[0]["seq"]
 finish(second == first, f"one write was saved at {first}, and one on the old copies at {second}")

@@ -22,7 +22,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [`--arrive` takes a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [A node can hold a ticket's limit once for each committee](ticket-limit-for-each-committee.md) |  |
 
@@ -445,6 +444,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [What a leader had said before a restore let in a charter that the restore had undone](old-claim-lets-lost-charter-in.md) |  |
 | [A command that 0.4.0 had saved was refused when it was repeated](old-command-repeats-as-conflict.md) |  |
 | [A payload that was deleted under 0.4.0 stays on the disks](old-deletion-is-never-erased.md) | `old-deletion-is-never-erased` |
+| [`--arrive` took a half-copied folder of a release before 0.5.0](old-half-copied-folder-arrives.md) |  |
 | [The folder on a moved node's old host ran as a duplicate for ever](old-host-twin-never-exits.md) | `old-host-twin-never-exits` |
 | [A note on a node's old host made a known copy count at once](old-hosts-note-hides-copy.md) | `old-hosts-note-hides-copy` |
 | [A dropped plan and a later change of stewards barred every recovery](old-plan-and-rotation-bar-recovery.md) | `old-plan-and-rotation-bar-recovery` |

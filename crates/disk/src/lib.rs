@@ -90,16 +90,6 @@ fn read_with(
     })
 }
 
-/// Whether the journal in `data` [is cut short](keelway_store::is_cut_short). It changes nothing.
-pub fn is_cut_short(data: &Path) -> Result<bool> {
-    keelway_store::is_cut_short(&files::Folder::read_only(
-        data.join(JOURNAL),
-        1,
-        PathBuf::new(),
-        Arc::new(lock_to_read(data)?),
-    ))
-}
-
 /// Moves the node's data into a new folder inside `data`, so that the node can join again as a new
 /// disk, and returns that folder. Nothing is deleted, and nothing else in `data` is touched. Refuses
 /// while a process uses the folder.

@@ -85,12 +85,6 @@ pub(crate) fn provenance(
             records.join(" and ")
         );
         check_copy(data)?;
-        ensure!(
-            origin::last_use(data)? != Use::Unknown || !keelway_disk::is_cut_short(data)?,
-            "{} is not a whole copy, since its journal ends early. Run `keelway node depart` on the original, and copy \
-             all of it again",
-            data.display()
-        );
     }
     Ok(provenance)
 }
@@ -117,8 +111,11 @@ fn by_own_files(data: &Path, arrives: bool, is_founder: bool) -> Result<Provenan
                 "{shown} is a copy of a folder that has departed: start it with --arrive, and start no other copy"
             )
         }
-        // Releases before 0.5.0 had no way to depart.
-        Use::Departed(_) | Use::Unknown if arrives => Ok(Provenance::Arrival),
+        Use::Departed(_) => Ok(Provenance::Arrival),
+        Use::Unknown if arrives && has_run => bail!(
+            "{shown} cannot arrive, since nothing shows that it is a whole copy. Run this release's `keelway node \
+             depart` on the original, and copy all of it again"
+        ),
         _ if arrives && has_run && !is_copy => bail!(
             "{shown} has run here already, so it has nothing to arrive: take --arrive out of the start command"
         ),
@@ -197,17 +194,12 @@ mod tests {
         let after_a_reboot = "rm -r notes/* new/data; cp -a old new/data";
         let with_the_folder_above = "rm -r new; mkdir new; cp -a old new/data";
         for put_back in [after_a_reboot, with_the_folder_above] {
-            for has_departed in [false, true] {
-                let hosts = Hosts::new();
-                match has_departed {
-                    true => depart(&hosts.at("old")).unwrap(),
-                    false => hosts.run(r#"sed -i 's/,"last_use":"Running"//' old/origin"#),
-                }
-                hosts.run("mkdir new; cp -a old new/data");
-                hosts.arrive("new/data");
-                hosts.run(put_back);
-                assert_eq!(hosts.starts("new/data"), [(!has_departed).then_some(Provenance::Copy), None]);
-            }
+            let hosts = Hosts::new();
+            depart(&hosts.at("old")).unwrap();
+            hosts.run("mkdir new; cp -a old new/data");
+            hosts.arrive("new/data");
+            hosts.run(put_back);
+            assert_eq!(hosts.starts("new/data"), [None, None]);
         }
     }
 
@@ -229,27 +221,11 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "fails: a folder that has not departed has no checksums"]
     fn a_half_copy_of_an_earlier_releases_folder_does_not_arrive() {
         let hosts = Hosts::new();
         hosts.run(r#"sed -i 's/,"last_use":"Running"//' old/origin"#);
         hosts.run("cp -a old new; echo saved >old/journal/01.segment");
         assert_eq!(hosts.starts("new")[1], None);
-    }
-
-    #[test]
-    fn an_interrupted_copy_of_an_earlier_releases_journal_does_not_arrive() {
-        for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
-            let (hosts, tests) = (Hosts::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../keelway/tests"));
-            hosts.run(&format!("tar -xzf '{tests}/released/{release}.tar.gz'; mv home/dev/node1/data new"));
-            assert_eq!(hosts.starts("new")[1], Some(Provenance::Arrival));
-            let path = hosts.at("new/journal/0000000001.segment");
-            let whole = std::fs::read(&path).unwrap();
-            for len in (81..whole.iter().rposition(|byte| *byte != 0).unwrap()).step_by(97) {
-                std::fs::write(&path, &whole[..len]).unwrap();
-                assert_eq!(hosts.starts("new")[1], None, "{release}: {len} bytes");
-            }
-        }
     }
 
     /// Only root can make files for another user, so for others it shows nothing.

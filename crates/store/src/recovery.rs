@@ -60,19 +60,6 @@ pub fn journal_tail(disk: &Disk, records: &mut Vec<(Pos, Bytes)>) -> Result<()> 
     tail.check_cut(&state, note.filter(|note| note.opening == tail.header.opening).as_ref())
 }
 
-/// Whether the journal ends as no node leaves it, but as an interrupted copy does. A node's last segment has no record,
-/// or has room reserved behind them. Only real files reserve any.
-pub fn is_cut_short(files: &dyn crate::Files) -> Result<bool> {
-    let last = files.list()?.into_iter().rfind(|(segment, _)| *segment < Segment::FIRST_ANNEX);
-    let Some((segment, len)) = last.filter(|(_, len)| *len > Header::BYTES) else { return Ok(false) };
-    let Some(bytes) = files.read(segment, 0, len)? else { return Ok(true) };
-    let header = Header::decode(&bytes[..Header::BYTES as usize], segment)?;
-    let scanned = Scanned::new(header, bytes, (Pos(0), Pos(u64::MAX)), &mut Vec::new());
-    let next_len = scanned.frame(scanned.end).map_or(0, |frame| frame.len);
-    let next_end = scanned.end.plus(Frame::BYTES).plus(next_len);
-    Ok(len < crate::SEGMENT_BYTES && next_end > segment.at(len))
-}
-
 /// A journal's disk, and its last segment that has records. Each start begins a segment, so a folder that still has the
 /// same ending has taken no record since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]

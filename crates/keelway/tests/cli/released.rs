@@ -118,18 +118,25 @@ fn a_very_long_invitation_of_0_2_0_outlasts_an_upgrade_by_way_of_0_3_0() {
 }
 
 #[test]
-fn a_copy_of_each_release_waits_unless_it_arrives_and_then_opens_whole() {
+fn a_copy_of_each_release_waits_unless_it_has_departed_and_then_opens_whole() {
     for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
-        let unpack = || {
-            let shell = Shell::offline();
-            shell.ok(&format!("tar -xzf '{}/tests/released/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+        let unpack = |flags| {
+            let (shell, folder) = (Shell::offline(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released"));
+            shell.ok(&format!("tar {flags} -xzf '{folder}/{release}.tar.gz'"));
             shell
         };
-        let shell = unpack();
+        let shell = unpack("");
+        let arrive = "timeout 30 keelway node run --config home/dev/node1/node.toml --notes notes --arrive";
+        shell.fails(1, arrive, "keelway node depart");
+        // Its data is still there for a recovery.
+        shell.ok("keelway node backup copy.kwb --config home/dev/node1/node.toml && keelway verify copy.kwb");
+        let shell = unpack("");
         let _node = start(&shell, "");
         shell.ok("for try in $(seq 200); do grep -q 'data is a copy' log && exit; sleep 0.3; done; false");
         shell.fails(4, "keelway write auction early --key bob --timeout 1s --expect-seq 1", "");
-        let shell = unpack();
+        let shell = unpack("-m");
+        shell.ok("cd home/dev/node1; rm -f data/origin; keelway node depart --config node.toml");
+        shell.ok("cd home/dev/node1; sleep 0.05; mv data departed; cp -a departed data");
         let (mut node, address) = start(&shell, "--arrive");
         node.await_ready(address);
         is_whole(&shell);
@@ -204,7 +211,7 @@ fn the_floors_that_members_of_0_2_0_reached_alone_become_one() {
 #[test]
 fn a_network_that_0_4_0_restored_opens_whole_and_can_be_recovered() {
     let (shell, folder) = (Shell::offline(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released"));
-    shell.ok(&format!("tar -xzf '{folder}/0.4.0-restored.tar.gz'"));
+    shell.ok(&format!("tar -xzmf '{folder}/0.4.0-restored.tar.gz'"));
     shell.ok(&format!(
         "unshare --map-root-user --net bash '{folder}/read-restored.sh' >log 2>&1 || ! tail -n 30 log >&2"
     ));

@@ -24,7 +24,14 @@ is_whole() {
 is_healthy() { keelway status | grep ' 0 lack a member'; }
 check() { is_whole && diff <(jq -c . now.json) <(jq -c . entries.json); }
 
-for node in node1 node2 node3; do run $node --arrive; done
+for node in node1 node2 node3; do
+    folder=home/dev/$node
+    # With its mark, the unpacked folder would be a backup.
+    rm $folder/data/origin
+    keelway node depart --config $folder/node.toml
+    sleep 0.05 && mv $folder/{data,departed} && cp -a $folder/{departed,data}
+    run $node --arrive
+done
 check
 keelway verify export && keelway verify receipt
 keelway write auction upgraded
