@@ -74,7 +74,9 @@ def sample(interface: str, pids: dict[str, int], watched: list[str]) -> Json:
 class Meter(threading.Thread):
     """Samples at `start`, a monotonic time, and each second after. No child may be reaped until it ends."""
 
-    def __init__(self, other_host: str, pids: dict[str, int], watched: list[str], start: float, seconds: int) -> None:
+    def __init__(
+        self, other_host: str, pids: dict[str, int], watched: list[str], start: float, seconds: int
+    ) -> None:
         super().__init__(daemon=True)
         self.interface, self.pids, self.watched = interface_to(other_host), pids, watched
         self.times = [start + second for second in range(seconds + 1)]

@@ -8,6 +8,8 @@ from .waits import Waits, ms, quantile
 
 BUCKET = re.compile(r'^keelway_stage_seconds_bucket\{stage="(\w+)",le="([^"]+)"\} (\d+)$', re.MULTILINE)
 HEADING = "stage ms, p50/p99 by doubling buckets:"
+# How often these stages came about matters too.
+COUNTED = ("page_", "gap_")
 
 # For each stage, by its name.
 Stages = dict[str, Waits]
@@ -46,4 +48,8 @@ def stage_lines(machines: list[Json], members: list[str]) -> list[str]:
     names = sorted({stage for stages in columns.values() for stage in stages})
     rows = [["", *columns], *([name, *(cell(one.get(name)) for one in columns.values())] for name in names)]
     lines = [f"{row[0]:<16}" + "".join(f"{text:>10}" for text in row[1:]) for row in rows]
-    return [HEADING, *lines] if names else []
+    counted = [name for name in names if name.startswith(COUNTED)]
+    counts = [
+        f"{name} {sum(one.get(name, Counter()).total() for one in columns.values())}" for name in counted
+    ]
+    return [HEADING, *lines, ", ".join(counts)] if names else []
