@@ -48,7 +48,8 @@ class Trial:
 
     def duel(self, *argv: object) -> list[object]:
         urls = ",".join(map(self.system.url, self.serving))
-        return [self.args.duel, self.args.system, f"--urls={urls}", f"--label={self.args.label}", *argv]
+        flags = [f"--urls={urls}", f"--label={self.args.label}", *["--stay"] * self.args.stay]
+        return [self.args.duel, self.args.system, *flags, *argv]
 
     def locate(self, limit_s: float = STEP_LIMIT_S) -> Json:
         return dict(json.loads(call(self.duel("locate"), limit_s)))
@@ -146,6 +147,7 @@ def main() -> None:
     add("--members", type=int, default=5, choices=[3, 5, 7])
     add("--bidders", type=int, default=200_000)
     add("--connections", type=int, default=64, help="for each machine's writers, and at least one a node")
+    add("--stay", action="store_true", help="Keelway's clients keep to their nodes, and do not move to hubs")
     add("--quiet", type=int, default=0, help="idle namespaces or streams to create first")
     add("--everyday", type=float, default=500, help="writes a second to the quiet namespaces")
     add("--operators", type=int, default=0, help="of uneven sizes; 0 makes each machine an operator")

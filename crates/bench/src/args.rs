@@ -65,6 +65,9 @@ pub struct Options {
     /// Read back every namespace that was only created, and not a sample of 10,000
     #[arg(long, global = true)]
     pub check_all: bool,
+    /// Keep the clients on their gateways, where they would move to hubs
+    #[arg(long, global = true)]
+    pub stay: bool,
     /// Print each stage on stderr as it begins, with the time, for scripts
     #[arg(long, global = true)]
     pub stages: bool,

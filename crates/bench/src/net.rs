@@ -48,11 +48,11 @@ pub struct Net {
 }
 
 impl Net {
-    pub async fn new(mut urls: Vec<String>, trust: Trust, seed: Seed) -> Result<Self> {
+    pub async fn new(mut urls: Vec<String>, trust: Trust, seed: Seed, stay: bool) -> Result<Self> {
         urls.shuffle(&mut seed.rng("gateways", ""));
         let (tell, lies) = mpsc::channel();
         let options = Options::with_trust(Vec::<String>::new(), trust.clone());
-        let options = Options { timeout: PATIENCE, lies: Some(tell), ..options };
+        let options = Options { timeout: PATIENCE, lies: Some(tell), stay, ..options };
         let control = Client::connect_with(Options { urls: urls.clone(), ..options.clone() }).await?;
         Ok(Self { trust, urls, handed_out: AtomicUsize::new(0), control, options, lies: Mutex::new(lies) })
     }
@@ -102,7 +102,7 @@ impl Net {
     pub fn options(&self, entrance: &Entrance, nth: usize) -> Options {
         let in_turn = entrance.urls.iter().cycle().skip(nth % entrance.width);
         let urls = in_turn.take(entrance.urls.len().min(1 + SPARE_NODES)).cloned().collect();
-        Options { urls, discover: entrance.leader_of.is_some(), ..self.options.clone() }
+        Options { urls, discover: entrance.leader_of.is_some() || !self.options.stay, ..self.options.clone() }
     }
 
     /// One client with one connection for each of `numbers`. They run on the caller's runtime.

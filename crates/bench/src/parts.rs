@@ -68,6 +68,7 @@ impl Children {
             command.args([format!("--url={}", urls.join(",")), format!("--network={network}")]);
             command.args(options.scale.map(|scale| format!("--scale={scale}")));
             command.args(options.seconds.map(|seconds| format!("--seconds={seconds}")));
+            command.args(options.stay.then_some("--stay"));
             children
                 .0
                 .push(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?);

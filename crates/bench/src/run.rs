@@ -83,7 +83,7 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     } else {
         Children::default()
     };
-    let net = runtime.block_on(Net::new(urls, trust, seed))?;
+    let net = runtime.block_on(Net::new(urls, trust, seed, options.stay))?;
     runtime.block_on(net.control.discover()).context("asking the network who runs it")?;
     let meeting = runtime.block_on(Meeting::join(&net.control, seed, part, children))?;
 

@@ -1,4 +1,4 @@
-//! The task that runs one protocol machine on one socket.
+//! The task that runs one protocol machine on its sockets.
 //!
 //! Each turn takes in all that is waiting, polls the machine once, and sends what results as one
 //! message. So nothing is delayed to make a batch, and a burst still makes one.
@@ -79,7 +79,8 @@ pub(crate) struct Driver {
     stopwatch: Stopwatch,
     dialler: Dialler,
     lies: Option<std::sync::mpsc::Sender<ConnectError>>,
-    socket: Option<(Conn, Socket)>,
+    /// The one in use, and at most one other.
+    sockets: Vec<(Conn, Socket)>,
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
     is_closed: bool,
@@ -97,11 +98,12 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub fn spawn(options: Options) -> (mpsc::UnboundedSender<Message>, watch::Receiver<Status>) {
-        let Options { urls, trust, discover, believe_founders, tuning, tls, certified, lies, .. } = options;
+        let Options { urls, trust, discover, stay, believe_founders, tuning, tls, certified, lies, .. } =
+            options;
         let (sender, messages) = mpsc::unbounded_channel();
         let silent = ConnectError::Failed { url: urls[0].clone(), why: Fault::Silent };
         let (status, watcher) = watch::channel(Status::Down(silent, false));
-        tokio::spawn(Self {
+        let mut driver = Self {
             dialler: Dialler::new(trust.clone(), tls)
                 .believing_founders(believe_founders)
                 .remembering(certified),
@@ -114,7 +116,7 @@ impl Driver {
             origin: Instant::now(),
             stopwatch: Stopwatch::start(),
             lies,
-            socket: None,
+            sockets: Vec::with_capacity(1),
             messages: Some(messages),
             is_closed: false,
             jobs: None,
@@ -124,7 +126,11 @@ impl Driver {
             status,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             outputs: Vec::new(),
-        });
+        };
+        if stay {
+            driver.machine.handle(driver.now(), Input::Command(Id(0), Command::Stay));
+        }
+        tokio::spawn(driver);
         (sender, watcher)
     }
 
@@ -135,21 +141,24 @@ impl Driver {
 
     /// Feeds the machine, and returns whether more may be waiting.
     fn take_input(&mut self, cx: &mut Context, now: Now) -> bool {
-        let mut taken = 0;
-        while taken < SOCKET_MESSAGES
-            && let Some((conn, socket)) = &mut self.socket
-            && let Poll::Ready(replies) = socket.poll_replies(cx)
-        {
-            taken += 1;
-            match replies {
-                Ok(replies) => {
-                    replies.into_iter().for_each(|reply| self.machine.handle(now, Input::Reply(*conn, reply)))
+        let mut more = false;
+        self.sockets.retain_mut(|(conn, socket)| {
+            for _ in 0..SOCKET_MESSAGES {
+                match socket.poll_replies(cx) {
+                    Poll::Pending => return true,
+                    Poll::Ready(Ok(replies)) => replies
+                        .into_iter()
+                        .for_each(|reply| self.machine.handle(now, Input::Reply(*conn, reply))),
+                    Poll::Ready(Err(why)) => {
+                        self.machine.handle(now, Input::Closed(*conn, why));
+                        return false;
+                    }
                 }
-                Err(why) => self.closed(now, why),
             }
-        }
+            more = true;
+            true
+        });
         self.report_carried(now);
-        let more = taken == SOCKET_MESSAGES;
         while let Some((_, jobs)) = &mut self.jobs
             && let Poll::Ready(Some(done)) = jobs.poll_recv(cx)
         {
@@ -188,16 +197,10 @@ impl Driver {
     }
 
     fn report_carried(&mut self, now: Now) {
-        if let Some((conn, socket)) = &mut self.socket
-            && socket.take_carried()
-        {
-            self.machine.handle(now, Input::Carried(*conn));
-        }
-    }
-
-    fn closed(&mut self, now: Now, why: String) {
-        if let Some((conn, _)) = self.socket.take() {
-            self.machine.handle(now, Input::Closed(conn, why));
+        for (conn, socket) in &mut self.sockets {
+            if socket.take_carried() {
+                self.machine.handle(now, Input::Carried(*conn));
+            }
         }
     }
 
@@ -209,13 +212,14 @@ impl Driver {
             for output in outputs.drain(..) {
                 match output {
                     Output::Connect(conn, url) => {
-                        self.socket = Some((conn, Socket::dial(url, self.dialler.clone())));
+                        self.sockets.push((conn, Socket::dial(url, self.dialler.clone())));
                         again = true;
                     }
-                    Output::Send(_, request) => {
-                        self.socket.iter_mut().for_each(|(_, socket)| socket.queue(&request))
+                    Output::Send(conn, request) => {
+                        let open = self.sockets.iter_mut().filter(|(open, _)| *open == conn);
+                        open.for_each(|(_, socket)| socket.queue(&request))
                     }
-                    Output::Close(_) => self.socket = None,
+                    Output::Close(conn) => self.sockets.retain(|(open, _)| *open != conn),
                     Output::Job(job) if job.is_small() => {
                         self.machine.handle(now, Input::Done(job.run()));
                         fed = true;
@@ -231,10 +235,12 @@ impl Driver {
             }
         }
         self.outputs = outputs;
-        if let Some(Poll::Ready(Err(why))) = self.socket.as_mut().map(|(_, socket)| socket.poll_send(cx)) {
-            self.closed(now, why);
+        self.sockets.retain_mut(|(conn, socket)| {
+            let Poll::Ready(Err(why)) = socket.poll_send(cx) else { return true };
+            self.machine.handle(now, Input::Closed(*conn, why));
             again = true;
-        }
+            false
+        });
         self.report_carried(now);
         again
     }

@@ -17,6 +17,9 @@ pub struct Options {
     pub timeout: Duration,
     /// Whether committee members that the client hears of become nodes to fail over to.
     pub discover: bool,
+    /// Whether the client keeps to its node while a committee is busy. Otherwise it moves to a hub that the node names, if
+    /// that is among `urls`, or if `discover` is set and the hub's operator runs that node or a member.
+    pub stay: bool,
     /// Whether a founder's key counts at its first address without a look at the roster, and so also once it has
     /// retired. It is for operators' tools, which send nothing private and must work while the roster is down.
     pub believe_founders: bool,
@@ -43,6 +46,7 @@ impl Options {
             trust,
             timeout: Duration::from_millis(limits::DEFAULT_DEADLINE_MS),
             discover: true,
+            stay: false,
             believe_founders: false,
             accept_era: 0,
             tuning: Tuning::default(),

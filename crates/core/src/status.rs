@@ -29,6 +29,8 @@ pub struct Status {
     pub data_version: u16,
     pub namespaces_awake: usize,
     pub sessions: usize,
+    /// Those of them that other gateways have steered here.
+    pub visitors: usize,
     pub disk_free_bytes: Option<u64>,
     /// Whether the disk is down to its reserve, which leaves no room for data.
     pub disk_full: bool,

@@ -18,6 +18,8 @@ pub const MESSAGE_BYTES: usize = 8 << 20;
 pub const CHAIN_BYTES: usize = 4 << 20;
 /// A page ends with the first entry that takes it past this size.
 pub const PAGE_BYTES: usize = 1 << 20;
+/// The hubs that one [`crate::wire::Steer::To`] names.
+pub const HUBS: usize = 6;
 /// The committees that one [`crate::wire::Reply::Held`] names.
 pub const HELD_COMMITTEES: usize = 256;
 /// The most voting members of a committee.

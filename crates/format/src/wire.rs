@@ -78,6 +78,12 @@ impl Request {
 
     /// Answered by [`Reply::Held`], if the node holds any writes back. One that does not know it passes it over.
     pub const HELD: Self = Self::Cancel { tag: (1 << 53) - 3 };
+
+    /// The client would move to a hub. It gets at most one [`Steer::To`] for this, whenever its node has one to name.
+    pub const ROAMS: Self = Self::Cancel { tag: (1 << 53) - 4 };
+
+    /// The client has been steered here. Answered by [`Steer::Welcome`] or [`Steer::Full`].
+    pub const VISITS: Self = Self::Cancel { tag: (1 << 53) - 5 };
 }
 
 /// Every query but a `Fill` is answered from a head that was certified after the query reached the leader.
@@ -175,6 +181,28 @@ pub enum Reply {
     Stewards(Box<Stewardship>),
     /// These committees answer the node, and have no room for all its writes. Only [`Request::HELD`] brings this.
     Held(Vec<Prefix>),
+    /// Only a connection that has sent [`Request::ROAMS`] or [`Request::VISITS`] gets this.
+    Steer(Steer),
+}
+
+/// Where a client that writes to a busy committee costs the least. Nothing proves it, and a client may ignore it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Steer {
+    /// At most [`crate::limits::HUBS`], best first.
+    To(Vec<Hub>),
+    Welcome,
+    /// The hub has no room for this visitor, or has it no longer. The next may.
+    Full,
+    /// The committee has been calm for a while, so the visitor should go home.
+    Over,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hub {
+    pub node: PublicKey,
+    pub url: String,
+    /// Whether its operator sees these writes anyway, as that of a member or of the node that names it.
+    pub is_insider: bool,
 }
 
 impl Reply {

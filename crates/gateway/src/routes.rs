@@ -1,8 +1,8 @@
 //! The routes to all committees, and which of them need attention.
 
-use crate::Context;
 use crate::outbox::Outbox;
 use crate::route::{Route, STALL};
+use crate::{Context, Gateway};
 use foldhash::HashMap;
 use keelway_format::{NsId, Prefix, PublicKey};
 use keelway_marks::mark;
@@ -33,6 +33,13 @@ pub(crate) struct Overdue {
     /// Those that have waited for longer than a leader lets a write wait.
     pub doubtful: BTreeSet<Prefix>,
     pub hopeless: BTreeSet<Prefix>,
+}
+
+impl Gateway {
+    /// Whether the committee was busy when it last answered.
+    pub fn is_busy(&self, committee: Prefix) -> bool {
+        self.routes.get(committee).is_some_and(|route| route.pace.is_some())
+    }
 }
 
 impl Routes {

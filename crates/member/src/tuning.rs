@@ -101,6 +101,8 @@ pub struct Tuning {
     pub ping_idle: Duration,
     /// How long a ping may go unanswered, on top of one round trip. It always gets four round trips.
     pub ping_timeout: Duration,
+    /// In a network with more nodes than this, gateways steer a busy committee's writers to hubs.
+    pub most_gateways: usize,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
     /// With less disk free than this a node turns data away. With half of it, it stores no data that a
@@ -161,6 +163,7 @@ impl Default for Tuning {
             intake_bytes: 32 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
+            most_gateways: 32,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
             policy_items: 1 << 21,

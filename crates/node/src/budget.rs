@@ -170,6 +170,11 @@ impl Budget {
         self.bytes.load(Relaxed)
     }
 
+    /// Whether clients have begun to pay for each other.
+    pub fn is_short(&self) -> bool {
+        self.bytes() > CALM_BYTES
+    }
+
     /// Whether more than the whole budget is held, as it can be until the clients that were dropped have gone.
     pub fn is_overdrawn(&self) -> bool {
         self.bytes() > ALL_BYTES

@@ -133,7 +133,7 @@ impl Default for Peers {
             listen: (Ipv4Addr::UNSPECIFIED, 7401).into(),
             advertise: None,
             dial_from: None,
-            most_gateways: 32,
+            most_gateways: keelway_core::Tuning::default().most_gateways,
         }
     }
 }

@@ -231,6 +231,7 @@ fn register_status(status: &Status, links: usize, registry: &mut Registry) {
         ("disk_full", "Whether the disk has no room for data", status.disk_full.into()),
         ("clock_faults", "Wrong clocks that it knows of", status.clock_faults.len() as u64),
         ("sessions", "Open client sessions", status.sessions as u64),
+        ("visitors", "Client sessions that other gateways have steered here", status.visitors as u64),
         ("links", "Links to other nodes", links as u64),
     ];
     let free = status.disk_free_bytes.map(|free| ("disk_free_bytes", "Room on the data folder's disk", free));

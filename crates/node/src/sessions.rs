@@ -9,10 +9,10 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
-use keelway_format::wire::{Query, Reply, Request, Tag};
+use keelway_format::wire::{Query, Reply, Request, Steer, Tag};
 use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into, version};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 use tokio_websockets::CloseCode;
@@ -42,6 +42,8 @@ struct Outlet {
     entry_bytes: AtomicUsize,
     /// The last write that came in a long message, while it has no answer. Its writer may send no more until then.
     owed: Mutex<Option<(Tag, Waiting)>>,
+    /// Whether its client was steered here, and has not been asked to leave for want of memory.
+    is_visitor: AtomicBool,
 }
 
 /// A reply, with the charges that last as long as it is kept.
@@ -110,6 +112,7 @@ impl Outlet {
             account,
             entry_bytes: GUESSED_ENTRY_BYTES.into(),
             owed: Mutex::default(),
+            is_visitor: false.into(),
         }
     }
 
@@ -155,6 +158,10 @@ impl Outlet {
                 *tag
             }
             Reply::Policy { tag, .. } | Reply::Located { tag, .. } | Reply::Decree { tag, .. } => *tag,
+            Reply::Steer(steer) => {
+                self.is_visitor.store(*steer == Steer::Welcome, Relaxed);
+                return reply;
+            }
             _ => return reply,
         };
         if self.has_room(length(&reply)) { reply } else { crowded(tag) }
@@ -168,6 +175,17 @@ impl Sessions {
         let outlet = outlets.get(&session.0)?;
         outlet.note_reply(&reply);
         let reply = outlet.admit(reply);
+        // Visitors have homes, so they give way to the clients that chose this node.
+        let is_turned_out = outlet.is_visitor.load(Relaxed) && self.budget.is_short();
+        let writer = self.queue(outlet, reply);
+        if !is_turned_out {
+            return writer;
+        }
+        outlet.is_visitor.store(false, Relaxed);
+        writer.or(self.queue(outlet, Reply::Steer(Steer::Full)))
+    }
+
+    fn queue(&self, outlet: &Outlet, reply: Reply) -> Option<Writer> {
         let live = if let Reply::Live(page) = &reply { Some(self.share(page)) } else { None };
         let len = live.as_ref().map_or_else(|| length(&reply), |live| live.len);
         let hold = match live {

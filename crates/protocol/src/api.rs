@@ -29,7 +29,7 @@ pub struct Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(pub u64);
 
-/// One connection. Input from any but the latest is ignored.
+/// One connection. At most two are open, and input from one that has been closed is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Conn(pub u64);
 
@@ -235,6 +235,8 @@ pub enum Command {
     SwitchNode,
     /// Shows a ticket to this node and to every later one. It replaces any other for the same app.
     UseTicket(Box<Ticket>),
+    /// From now on, the client does not move to the hubs that its node names.
+    Stay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -117,6 +117,15 @@ impl<T> Calls<T> {
         self.open.keys().copied().collect()
     }
 
+    /// The calls that wait for a node's answer.
+    pub fn sent(&self) -> Vec<Tag> {
+        self.open.iter().filter(|(_, call)| call.stage == Stage::Sent).map(|(tag, _)| *tag).collect()
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
     }

@@ -9,6 +9,7 @@ use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
 use crate::trust::Trust;
+use crate::visits::Visits;
 use crate::writer::Writer;
 use crate::writes::Writes;
 use keelway_format::wire::{Location, Query, Reply, Tag};
@@ -35,6 +36,7 @@ pub struct Client {
     link: Link,
     writes: Writes,
     reads: Reads,
+    visits: Visits,
     /// Replies from committees whose charters are being asked for, each with its count of waits.
     parked: BTreeMap<(Prefix, Era), Vec<(Reply, u8)>>,
     parked_bytes: usize,
@@ -54,6 +56,7 @@ impl Client {
             link: Link::new(config, trust, entropy),
             writes: Writes::default(),
             reads: Reads::default(),
+            visits: Visits::default(),
             parked: BTreeMap::new(),
             parked_bytes: 0,
             leader_of: None,
@@ -91,6 +94,16 @@ impl Client {
                 self.link.carried();
                 Ok(())
             }
+            Input::Reply(conn, reply) if self.visits.is_other(conn) => {
+                if self.other_replies(reply).is_err() {
+                    self.visits.close_other(&mut self.link, &mut self.writes);
+                }
+                Ok(())
+            }
+            Input::Closed(conn, _) if self.visits.is_other(conn) => {
+                self.visits.close_other(&mut self.link, &mut self.writes);
+                Ok(())
+            }
             Input::Reply(..) | Input::Carried(_) | Input::Closed(..) => Ok(()),
             Input::Done(done) => match done.0 {
                 Finished::Signed(writes) => {
@@ -107,6 +120,9 @@ impl Client {
 
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) {
         self.link.now = now;
+        if let Err(fault) = self.visits.poll(&mut self.link, &mut self.writes, &mut self.reads) {
+            self.leave(fault);
+        }
         for (ns, give_up) in self.writes.era_questions.drain(..) {
             let open = Open::new(Asker::Era(ns), ns, Query::PRESENT_DECREE, Access::Public);
             self.reads.queries.ask(&mut self.link, open, give_up);
@@ -142,7 +158,7 @@ impl Client {
     pub fn deadline(&self) -> Option<Duration> {
         let (link, writes, reads) = (self.link.deadline(), self.writes.deadline(), self.reads.deadline());
         let queries = self.reads.queries.calls.deadline().min(self.link.scout_deadline());
-        Some(link.min(writes).min(reads).min(queries)).filter(|at| *at < NEVER)
+        Some(link.min(writes).min(reads).min(queries).min(self.visits.deadline())).filter(|at| *at < NEVER)
     }
 
     fn expire_queries(&mut self) {
@@ -175,7 +191,10 @@ impl Client {
 
     fn leave(&mut self, fault: Fault) {
         let (lost, lied) = (fault != Fault::Moved, matches!(fault, Fault::Lied(_) | Fault::Replaced(_)));
-        self.link.leave(fault);
+        match self.visits.way_home(&mut self.link, &mut self.writes, &fault) {
+            Some(home) => self.link.fall_back(fault, home),
+            None => self.link.leave(fault),
+        }
         self.parked.clear();
         self.parked_bytes = 0;
         for tag in self.reads.queries.calls.tags() {
@@ -244,7 +263,9 @@ impl Client {
                 self.writes.close_writer(id);
             }
             Command::GiveUp(ids) => self.writes.give_up(link, &ids),
+            Command::Stay => self.visits.stay(link),
             Command::DialLeader(ns) => {
+                self.visits.stay(link);
                 (self.leader_of, self.tried_leader) = (Some(ns), None);
                 self.look_for_leader();
             }
@@ -252,6 +273,12 @@ impl Client {
             Command::SwitchNode => return Err(Fault::Moved),
         }
         Ok(())
+    }
+
+    /// Takes a reply on the connection that is not in use.
+    fn other_replies(&mut self, reply: Reply) -> Result<(), Fault> {
+        let Some(reply) = self.visits.hear(&mut self.link, reply)? else { return Ok(()) };
+        self.visits.leftovers.hear(reply, &mut self.link, &mut self.writes, &mut self.reads)
     }
 
     fn reply(&mut self, reply: Reply, parkings: u8) -> Result<(), Fault> {
@@ -320,6 +347,7 @@ impl Client {
                 link.trust.learn_stewards(url, *told).map_err(Fault::lie)?
             }
             Reply::Held(committees) => self.writes.held(link, &committees),
+            Reply::Steer(steer) => self.visits.steered(link, steer),
             Reply::Stewards(_) | Reply::Recovered { .. } => {}
         }
         Ok(())
@@ -346,6 +374,7 @@ impl Client {
             | Reply::Decree { .. }
             | Reply::Stewards(_)
             | Reply::Held(_)
+            | Reply::Steer(_)
             | Reply::Recovered { .. } => None,
         }
     }

@@ -1,4 +1,4 @@
-//! The one connection: which node to dial, and when to give up on it.
+//! The connection in use: which node to dial, and when to give up on it.
 //!
 //! A node is left when it closes the connection, misses a ping, is caught in a lie, or keeps a
 //! request waiting for too long. Each node in a row that is left for being slow doubles the time
@@ -13,7 +13,7 @@ use crate::job::{Job, Work};
 use crate::nodes::Nodes;
 use crate::rhythm::{Limits, Rhythm};
 use crate::trust::Trust;
-use keelway_format::wire::{self, Location, Request, Tag};
+use keelway_format::wire::{self, Hub, Location, Request, Tag};
 use keelway_format::{Era, NsId, ProofError, PublicKey, Ticket, Time};
 use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use std::time::Duration;
@@ -123,6 +123,13 @@ struct Backlog {
     until: Duration,
 }
 
+/// A connection that is not in use.
+pub(crate) struct Station {
+    pub conn: Conn,
+    pub url: String,
+    pub node: PublicKey,
+}
+
 pub(crate) struct Link {
     pub now: Now,
     pub slept: Duration,
@@ -136,6 +143,9 @@ pub(crate) struct Link {
     scout_at: Duration,
     tickets: Vec<Ticket>,
     conn: Conn,
+    last_conn: Conn,
+    /// On this connection.
+    pub writes_sent: u32,
     state: State,
     rng: ChaCha20Rng,
     last_tag: Tag,
@@ -177,6 +187,8 @@ impl Link {
             discover: config.discover,
             tickets: Vec::new(),
             conn: Conn(0),
+            last_conn: Conn(0),
+            writes_sent: 0,
             state: State::Down { until: Duration::ZERO },
             rng: ChaCha20Rng::from_seed(entropy),
             last_tag: 0,
@@ -232,7 +244,7 @@ impl Link {
     }
 
     /// A random time in the second half of this wait.
-    fn jittered(&mut self, wait: Duration) -> Duration {
+    pub fn jittered(&mut self, wait: Duration) -> Duration {
         let jitter = wait / 2 * (self.random() % 1024) as u32 / 1024;
         self.after(wait / 2 + jitter)
     }
@@ -241,6 +253,8 @@ impl Link {
     pub fn send(&mut self, request: Request) {
         if self.node().is_some() {
             self.rhythm.sent(&request, self.now.elapsed);
+            self.writes_sent =
+                self.writes_sent.saturating_add(matches!(request, Request::Write { .. }).into());
             self.out.push(Output::Send(self.conn, request));
         }
     }
@@ -352,13 +366,65 @@ impl Link {
         if let State::Dialling { node: Some(node), .. } = self.state
             && self.trust.is_founded()
         {
-            (self.state, self.silent_dials) = (State::Up { node }, 0);
+            self.silent_dials = 0;
             self.nodes.reached();
-            self.send(Request::STEWARDS);
-            self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
-            self.emit(Event::Connected { url: self.nodes.current().into(), node });
+            self.begin_with(node);
             self.scout_within(if self.failures > 0 { SCOUT_AFTER_LOSS } else { SCOUT_EVERY });
         }
+    }
+
+    fn begin_with(&mut self, node: PublicKey) {
+        self.state = State::Up { node };
+        self.send(Request::STEWARDS);
+        self.tickets.clone().into_iter().for_each(|ticket| self.send(Request::Ticket(ticket.into())));
+        self.emit(Event::Connected { url: self.nodes.current().into(), node });
+    }
+
+    fn forget_connection(&mut self) {
+        (self.open_pings, self.backlog, self.rhythm, self.writes_sent) = Default::default();
+        (self.pinged_at, self.hello_asked_at, self.stall_check_at) = (None, None, NEVER);
+    }
+
+    pub fn dial(&mut self, url: &str) -> Conn {
+        self.last_conn.0 += 1;
+        self.out.push(Output::Connect(self.last_conn, url.into()));
+        self.last_conn
+    }
+
+    /// Whether the client may use any node but the one that it has.
+    pub fn has_choice(&self) -> bool {
+        self.discover || self.nodes.count() > 1
+    }
+
+    /// The URL under which the client may use a hub: the user's own for it, or else the one named, if the client takes
+    /// members' URLs from its node and the hub shows the writes to nobody new.
+    pub fn way_to(&self, hub: &Hub) -> Option<String> {
+        let named =
+            || (self.discover && hub.is_insider && self.nodes.may_dial(&hub.url)).then_some(&*hub.url);
+        self.nodes.given_for(&hub.url).or_else(named).map(String::from)
+    }
+
+    /// Whether nothing large may still be crossing the link.
+    pub fn is_light(&self) -> bool {
+        let lately = self.now.elapsed.saturating_sub(self.tuning.patience);
+        !(self.is_thin() || self.rhythm.has_sent_bulk_since(lately) || self.had_backlog(Duration::ZERO))
+    }
+
+    /// Goes on with a connection that is open, and returns the one that was in use.
+    pub fn move_to(&mut self, Station { conn, url, node }: Station) -> Option<Station> {
+        let old = self.node().map(|node| Station { conn: self.conn, url: self.nodes.current().into(), node });
+        self.forget_connection();
+        self.nodes.prefer(&url);
+        (self.conn, self.quiet_since) = (conn, self.now.elapsed);
+        self.begin_with(node);
+        old
+    }
+
+    /// Drops the connection in favour of one that is open.
+    pub fn fall_back(&mut self, why: Fault, to: Station) {
+        self.out.push(Output::Close(self.conn));
+        self.emit(Event::Disconnected { url: self.nodes.current().into(), why });
+        self.move_to(to);
     }
 
     /// Drops the connection. The next node is dialled at once, unless all have just failed.
@@ -385,8 +451,8 @@ impl Link {
             self.nodes.try_another();
         }
         self.emit(Event::Disconnected { url, why });
-        (self.open_pings, self.backlog, self.rhythm) = Default::default();
-        (self.state, self.pinged_at, self.stall_check_at) = (State::Down { until }, None, NEVER);
+        self.forget_connection();
+        self.state = State::Down { until };
     }
 
     /// Whether it is time to ask which nodes there are. A client that is idle must still hear of new ones
@@ -440,10 +506,10 @@ impl Link {
         let now = self.now.elapsed;
         match self.state {
             State::Down { .. } => {
-                self.conn.0 += 1;
+                let url = self.nodes.current().to_owned();
+                self.conn = self.dial(&url);
                 self.hello_asked_at = Some(now);
                 self.state = State::Dialling { since: now, node: None };
-                self.out.push(Output::Connect(self.conn, self.nodes.current().into()));
             }
             State::Dialling { .. } => return Err(Fault::Silent),
             State::Up { .. } if self.stall_check_at <= now => {

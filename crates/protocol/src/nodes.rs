@@ -6,6 +6,7 @@
 //! The first URL is tried first. After a node that has worked the order of the user's is drawn anew, or clients that share a list
 //! would all move to the same node.
 
+use keelway_format::wire::PATH;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -46,6 +47,13 @@ impl Ring {
 fn is_tls(url: &str) -> bool {
     let scheme = url.trim().split_once("://").map_or("", |(scheme, _)| scheme);
     ["https", "wss"].iter().any(|tls| scheme.eq_ignore_ascii_case(tls))
+}
+
+/// What is left of a URL without the parts that may differ between two for one node.
+fn place(url: &str) -> (bool, String) {
+    let rest = url.trim().split_once("://").map_or(url, |(_, rest)| rest);
+    let rest = rest.split_once('#').map_or(rest, |(rest, _)| rest);
+    (is_tls(url), rest.trim_end_matches('/').trim_end_matches(PATH).to_ascii_lowercase())
 }
 
 impl Nodes {
@@ -112,18 +120,27 @@ impl Nodes {
         self.current = url.expect("the ring is not empty");
     }
 
-    /// Makes a known URL the next to be tried.
+    /// Makes a URL the next to be tried.
     pub fn prefer(&mut self, url: &str) {
         self.current = url.into();
     }
 
-    /// Adds a URL that a node named, and says whether it is now known. A client that was given only
-    /// TLS URLs takes no others. The URL that was named longest ago makes way.
+    /// The user's own URL for the node at `url`, if there is one.
+    pub fn given_for(&self, url: &str) -> Option<&str> {
+        let wanted = place(url);
+        self.given.urls.iter().map(String::as_str).find(|given| place(given) == wanted)
+    }
+
+    /// Whether a URL that a node named may be dialled. A client that was given only TLS URLs takes no others.
+    pub fn may_dial(&self, url: &str) -> bool {
+        url.len() <= URL_BYTES && (is_tls(url) || !self.given.urls.iter().all(|known| is_tls(known)))
+    }
+
+    /// Adds a URL that a node named, and says whether it is now known. The URL that was named longest ago makes way.
     pub fn admit(&mut self, url: &str) -> bool {
         if self.given.has(url) || self.heard.has(url) {
             return true;
-        } else if url.len() > URL_BYTES || (!is_tls(url) && self.given.urls.iter().all(|known| is_tls(known)))
-        {
+        } else if !self.may_dial(url) {
             return false;
         } else if self.heard.urls.len() == HEARD {
             self.heard.urls.remove(0);

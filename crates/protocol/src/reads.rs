@@ -409,8 +409,18 @@ impl Reads {
 
     /// Takes a live page whose certificate's signatures are checked.
     pub fn live(&mut self, link: &mut Link, page: Arc<Page>) -> Result<(), Fault> {
+        self.live_for(link, page, Self::is_granted)
+    }
+
+    /// The same, for the follows that stand granted on the connection that brought it.
+    pub fn live_for(
+        &mut self,
+        link: &mut Link,
+        page: Arc<Page>,
+        is_granted: impl Fn(&Self, Id) -> bool,
+    ) -> Result<(), Fault> {
         let ns = page.head.item.ns;
-        let granted: Vec<Id> = self.followers_of(ns).filter(|id| self.is_granted(*id)).collect();
+        let granted: Vec<Id> = self.followers_of(ns).filter(|id| is_granted(self, *id)).collect();
         let has_room = |id: &Id| self.has_room(link, *id);
         if self.opening_bytes < OPENING_BYTES && granted.iter().any(has_room) {
             return self.arrive(link, Recipient::Followers(granted), page);
@@ -463,6 +473,29 @@ impl Reads {
                 self.queries.calls.set_give_up(tag, call.give_up().max(fetched_at.saturating_add(timeout)));
             }
         }
+    }
+
+    pub fn is_opening_pages(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
+
+    /// Asks afresh for every running follow, and returns each with its former tag.
+    pub fn reopen_follows(&mut self, link: &mut Link) -> Vec<(Id, Tag)> {
+        let running =
+            Vec::from_iter(self.followers.iter().map(|(_, id)| *id).filter(|id| self.is_granted(*id)));
+        let reopen = |id| {
+            let reader = self.readers.get_mut(&id)?;
+            let tag = reader.opener?;
+            reader.opener = self.queries.reopen(link, tag, reader.height());
+            Some((id, tag))
+        };
+        running.into_iter().filter_map(reopen).collect()
+    }
+
+    /// Whether a follow has ended, or is granted and has delivered all that it has heard of.
+    pub fn stands_alone(&self, id: Id) -> bool {
+        let is_level = |reader: &Reader| self.is_granted(id) && reader.height().size <= reader.delivered();
+        self.readers.get(&id).is_none_or(is_level)
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep

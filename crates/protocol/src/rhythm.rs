@@ -42,6 +42,10 @@ impl Rhythm {
         }
     }
 
+    pub fn has_sent_bulk_since(&self, time: Duration) -> bool {
+        self.bulk_at >= Some(time)
+    }
+
     pub fn interrupt(&mut self) {
         self.answers = 0;
     }

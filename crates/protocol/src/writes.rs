@@ -153,6 +153,10 @@ impl Writes {
         !self.unsigned.is_empty()
     }
 
+    pub fn has_ordered_under_way(&self) -> bool {
+        self.writers.values().any(|writer| writer.unsent.len() < writer.open.len())
+    }
+
     /// The namespace of an open write.
     pub fn ns(&self, tag: Tag) -> Option<NsId> {
         Some(self.calls.get(tag)?.what.signed.as_ref()?.0.body.ns)

@@ -21,7 +21,11 @@ pub(crate) const EVERYONE: ClientId = ClientId(0);
 
 pub struct User {
     client: Client,
-    link: Option<(Conn, Socket)>,
+    /// Its connections, oldest first.
+    links: Vec<(Conn, Socket)>,
+    /// The node that it uses, and how many writes it has sent to any.
+    pub node: Option<usize>,
+    pub writes_sent: usize,
     pub(crate) trust: Trust,
     poll_at: Option<Duration>,
     pub clock_ms: i64,
@@ -30,6 +34,16 @@ pub struct User {
     pub(crate) was_lied_to: bool,
     /// The pages that answer its questions are of another history.
     pub(crate) is_shown_forks: bool,
+}
+
+impl User {
+    pub fn connections(&self) -> usize {
+        self.links.len()
+    }
+
+    fn take_link(&mut self, is_it: impl Fn(&(Conn, Socket)) -> bool) -> Option<(Conn, Socket)> {
+        self.links.iter().position(is_it).map(|at| self.links.remove(at))
+    }
 }
 
 /// A read or follow, as its application sees it.
@@ -68,11 +82,17 @@ impl World {
         let config = Config { discover: roams, tuning: self.plan.client, ..Config::new(urls) };
         let entropy = self.dice.of(Source::Entropy(Party::User(self.users.len()))).bytes();
         let trust = Trust::new(self.network);
-        let client = Client::new(config, trust.clone(), entropy);
+        let mut client = Client::new(config, trust.clone(), entropy);
+        // No node would name a hub, so an offer to roam would only shift the draws of recorded seeds.
+        if self.plan.nodes <= self.plan.tuning.most_gateways {
+            client.handle(Now { elapsed: self.now, wall: self.time() }, Input::Command(Id(0), Command::Stay));
+        }
         self.users.push(User {
             client,
             trust,
-            link: None,
+            links: Vec::new(),
+            node: None,
+            writes_sent: 0,
             poll_at: None,
             clock_ms: 0,
             last_write: 0,
@@ -88,10 +108,14 @@ impl World {
         user
     }
 
+    pub fn user_state(&self, user: usize) -> &User {
+        &self.users[user]
+    }
+
     /// Ends the user's program, with whatever it has open.
     pub(crate) fn dismiss(&mut self, user: usize) {
         self.users[user].is_gone = true;
-        self.users[user].link.take().into_iter().for_each(|(_, socket)| self.hang_up(socket));
+        std::mem::take(&mut self.users[user].links).into_iter().for_each(|(_, socket)| self.hang_up(socket));
     }
 
     /// Ends every user's program.
@@ -166,9 +190,9 @@ impl World {
 
     /// Makes the user hear this from its node.
     pub fn lie_to(&mut self, user: usize, lie: Reply) {
-        let User { link, was_lied_to, .. } = &mut self.users[user];
+        let User { links, was_lied_to, .. } = &mut self.users[user];
         *was_lied_to = true;
-        let input = Input::Reply(link.expect("the user is connected").0, lie);
+        let input = Input::Reply(links.last().expect("the user is connected").0, lie);
         self.feed_user(user, input);
     }
 
@@ -231,22 +255,24 @@ impl World {
             Output::Connect(conn, url) => {
                 let node = self.nodes().find(|node| url_of(*node) == url).unwrap_or(0);
                 let socket = self.dial(Party::User(user), Party::Node(node), false);
-                if let Some((_, replaced)) = self.users[user].link.replace((conn, socket)) {
-                    self.hang_up(replaced);
-                }
+                self.users[user].links.push((conn, socket));
+                assert!(self.users[user].links.len() <= 2, "a client has at most two connections");
             }
             Output::Send(conn, request) => {
-                let Some((_, socket)) = self.users[user].link.filter(|link| link.0 == conn) else { return };
+                let Some(&(_, socket)) = self.users[user].links.iter().find(|link| link.0 == conn) else {
+                    return;
+                };
                 say!(self, Messages, "u{user} > s{} {request:?}", socket.connection);
                 if let Request::Write { tag, write } = &request {
                     self.users[user].last_write = *tag;
+                    self.users[user].writes_sent += 1;
                     self.record.sent(write);
                 }
                 self.transmit(socket, encode(&request), None);
                 self.rogue.overhear_user(request);
             }
             Output::Close(conn) => {
-                if let Some((_, socket)) = self.users[user].link.take_if(|link| link.0 == conn) {
+                if let Some((_, socket)) = self.users[user].take_link(|link| link.0 == conn) {
                     self.hang_up(socket);
                 }
             }
@@ -260,7 +286,10 @@ impl World {
 
     fn tell_user(&mut self, user: usize, event: protocol::Event) {
         match event {
-            protocol::Event::Connected { url, .. } => say!(self, Story, "u{user} is at {url}"),
+            protocol::Event::Connected { url, .. } => {
+                say!(self, Story, "u{user} is at {url}");
+                self.users[user].node = self.nodes().find(|node| url_of(*node) == url);
+            }
             protocol::Event::Disconnected { why: Fault::Lied(why), .. } if !self.users[user].was_lied_to => {
                 self.fail(Failure::Lied { user, why });
             }
@@ -344,7 +373,7 @@ impl World {
         if self.tool_hears(socket, Some(&bytes)) {
             return;
         }
-        if let Some((conn, _)) = self.users[user].link.filter(|link| link.1 == socket) {
+        if let Some(&(conn, _)) = self.users[user].links.iter().find(|link| link.1 == socket) {
             self.users[user].was_lied_to |=
                 matches!(from, Party::Node(node) if self.lie_as_gateway(node, &mut bytes));
             let mut reply = decode(&bytes).expect("what was encoded decodes");
@@ -359,7 +388,7 @@ impl World {
 
     pub(crate) fn user_loses(&mut self, user: usize, socket: Socket) {
         self.tool_hears(socket, None);
-        if let Some((conn, _)) = self.users[user].link.take_if(|link| link.1 == socket) {
+        if let Some((conn, _)) = self.users[user].take_link(|link| link.1 == socket) {
             self.feed_user(user, Input::Closed(conn, "the connection ended".into()));
         }
     }

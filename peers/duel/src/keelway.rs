@@ -22,13 +22,14 @@ const OPEN_CREATIONS: usize = 16 * RUN_WRITES;
 pub struct Keelway {
     urls: Vec<String>,
     label: String,
+    stay: bool,
     trust: Trust,
 }
 
 impl Keelway {
-    pub async fn connect(urls: Vec<String>, label: String) -> Result<Self> {
+    pub async fn connect(urls: Vec<String>, label: String, stay: bool) -> Result<Self> {
         let trust = Trust::new(network_of(&urls[0]).await?);
-        Ok(Self { urls, label, trust })
+        Ok(Self { urls, label, stay, trust })
     }
 
     fn key(&self, role: &str, index: usize) -> SecretKey {
@@ -43,9 +44,13 @@ impl Keelway {
         client.namespace(self.owner().public(), AUCTION)
     }
 
-    /// The client starts on node number `node`, and fails over only to this machine's other nodes.
+    /// The client starts on node number `node`, and fails over or is steered only to this machine's other nodes.
     async fn dial(&self, node: usize) -> Result<Client> {
-        let mut options = Options { discover: false, ..Options::with_trust(&self.urls, self.trust.clone()) };
+        let mut options = Options {
+            discover: false,
+            stay: self.stay,
+            ..Options::with_trust(&self.urls, self.trust.clone())
+        };
         options.urls.rotate_left(node % self.urls.len());
         Ok(Client::connect_with(options).await?)
     }

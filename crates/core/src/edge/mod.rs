@@ -4,6 +4,8 @@
 //! [`Call`]. Replies and messages to other nodes go straight to the outbox.
 
 mod deferred;
+mod hubs;
+mod steering;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
 use deferred::{Deferred, Waiting};
@@ -15,6 +17,7 @@ use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
 use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, request_bytes};
 use std::time::Duration;
+use steering::Steering;
 
 const FULL_RETRY_MS: u32 = 100;
 /// A write that has not reached the gateway this long after it left the backlog is taken to have been turned away.
@@ -48,6 +51,7 @@ pub(crate) struct Edge {
     pub gateway: Gateway,
     pub intake: Intake,
     deferred: Deferred,
+    steering: Steering,
     /// The backlogs that have been drawn on since `recounted_at`.
     drawn: Vec<NsId>,
     recounted_at: Duration,
@@ -55,8 +59,8 @@ pub(crate) struct Edge {
 
 impl Edge {
     pub fn new(gateway: Gateway) -> Self {
-        let (deferred, drawn, recounted_at) = Default::default();
-        Self { gateway, intake: Intake::new(Side::Edge), deferred, drawn, recounted_at }
+        let (deferred, steering, drawn, recounted_at) = Default::default();
+        Self { gateway, intake: Intake::new(Side::Edge), deferred, steering, drawn, recounted_at }
     }
 
     /// Answers a client's ping, with this node's own time.
@@ -77,6 +81,13 @@ impl Edge {
                 let why = Decline::NotYet(NotYet::Blocked);
                 return cx.out.reply(session, Reply::Declined { tag: *tag, why });
             }
+        } else if request == Request::ROAMS {
+            if view.network.nodes.len() > cx.tuning.most_gateways {
+                self.steering.roams(session);
+            }
+            return;
+        } else if request == Request::VISITS {
+            return cx.out.reply(session, Reply::Steer(self.steering.visits(session, cx.now)));
         } else if let Request::Cancel { tag } = request {
             self.deferred.cancel(session, tag, cx.now);
         }
@@ -109,7 +120,13 @@ impl Edge {
 
     pub fn close(&mut self, session: Session) {
         self.deferred.close(session);
+        self.steering.close(session);
         self.gateway.close(session);
+    }
+
+    /// The clients that other gateways have steered here.
+    pub fn visitors(&self) -> usize {
+        self.steering.visitors()
     }
 
     fn defers(&self, session: Session, write: &Write, view: &View) -> bool {
@@ -169,9 +186,17 @@ impl Edge {
     /// Sends what the gateway has for clients and other nodes, and returns the rest in its order.
     pub fn take_calls(&mut self, view: &View, cx: &mut intake::Context) -> Vec<Call> {
         let mut calls = Vec::new();
+        for (visitor, why) in self.steering.count(cx.out.me, view.network) {
+            cx.out.reply(visitor, Reply::Steer(why));
+        }
         for output in self.gateway.take_outputs() {
             match output {
-                Output::Reply(session, reply) => cx.out.reply(session, reply),
+                Output::Reply(session, reply) => {
+                    let hint =
+                        self.steering.replies((session, &reply), (cx.out.me, &self.gateway), view.network);
+                    cx.out.reply(session, reply);
+                    hint.into_iter().for_each(|hint| cx.out.reply(session, Reply::Steer(hint)));
+                }
                 Output::Member(node, ToMember::Ask { committee, requests }) => {
                     let requests = with_tickets(requests, view.creators);
                     cx.out.send(node, Message::ToMember(ToMember::Ask { committee, requests }));

@@ -37,6 +37,7 @@ impl Node {
             draining: host.view.draining,
             namespaces_awake: host.spaces.len(),
             sessions: self.edge.gateway.sessions() - usize::from(self.errands.is_open()),
+            visitors: self.edge.visitors(),
             disk_free_bytes: host.upkeep.free_bytes,
             disk_full: host.is_nearly_full(),
             backlog_bytes: self.committees.backlog.total_bytes(),

@@ -75,6 +75,7 @@ mod spares;
 mod stage;
 mod stalled_tail;
 mod stalls;
+mod steering;
 mod stored_heads;
 mod strain;
 mod tickets;
