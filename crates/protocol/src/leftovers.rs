@@ -21,7 +21,7 @@ pub(crate) struct Leftovers {
     /// The old connection, and until when it is listened to.
     at: Option<(Conn, Duration)>,
     writes: Vec<Tag>,
-    /// Each with its tag there, by ascending ID.
+    /// Each with its tag there.
     follows: Vec<(Id, Tag)>,
 }
 
@@ -67,13 +67,18 @@ impl Leftovers {
                 let was_left = self.writes.extract_if(.., |left| *left == tag).count() > 0;
                 if was_left { writes.declined(link, tag, why) } else { Ok(()) }
             }
-            Reply::Live(page) if reads.is_following(page.head.item.ns) => {
+            // A page that feeds no follow would only show the others a gap that the new node is about to close.
+            Reply::Live(page) if reads.followers_of(page.head.item.ns).any(|id| self.feeds(id)) => {
                 link.trust.verify(&page.head.certificate).map_err(Fault::unproven)?;
                 link.trust.check_era(&page.head.certificate, page.head.item.ns).map_err(Fault::unproven)?;
-                reads.live_for(link, page, |_, id| self.follows.iter().any(|(left, _)| *left == id))
+                reads.live_for(link, page, |_, id| self.feeds(id))
             }
             _ => Ok(()),
         }
+    }
+
+    fn feeds(&self, follow: Id) -> bool {
+        self.follows.iter().any(|(left, _)| *left == follow)
     }
 
     pub fn poll(&mut self, link: &mut Link, writes: &mut Writes, reads: &Reads) {

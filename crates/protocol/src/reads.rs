@@ -541,7 +541,7 @@ impl Reads {
         })
     }
 
-    fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
+    pub fn followers_of(&self, ns: NsId) -> impl Iterator<Item = Id> {
         self.followers.range((ns, Id(0))..=(ns, Id(u64::MAX))).map(|(_, id)| *id)
     }
 
