@@ -10,7 +10,7 @@ The library that serves IFMA has kernels for AVX-512 and NEON, and none for AVX2
 
 ## The design
 
-`format/signature/avx2/` gives each lane a point of its own. It is safe Rust, apart from the one call that follows the test for AVX2.
+`format/signature/lanes/` gives each lane a point of its own. It is safe Rust, apart from the calls that follow the test for the instructions.
 
 | Choice | Why |
 |---|---|
@@ -50,3 +50,24 @@ I guessed at a gain of three times, and got two to two and a half. The likely re
 | Summing the scalars without reducing each product | 3% |
 | Sending each R's x with the batch | 15% on followers, for 32 more bytes a write on the links that are the limit between sites |
 | Shorter weights | It would weaken the check |
+
+## Eight lanes with IFMA
+
+Signatures were still the largest part of [a member](member-cost.md) with IFMA. The library's batch is built for thousands of signatures, and an auction's jobs hold 16 to 160.
+So the same sums now run over a second field, of eight lanes and five limbs, and the library checks only single signatures.
+
+| Choice | Why |
+|---|---|
+| A multiplication carries its factors, and not its product | The instructions read 52 bits, so a sum of two carried numbers must be carried again anyway |
+| Rotations in place of shifts, to multiply by 19 | The compiler made two multiplications of the shifts. This alone took 8% off |
+| Weighted scalars are added up unreduced, and challenges are hashed eight at a time | The four lanes gain from these too. They were not timed apart |
+
+`cargo run --release -p keelway-format --example signature_speed` gave these µs for each signature, in two runs in turn on a Zen 4 host whose cores were all busy. A signature alone took 17 to 18.
+
+| Batch of | 4 | 8 | 16 | 32 | 64 | 128 | 512 | 2,048 |
+|---|---|---|---|---|---|---|---|---|
+| The library | 26, 30 | 14, 15 | 10, 11 | 9.4, 9.5 | 7.0, 8.2 | 6.4, 7.9 | 5.2, 6.3 | 4.0, 4.9 |
+| Eight lanes | 19, 17 | 12, 10 | 7.8, 7.8 | 5.9, 5.8 | 4.7, 4.6 | 3.9, 3.9 | 3.6, 3.6 | 3.5, 3.4 |
+
+A signature in a batch of 64 needs about 10 additions and 60 squarings of whole vectors, which is 5,400 IFMA instructions. Zen 4 starts one in a cycle, so the floor is 1.7 µs on a core of its own.
+A batch also pays about 50 µs whatever it holds, most of it for the last 240 doublings, which follow each other. So batches begin at five signatures.

@@ -3,11 +3,12 @@
 //! ZIP-215 gives the same answer for a signature alone and in a batch, so members that batch
 //! differently still agree. What is signed is always `len(purpose) ‖ purpose ‖ digest`.
 //!
-//! There are three verifiers. `ed25519-zebra` is the reference. Processors with AVX-512 IFMA get a faster one, which
-//! its makers mark as alpha, and others with AVX2 get one for batches. The tests and a fuzz target hold them together.
+//! There are three verifiers. `ed25519-zebra` is the reference. Processors with AVX2 or AVX-512 IFMA check batches in
+//! `lanes`, and the latter check single signatures with a library that its makers mark as alpha. The tests and a fuzz
+//! target hold them together.
 
 #[cfg(target_arch = "x86_64")]
-mod avx2;
+mod lanes;
 
 use crate::encode;
 use crate::ids::{Domain, Hash, PublicKey};
@@ -49,7 +50,15 @@ impl Purpose {
 
     /// The exact bytes that Ed25519 signs.
     pub fn message(self, digest: &Hash) -> Vec<u8> {
-        [&[self.label().len() as u8], self.label(), &digest.0].concat()
+        let mut message = Vec::with_capacity(47);
+        self.put_message(digest, &mut message);
+        message
+    }
+
+    fn put_message(self, digest: &Hash, out: &mut Vec<u8>) {
+        out.push(self.label().len() as u8);
+        out.extend_from_slice(self.label());
+        out.extend_from_slice(&digest.0);
     }
 }
 
@@ -195,7 +204,7 @@ impl Verifier {
 
     /// Below this a batch costs more than its signatures do singly.
     fn least_batch(self) -> usize {
-        if self == Self::Ifma { 8 } else { 2 }
+        if self == Self::Ifma { 5 } else { 2 }
     }
 
     /// The reference is quicker than four lanes for a small batch.
@@ -204,14 +213,15 @@ impl Verifier {
     }
 
     fn one(self, claim: &Claim) -> bool {
-        if self == Self::Ifma { ifma::one(claim) } else { reference::one(claim) }
+        if self == Self::Ifma { holds_with_ifma(claim) } else { reference::one(claim) }
     }
 
     fn all(self, claims: &[Claim], weights: &mut ChaCha20Rng) -> bool {
         match self {
-            Self::Ifma => ifma::all(claims, weights),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2 if let Some(holds) = avx2::all(claims, weights) => holds,
+            Self::Ifma if let Some(holds) = lanes::all::<lanes::Ifma, 8>(claims, weights) => holds,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 if let Some(holds) = lanes::all::<lanes::Avx2, 4>(claims, weights) => holds,
             _ => reference::all(claims, weights),
         }
     }
@@ -243,41 +253,13 @@ mod reference {
     }
 }
 
-mod ifma {
-    use super::{ChaCha20Rng, Claim};
-    use commonware_codec::DecodeExt;
-    use commonware_cryptography::{BatchEntry, BatchVerifier};
+/// The library's verifier, which is three times as fast as the reference on a processor with IFMA.
+fn holds_with_ifma(claim: &Claim) -> bool {
+    use commonware_codec::{Copying, DecodeExt};
     use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
-
-    fn parts(claim: &Claim) -> (VerifyingKey, Signature) {
-        let key =
-            VerifyingKey::decode(commonware_codec::Copying(&claim.key.0[..])).expect("any 32 bytes decode");
-        (
-            key,
-            Signature::decode(commonware_codec::Copying(&claim.signature.0[..]))
-                .expect("any 64 bytes decode"),
-        )
-    }
-
-    pub fn one(claim: &Claim) -> bool {
-        let (key, signature) = parts(claim);
-        key.verify(claim.purpose.label(), &claim.digest.0, &signature)
-    }
-
-    pub fn all(claims: &[Claim], weights: &mut ChaCha20Rng) -> bool {
-        let items: Vec<_> = claims.iter().map(|claim| (claim, parts(claim))).collect();
-        VerifyingKey::verify_batch(
-            weights,
-            &items,
-            |_, (claim, (public_key, signature))| BatchEntry {
-                namespace: claim.purpose.label(),
-                message: &claim.digest.0,
-                public_key,
-                signature,
-            },
-            &commonware_parallel::Sequential,
-        )
-    }
+    let key = VerifyingKey::decode(Copying(&claim.key.0[..])).expect("any 32 bytes decode");
+    let signature = Signature::decode(Copying(&claim.signature.0[..])).expect("any 64 bytes decode");
+    key.verify(claim.purpose.label(), &claim.digest.0, &signature)
 }
 
 #[cfg(test)]

@@ -191,7 +191,8 @@ fn forgeries_that_are_fitted_to_a_batchs_weights_change_them() {
         if weight < 0 { -size } else { size }
     });
     let forged = shifted(batch.clone(), [second, -first]);
-    assert_ne!(avx2::all(&forged, &mut weights()), Some(false), "they cancel under the old weights");
+    let under_old_weights = lanes::all::<lanes::Avx2, 4>(&forged, &mut weights());
+    assert_ne!(under_old_weights, Some(false), "they cancel");
     assert_eq!(verify_every_way(&forged).map(|(_, all)| all), [false; 3]);
     assert_eq!(verify_each(&forged)[..3], [false, false, true]);
 }

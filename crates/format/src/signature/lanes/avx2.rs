@@ -1,18 +1,17 @@
-//! Four numbers modulo 2^255 - 19 at once, one in each lane.
+//! A [`Field`](super::field::Field) of four lanes, for AVX2.
 //!
-//! A number has ten limbs, of 26 and 25 bits in turn. Sums are not carried, so limbs outgrow those widths. A number's
-//! **size** is the most by which one does, as a factor. A product has size 1, give or take a hundredth, which every
-//! limit here leaves room for. Builds with debug assertions check the limits.
+//! A number has ten limbs, of 26 and 25 bits in turn. Each word holds an even limb in its low half, and the next limb in
+//! its high half. A product's limbs have those widths, give or take a hundredth, which every limit leaves room for.
 
+use super::field::{Words, implement, unrolled};
 use std::arch::x86_64::*;
 
-pub const LANES: usize = 4;
-
-/// One number. Each word holds an even limb in its low half, and the next limb in its high half.
-pub type Words = [u64; 5];
+const LANES: usize = 4;
 
 #[derive(Clone, Copy)]
-pub struct Field([__m256i; 5]);
+pub struct Avx2([__m256i; 5]);
+
+implement!(Avx2, 4, "avx2");
 
 /// One limb of each lane in each vector.
 type Limbs = [__m256i; 10];
@@ -22,41 +21,35 @@ const ODD: u64 = (1 << 25) - 1;
 const FULL: u64 = ODD << 32 | EVEN;
 const TWICE_THE_PRIME: Words = [2 * (FULL - 18), 2 * FULL, 2 * FULL, 2 * FULL, 2 * FULL];
 
-/// Reads the low 255 bits, which may be past the prime.
-pub fn words(bytes: &[u8; 32]) -> Words {
-    [(0, 0), (6, 3), (12, 6), (19, 1), (24, 12)].map(|(at, shift)| {
-        word(u64::from_le_bytes(*bytes[at..].first_chunk().expect("eight bytes are left")) >> shift)
-    })
+const fn word(limb: u64) -> u64 {
+    (limb >> 26) << 32 | limb & EVEN
 }
 
-/// The word for the low 51 bits.
-pub const fn word(bits: u64) -> u64 {
-    (bits >> 26 & ODD) << 32 | bits & EVEN
+const fn limb(word: u64) -> u64 {
+    (word >> 32 << 26) + (word & 0xffff_ffff)
 }
 
-/// A loop that is sure to be unrolled, so that every index in it is a constant.
 macro_rules! for_each_limb {
-    ($at:ident, $body:expr) => { for_each_limb!($at, $body, 0 1 2 3 4 5 6 7 8 9) };
-    ($at:ident, $body:expr, $($value:literal)*) => {{ $({ let $at: usize = $value; $body; })* }};
+    ($at:ident, $body:expr) => { unrolled!($at in [0 1 2 3 4 5 6 7 8 9], $body) };
 }
 
-impl Field {
+impl Avx2 {
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn gather([a, b, c, d]: [&Words; LANES]) -> Self {
+    fn gather([a, b, c, d]: [&Words; LANES]) -> Self {
         let one = |at: usize| _mm256_setr_epi64x(a[at] as i64, b[at] as i64, c[at] as i64, d[at] as i64);
         Self([one(0), one(1), one(2), one(3), one(4)])
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn splat(words: &Words) -> Self {
+    fn splat(words: &Words) -> Self {
         Self::gather([words; LANES])
     }
 
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn scatter(&self) -> [Words; LANES] {
+    fn scatter(&self) -> [Words; LANES] {
         let mut lanes = [[0; 5]; LANES];
         for (at, vector) in self.0.into_iter().enumerate() {
             lanes[0][at] = _mm256_extract_epi64::<0>(vector) as u64;
@@ -74,49 +67,38 @@ impl Field {
         Self([one(0), one(1), one(2), one(3), one(4)])
     }
 
-    /// Takes one lane from `other`.
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn with_lane(&self, lane: usize, other: &Self) -> Self {
+    fn with_lane(&self, lane: usize, other: &Self) -> Self {
         let mask = _mm256_cmpeq_epi64(_mm256_setr_epi64x(0, 1, 2, 3), _mm256_set1_epi64x(lane as i64));
         self.zip(other, |own, other| _mm256_blendv_epi8(own, other, mask))
     }
 
-    /// Copies one lane to all.
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn spread(&self, lane: usize) -> Self {
+    fn spread(&self, lane: usize) -> Self {
         let halves = _mm256_set1_epi64x(((2 * lane + 1) << 32 | (2 * lane)) as i64);
         self.zip(self, |own, _| _mm256_permutevar8x32_epi32(own, halves))
     }
 
-    /// The sizes add up.
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn plus(&self, other: &Self) -> Self {
+    fn plus(&self, other: &Self) -> Self {
         self.zip(other, |a, b| _mm256_add_epi32(a, b))
     }
 
-    /// It must have size 1, and the result has size 2.
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn negated(&self) -> Self {
+    fn negated(&self) -> Self {
         debug_assert!(self.fits(1));
         Self::splat(&TWICE_THE_PRIME).zip(self, |a, b| _mm256_sub_epi32(a, b))
     }
 
-    /// `other` must have size 1, and the size grows by 2.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    pub fn minus(&self, other: &Self) -> Self {
-        self.plus(&other.negated())
-    }
-
-    /// It may have size 5, and `other` size 3. Then 19 times a limb of `other` fits 32 bits. The largest sum of
-    /// products is 124.5 times 2^52 times both sizes, which fits 64.
+    /// 19 times a limb of `other` fits 32 bits. The largest sum of products is 124.5 times 2^52 times both sizes, which
+    /// fits 64.
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    pub fn times(&self, other: &Self) -> Self {
+    fn times(&self, other: &Self) -> Self {
         debug_assert!(self.fits(5) && other.fits(3));
         let left = [self.limbs(), self.plus(self).limbs()];
         let right = [other.limbs(), other.times_19().limbs()];
@@ -132,10 +114,9 @@ impl Field {
         Self::carry(sums)
     }
 
-    /// It may have size 3.
     #[inline(never)]
     #[target_feature(enable = "avx2")]
-    pub fn squared(&self) -> Self {
+    fn squared(&self) -> Self {
         debug_assert!(self.fits(3));
         let twice = self.plus(self);
         let left = [self.limbs(), twice.limbs(), twice.plus(&twice).limbs()];
@@ -155,10 +136,9 @@ impl Field {
         Self::carry(sums)
     }
 
-    /// The same numbers, with size 1.
     #[inline]
     #[target_feature(enable = "avx2")]
-    pub fn reduced(&self) -> Self {
+    fn reduced(&self) -> Self {
         let widths = _mm256_set1_epi64x(25 << 32 | 26);
         // Each word's carries change halves. The one that is then low belongs to the next word.
         let carries =
@@ -167,21 +147,6 @@ impl Field {
         let from_below = Self([carries.times_19().0[4], a, b, c, d]);
         let carried = from_below.zip(&carries, |low, high| _mm256_blend_epi32::<0b1010_1010>(low, high));
         self.zip(&Self::splat(&[FULL; 5]), |own, full| _mm256_and_si256(own, full)).plus(&carried)
-    }
-
-    /// Each lane's number below the prime, in limbs of 51 bits.
-    #[target_feature(enable = "avx2")]
-    pub fn canonical(&self) -> [[u64; 5]; LANES] {
-        self.reduced().scatter().map(|words| {
-            let limbs = words.map(|word| (word >> 32 << 26) + (word & 0xffff_ffff));
-            let is_past_the_prime = limbs.iter().fold(19, |carry, limb| (limb + carry) >> 51);
-            let mut carry = 19 * is_past_the_prime;
-            limbs.map(|limb| {
-                let sum = limb + carry;
-                carry = sum >> 51;
-                sum & ((1 << 51) - 1)
-            })
-        })
     }
 
     #[inline]
@@ -202,8 +167,8 @@ impl Field {
     #[inline]
     #[target_feature(enable = "avx2")]
     fn carry(mut sums: Limbs) -> Self {
-        for_each_limb!(
-            at,
+        unrolled!(
+            at in [0 4 1 5 2 6 3 7 4 8 9 0],
             {
                 let sum = sums[at];
                 let mut over = [_mm256_srli_epi64::<26>(sum), _mm256_srli_epi64::<25>(sum)][at % 2];
@@ -213,8 +178,7 @@ impl Field {
                 }
                 sums[at] = _mm256_and_si256(sum, _mm256_set1_epi64x([EVEN, ODD][at % 2] as i64));
                 sums[(at + 1) % 10] = _mm256_add_epi64(sums[(at + 1) % 10], over);
-            },
-            0 4 1 5 2 6 3 7 4 8 9 0
+            }
         );
         let pair = |at: usize| _mm256_or_si256(sums[at], _mm256_slli_epi64::<32>(sums[at + 1]));
         Self([pair(0), pair(2), pair(4), pair(6), pair(8)])
