@@ -185,6 +185,11 @@ impl Node {
         (via, gateway): (Option<PublicKey>, PublicKey),
         requests: Vec<Forwarded>,
     ) {
+        if let Some(Forwarded { request: Request::Write { write, .. }, .. }) = requests.first()
+            && let Some(lead) = self.committees.touch(&committee).and_then(|replica| replica.lead.as_mut())
+        {
+            lead.expect(write, &self.host);
+        }
         for Forwarded { session, request } in requests {
             let asker = Asker { via, gateway, session };
             match request {

@@ -13,8 +13,11 @@ use keelway_raft::Config;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// Requests that come within this time share one question.
+/// Requests that come within this time share one question, or within a quorum's round trip over the divisor.
 const ASK_EVERY: Duration = Duration::from_millis(1);
+const ROUND_TRIP_DIVISOR: u32 = 10;
+/// The longest such time, which is for a voter whose answer nobody waits for.
+const SPARE_ASK_EVERY: Duration = Duration::from_millis(8);
 /// How soon a question without an answer is repeated.
 pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(250);
 /// A peer that has been asked, and has told nothing for this long, counts as absent.
@@ -27,6 +30,8 @@ pub(super) struct Questions {
     asked_at: Option<Duration>,
     /// When the last that has its answer went.
     answered: Option<Duration>,
+    /// How long that answer took.
+    round_trip: Duration,
     /// When the first went since the peer last told the time.
     owes_since: Option<Duration>,
     /// Whether its link has broken since then.
@@ -38,6 +43,9 @@ pub(super) struct Questions {
 impl Questions {
     pub fn hear(&mut self, word: Word, has_leapt: bool, now: Duration) {
         let answered = word.answers_ns.map(Duration::from_nanos).filter(|at| Some(*at) <= self.asked_at);
+        if let Some(at) = answered.filter(|_| answered > self.answered) {
+            self.round_trip = now - at;
+        }
         (self.answered, self.owes_since, self.is_cut) = (self.answered.max(answered), None, false);
         self.leapt_at = has_leapt.then_some(now).or(self.leapt_at);
     }
@@ -46,10 +54,17 @@ impl Questions {
         self.is_cut || self.owes_since.is_some_and(|since| since + ANSWER_WAIT <= now)
     }
 
-    /// When to ask, for an answer to a question that went no earlier than `since`.
-    fn due(&self, since: Duration, now: Duration) -> Option<Duration> {
+    /// About how long its next answer will take.
+    fn delay(&self, now: Duration) -> Duration {
+        self.round_trip.max(now - self.owes_since.unwrap_or(now))
+    }
+
+    /// When to ask, for an answer to a question that went no earlier than `since`. A quorum answers within `quorum`.
+    /// A nearer voter has time to spare, and a farther one is needed only if another fails, so both are asked less often.
+    fn due(&self, since: Duration, quorum: Duration, now: Duration) -> Option<Duration> {
         let is_news = self.asked_at < Some(since) && !self.is_overdue(now);
-        let wait = if is_news { ASK_EVERY } else { ASK_AGAIN };
+        let gap = (quorum / ROUND_TRIP_DIVISOR).max(self.delay(now).abs_diff(quorum) / 2);
+        let wait = if is_news { gap.clamp(ASK_EVERY, SPARE_ASK_EVERY) } else { ASK_AGAIN };
         (self.answered < Some(since)).then(|| self.asked_at.map_or(now, |at| at + wait))
     }
 }
@@ -66,9 +81,15 @@ impl Clocks {
     ) -> Duration {
         let (word, mut next) = (self.own_word(now), now.elapsed + ASK_AGAIN);
         self.waiting.insert(committee);
+        let delay = |voter: Member| {
+            let peer = self.peers.get(&voter.node).filter(|_| voter.node != self.me);
+            peer.map_or(0, |peer| peer.questions.delay(now.elapsed).as_nanos() as u64)
+        };
+        let quorum =
+            Duration::from_nanos(u64::MAX - config.quorum_index(|voter| (u64::MAX - delay(voter), true)));
         for voter in config.all_voters().filter(|voter| voter.node != self.me) {
             let peer = self.peers.entry(voter.node).or_default();
-            match peer.questions.due(since, now.elapsed) {
+            match peer.questions.due(since, quorum, now.elapsed) {
                 Some(due) if due <= now.elapsed => {
                     peer.questions.asked_at = Some(now.elapsed);
                     peer.questions.owes_since.get_or_insert(now.elapsed);

@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::messages::batch::Op;
 use crate::replica::Replica;
 use keelway_flow::Stage;
-use keelway_format::NsId;
+use keelway_format::{NsId, Write};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, What, is_revocation};
@@ -39,6 +39,10 @@ struct Waiting {
     until: Duration,
 }
 
+fn is_timed(write: &Write, host: &Host) -> bool {
+    ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some()
+}
+
 impl Recheck {
     pub fn want(&mut self, since: Option<Duration>) {
         self.wanted = self.wanted.max(since);
@@ -48,7 +52,7 @@ impl Recheck {
     /// `others_bring_readings`.
     pub fn foresee(&mut self, ask: Ask, others_bring_readings: bool, host: &Host) -> Option<Ask> {
         let What::Write(write) = &ask.what else { return Some(ask) };
-        let is_timed = ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some();
+        let is_timed = is_timed(write, host);
         self.want(is_timed.then_some(ask.came_at));
         let waits =
             (is_timed && others_bring_readings) || (self.lobby.has_line_for(&ask) && !is_revocation(write));
@@ -78,6 +82,11 @@ impl Recheck {
 }
 
 impl Lead {
+    /// Has the clocks asked for a timed write that has just come, while its signature is being checked.
+    pub fn expect(&mut self, write: &Write, host: &Host) {
+        self.recheck.want(is_timed(write, host).then_some(host.now.elapsed));
+    }
+
     pub(super) fn release_checked(&mut self, replica: &Replica, host: &mut Host) {
         if self.recheck.wanted.is_none() && self.recheck.lobby.first_came_at().is_none() {
             return;
