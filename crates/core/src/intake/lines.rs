@@ -75,8 +75,8 @@ impl Lines {
     pub fn push(&mut self, Place(sender, topic): Place, request: Unchecked) {
         let line = self.senders.join(sender).join(topic);
         line.bytes += request.bytes;
+        self.len += request.count();
         line.requests.push_back(request);
-        self.len += 1;
     }
 
     /// Hands the next turn's requests to `take`.
@@ -85,7 +85,7 @@ impl Lines {
             let until = line.bytes.saturating_sub(TURN_BYTES);
             while let Some(request) = line.requests.pop_front_if(|_| line.bytes > until) {
                 line.bytes -= request.bytes;
-                self.len -= 1;
+                self.len -= request.count();
                 take(request);
             }
             !line.requests.is_empty()

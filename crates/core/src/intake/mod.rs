@@ -10,7 +10,7 @@ use crate::{Counters, Tuning};
 use keelway_format::wire::{Query, Reply, Request, Tag};
 use keelway_format::{Decline, Hashed, Prefix, PublicKey, Refusal, Write, check_writes, verify_each};
 use keelway_member::outbox::Outbox;
-use keelway_peer::{Ask, Asker, Question, Session, What, request_bytes};
+use keelway_peer::{Ask, Asker, Forwarded, Question, Session, What, request_bytes};
 use quarantine::Quarantine;
 use queue::Queue;
 use std::sync::Arc;
@@ -59,6 +59,9 @@ pub(crate) struct Unchecked {
     /// The committee that a gateway sent it to. None if it comes straight from a client.
     pub committee: Option<Prefix>,
     pub request: Request,
+    /// The data writes that came behind it in one bundle for one namespace. They stay where they were decoded, so the
+    /// core moves none of them.
+    more: std::vec::IntoIter<Forwarded>,
     pub bytes: usize,
     pub came_at: Duration,
     /// Whether only its form is checked here.
@@ -67,7 +70,12 @@ pub(crate) struct Unchecked {
 
 impl Unchecked {
     pub fn new(asker: Asker, committee: Option<Prefix>, request: Request, came_at: Duration) -> Self {
-        Self { asker, committee, bytes: request_bytes(&request), request, came_at, is_spared: false }
+        let (bytes, more) = (request_bytes(&request), Default::default());
+        Self { asker, committee, bytes, request, more, came_at, is_spared: false }
+    }
+
+    pub fn count(&self) -> usize {
+        1 + self.more.len()
     }
 }
 
@@ -100,7 +108,7 @@ impl Work {
         if self.ticket.is_none() {
             return usize::MAX;
         }
-        let signatures = self.requests.iter().filter(|request| !request.is_spared).count();
+        let signatures = self.requests.iter().filter(|one| !one.is_spared).map(Unchecked::count).sum();
         keelway_member::job::cost(signatures, self.requests.iter().map(|request| request.bytes).sum())
     }
 
@@ -141,6 +149,39 @@ impl Intake {
         None
     }
 
+    /// Takes in a gateway's bundle as one request, unless its requests might fare differently. Returns those that it
+    /// leaves to [`Intake::take_in`].
+    pub fn take_whole(
+        &mut self,
+        (via, gateway): (Option<PublicKey>, PublicKey),
+        committee: Prefix,
+        requests: Vec<Forwarded>,
+        cx: &mut Context,
+    ) -> Vec<Forwarded> {
+        let [Forwarded { session, request: Request::Write { write: first, .. } }, _, ..] = &requests[..]
+        else {
+            return requests;
+        };
+        let (asker, ns) = (Asker { via, gateway, session: *session }, first.body.ns);
+        let sender = Sender::of(asker, cx.out.me);
+        let bytes = |one: &Forwarded| {
+            let is_alike = matches!(&one.request, Request::Write { write, .. } if write.body.ns == ns && !write.body.action.is_policy());
+            is_alike.then(|| request_bytes(&one.request))
+        };
+        let bytes = requests.iter().map(bytes).sum::<Option<usize>>().filter(|bytes| {
+            matches!(sender, Sender::Gateway(..))
+                && self.queue.takes_whole(requests.len(), *bytes, cx.tuning)
+                && !self.quarantine.may_hold(sender)
+        });
+        let Some(bytes) = bytes else { return requests };
+        keelway_marks::mark("core.bundle_taken_whole");
+        let mut more = requests.into_iter();
+        let first = more.next().expect("it has several").request;
+        let whole = Unchecked { more, bytes, ..Unchecked::new(asker, Some(committee), first, cx.now) };
+        self.queue.push(sender, whole, cx.tuning);
+        Vec::new()
+    }
+
     /// Whether the sender may have a ticket's signature checked, which is done at once.
     pub fn has_room_for_ticket(&mut self, asker: Asker, me: PublicKey, now: Duration) -> bool {
         !self.quarantine.holds(asker, me, now) || self.quarantine.has_room(asker, me, now)
@@ -152,7 +193,10 @@ impl Intake {
         let mut all =
             self.queue.pop().or_else(|| (!suspects.is_empty()).then(|| std::mem::take(suspects)))?;
         all.retain(|checked| {
-            let Checked::Ask { ask, committee, validity: Err(why) } = checked else { return true };
+            let Checked::Ask { ask, committee, validity } = checked else { return true };
+            // Another thread has made it. In this short loop, the waits for memory overlap.
+            std::hint::black_box(ask.ns().0[0]);
+            let Err(why) = validity else { return true };
             cx.counters.invalid_requests += 1;
             if *why == Refusal::BadSignature {
                 self.quarantine.accuse(ask.asker, cx.out.me, cx.now);
@@ -201,25 +245,48 @@ fn is_in_scope(asked: &Question, asker: Asker) -> bool {
         .is_none_or(|token| token.covers(asked.query) || (may_be_arrears && token.covers(Query::Follow)))
 }
 
+/// A request while the job's writes are hashed together.
+enum Plan {
+    Write,
+    Query(Arc<Question>),
+    Cancel,
+}
+
 /// The worker's part.
 fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
-    let hash = |Unchecked { asker, committee, request, bytes, came_at, is_spared }| {
-        let (tag, what) = match request {
-            Request::Write { tag, write } => (tag, What::Write(Arc::new(Hashed::new(write)))),
-            Request::Query { tag, ns, token, query } => {
-                let token = token.map(|token| token.sent_with(query));
-                (tag, What::Query(Arc::new(Question { ns, token, query })))
-            }
-            Request::Cancel { tag } => return Some(Checked::Cancel(asker, tag)),
-            Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => return None,
+    let count = requests.iter().map(Unchecked::count).sum();
+    let (mut plans, mut unhashed) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    for Unchecked { asker, committee, request, more, came_at, is_spared, .. } in requests {
+        for Forwarded { session, request } in
+            [Forwarded { session: asker.session, request }].into_iter().chain(more)
+        {
+            let bytes = request_bytes(&request);
+            let (tag, plan) = match request {
+                Request::Write { tag, write } => {
+                    unhashed.push(write);
+                    (tag, Plan::Write)
+                }
+                Request::Query { tag, ns, token, query } => {
+                    let token = token.map(|token| token.sent_with(query));
+                    (tag, Plan::Query(Arc::new(Question { ns, token, query })))
+                }
+                Request::Cancel { tag } => (tag, Plan::Cancel),
+                Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => continue,
+            };
+            plans.push((Asker { session, ..asker }, tag, plan, committee, bytes, came_at, is_spared));
+        }
+    }
+    let mut hashed = Hashed::all(unhashed);
+    let complete = |(asker, tag, plan, committee, bytes, came_at, is_spared): (_, _, _, _, _, _, bool)| {
+        let what = match plan {
+            Plan::Write => What::Write(Arc::new(hashed.next().expect("each write has been hashed"))),
+            Plan::Query(question) => What::Query(question),
+            Plan::Cancel => return Checked::Cancel(asker, tag),
         };
-        Some(Checked::Ask {
-            ask: Ask { asker, tag, bytes, came_at, is_checked: !is_spared, what },
-            committee,
-            validity: Ok(()),
-        })
+        let ask = Ask { asker, tag, bytes, came_at, is_checked: !is_spared, what };
+        Checked::Ask { ask, committee, validity: Ok(()) }
     };
-    let mut checked: Vec<Checked> = requests.into_iter().filter_map(hash).collect();
+    let mut checked: Vec<Checked> = plans.into_iter().map(complete).collect();
 
     let (mut writes, mut tokens) = (Vec::new(), Vec::new());
     for request in &mut checked {

@@ -73,8 +73,13 @@ impl Quarantine {
         }
     }
 
+    /// False only if it holds none of the sender's connections.
+    pub fn may_hold(&self, sender: Sender) -> bool {
+        self.sieve & bit(sender) != 0
+    }
+
     fn culprit(&self, asker: Asker, me: PublicKey, now: Duration) -> Option<Culprit> {
-        let sender = Some(Sender::of(asker, me)).filter(|sender| self.sieve & bit(*sender) != 0)?;
+        let sender = Some(Sender::of(asker, me)).filter(|sender| self.may_hold(*sender))?;
         let is_held =
             |culprit: &Culprit| self.suspects.get(culprit).is_some_and(|one| one.is_held && now < one.until);
         [(sender, None), (sender, Some(asker.session.connection()))].into_iter().find(is_held)

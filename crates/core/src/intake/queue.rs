@@ -18,11 +18,39 @@ const CHANGE_BYTES: usize = 2 << 20;
 /// A line is short if it holds less than the whole room over this.
 const SHORT_LINE_DIVISOR: usize = 512;
 
+/// The requests for the next job, ahead of all that is in the lines.
+#[derive(Default)]
+struct Next {
+    requests: VecDeque<Unchecked>,
+    count: usize,
+    bytes: usize,
+}
+
+impl Next {
+    fn push(&mut self, request: Unchecked) {
+        (self.count, self.bytes) = (self.count + request.count(), self.bytes + request.bytes);
+        self.requests.push_back(request);
+    }
+
+    fn is_full(&self, tuning: &Tuning) -> bool {
+        self.count >= tuning.requests_per_job || self.bytes >= JOB_BYTES
+    }
+
+    /// Takes about `share` requests, and returns them with their bytes.
+    fn take(&mut self, share: usize) -> (Vec<Unchecked>, usize) {
+        let (mut requests, mut count, mut bytes) = (Vec::with_capacity(share.min(self.requests.len())), 0, 0);
+        while let Some(request) = self.requests.pop_front_if(|_| count < share && bytes < JOB_BYTES) {
+            (count, bytes) = (count + request.count(), bytes + request.bytes);
+            requests.push(request);
+        }
+        (self.count, self.bytes) = (self.count - count, self.bytes - bytes);
+        (requests, bytes)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Queue {
-    /// For the next job, ahead of all that is in the lines.
-    next: VecDeque<Unchecked>,
-    next_bytes: usize,
+    next: Next,
     lines: Lines,
     /// Of all that waits, is being checked, or has not been handed on.
     bytes: usize,
@@ -49,6 +77,12 @@ impl Queue {
         }
     }
 
+    /// Whether so many requests may count as one, which no two workers share and no other's turn divides.
+    pub fn takes_whole(&self, count: usize, bytes: usize, tuning: &Tuning) -> bool {
+        let most = if self.running < 2 { tuning.signatures_per_job } else { tuning.requests_per_job / 4 };
+        count <= most && bytes <= JOB_BYTES / 3 && self.has_room(tuning)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -64,9 +98,8 @@ impl Queue {
 
     pub fn push(&mut self, sender: Sender, request: Unchecked, tuning: &Tuning) {
         self.bytes += request.bytes;
-        if self.lines.len() == 0 && !self.is_next_full(tuning) {
-            self.next_bytes += request.bytes;
-            self.next.push_back(request);
+        if self.lines.len() == 0 && !self.next.is_full(tuning) {
+            self.next.push(request);
         } else {
             mark("core.request_waits_its_turn");
             self.lines.push(Place::of(sender, &request.request), request);
@@ -74,11 +107,7 @@ impl Queue {
     }
 
     fn waiting(&self) -> usize {
-        self.next.len() + self.lines.len()
-    }
-
-    fn is_next_full(&self, tuning: &Tuning) -> bool {
-        self.next.len() >= tuning.requests_per_job || self.next_bytes >= JOB_BYTES
+        self.next.count + self.lines.len()
     }
 
     pub fn dispatch(
@@ -105,25 +134,17 @@ impl Queue {
         let (waiting, least) =
             (self.waiting(), self.running.saturating_sub(1) * tuning.signatures_per_job.div_ceil(2));
         let jobs = tuning.jobs_for(waiting).min(tuning.workers - self.running);
-        if jobs == 0 || (waiting < least && self.next_bytes < JOB_BYTES / 4) {
+        if jobs == 0 || (waiting < least && self.next.bytes < JOB_BYTES / 4) {
             return started;
         }
         let share = waiting.div_ceil(jobs).min(tuning.requests_per_job);
         while self.running < tuning.workers && self.waiting() > 0 {
             let share = share.min(self.waiting());
-            while self.next.len() < share && !self.is_next_full(tuning) {
-                self.lines.serve(|request| {
-                    self.next_bytes += request.bytes;
-                    self.next.push_back(request);
-                });
+            while self.next.count < share && !self.next.is_full(tuning) {
+                self.lines.serve(|request| self.next.push(request));
             }
-            let (mut requests, mut bytes) = (Vec::with_capacity(share), 0);
-            while let Some(request) = self.next.pop_front_if(|_| requests.len() < share && bytes < JOB_BYTES)
-            {
-                bytes += request.bytes;
-                requests.push(request);
-            }
-            (self.next_bytes, self.running) = (self.next_bytes - bytes, self.running + 1);
+            let (mut requests, bytes) = self.next.take(share);
+            self.running += 1;
             requests.iter_mut().for_each(&mut prepare);
             started.push(Work { side, ticket: Some(self.first_ticket + self.jobs.len() as u64), requests });
             self.jobs.push_back((bytes, None));

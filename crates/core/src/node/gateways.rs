@@ -42,7 +42,7 @@ impl Node {
         match self.committees.touch(&committee) {
             Some(replica) if replica.raft.is_leader() && ask.is_checked => {
                 replica.admit(me, &mut self.host);
-                self.lead(committee, ask);
+                self.lead(committee, [ask]);
             }
             _ => {
                 let request = Forwarded { session: ask.asker.session, request: ask.request() };
@@ -190,7 +190,8 @@ impl Node {
         {
             lead.expect(write, &self.host);
         }
-        for Forwarded { session, request } in requests {
+        let rest = self.intake.take_whole((via, gateway), committee, requests, &mut self.host.for_edge().1);
+        for Forwarded { session, request } in rest {
             let asker = Asker { via, gateway, session };
             match request {
                 Request::Write { .. } | Request::Query { .. } => {

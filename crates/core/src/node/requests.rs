@@ -101,34 +101,43 @@ impl Node {
         let (view, mut cx) = self.host.for_edge();
         self.edge.take_checked(&view, &mut cx);
         while let Some(requests) = self.intake.pop(&mut self.host.for_edge().1) {
-            for checked in requests {
-                if let Checked::Ask { ask, committee: Some(committee), .. } = checked {
-                    self.lead(committee, ask);
-                }
+            let mut asks = requests
+                .into_iter()
+                .filter_map(|checked| match checked {
+                    Checked::Ask { ask, committee, .. } => Some((committee?, ask)),
+                    Checked::Cancel(..) => None,
+                })
+                .peekable();
+            while let Some(&(committee, _)) = asks.peek() {
+                self.lead(
+                    committee,
+                    std::iter::from_fn(|| Some(asks.next_if(|(to, _)| *to == committee)?.1)),
+                );
             }
         }
     }
 
-    /// Gives a request to the leader here, or sends its gateway on.
-    pub(super) fn lead(&mut self, committee: Prefix, ask: Ask) {
-        let host = &mut self.host;
-        let mut replica = self.committees.touch(&committee);
-        if replica.as_mut().is_some_and(|replica| replica.takes_fill(&ask, host)) {
-            return;
-        }
-        match replica.and_then(|replica| replica.lead.as_mut()) {
-            Some(_) if !committee.covers(ask.ns()) => {
-                host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
+    /// Gives requests to the leader here, or sends their gateways on.
+    pub(super) fn lead(&mut self, committee: Prefix, asks: impl IntoIterator<Item = Ask>) {
+        let (host, mut replica) = (&mut self.host, self.committees.touch(&committee));
+        for ask in asks {
+            if replica.as_mut().is_some_and(|replica| replica.takes_fill(&ask, host)) {
+                continue;
             }
-            Some(lead) => lead.ask(ask, self.intake.queue.queued_share, host),
-            // The follower that forwarded it will learn that the term is over, and tell its gateways.
-            None if ask.asker.via.is_some() => {}
-            None => {
-                host.member.out.notify(
-                    ask.asker.gateway,
-                    Notice::Chain(host.member.directory.owner(ask.ns()).committee),
-                );
-                host.out.notify(ask.asker.gateway, Notice::Reask(committee));
+            match replica.as_mut().and_then(|replica| replica.lead.as_mut()) {
+                Some(_) if !committee.covers(ask.ns()) => {
+                    host.out.decline(committee, ask.asker, ask.tag, Decline::Unavailable)
+                }
+                Some(lead) => lead.ask(ask, self.intake.queue.queued_share, host),
+                // The follower that forwarded it will learn that the term is over, and tell its gateways.
+                None if ask.asker.via.is_some() => {}
+                None => {
+                    host.member.out.notify(
+                        ask.asker.gateway,
+                        Notice::Chain(host.member.directory.owner(ask.ns()).committee),
+                    );
+                    host.out.notify(ask.asker.gateway, Notice::Reask(committee));
+                }
             }
         }
     }
