@@ -19,6 +19,7 @@ A named ID is now charged when it is written, since a trim does not know how man
 An entry in the committee's log could make them forget together, but it would need its own row, its own step in catch-up and its own place in backups, as [the floor](agreed-floor.md) did. These rules need none.
 
 - A leader answers `Forgotten` for an old ID of a trimmed entry, even if it still has that ID. Otherwise followers could not sign its batch. It calls a write `Expired` only if its own disk has forgotten nothing of that time.
+- A member forgets only what is old by [its own clock too](bugs/log-time-ahead-forgets-new-writes.md).
 - Each disk records up to where it has forgotten, and a copy carries that. The receiver replays entries whose predecessors are gone, and would otherwise reject them.
 - A member that checks an old batch after a copy signs no verdict on an ID that it lacks. The exception is an ID that was old even then, or a stranger could keep batches unsigned while the leader's cleaner lags. If that ID was of a kept entry, the member signs a root that is not the leader's, for which nobody is waiting an hour later.
 - Clients of earlier releases get `Unavailable`, so their outcome is `unknown`.

@@ -48,7 +48,7 @@ pub fn forgotten(disk: &Disk, ns: NsId) -> Result<Forgotten> {
     Forgotten::read(&*view, &Summary::read(&*view, ns)?)
 }
 
-/// The time that each committee's applied batches have reached.
+/// For each committee, a time that its applied batches have reached.
 #[derive(Clone, Debug, Default)]
 pub struct LogTimes(pub Vec<(Prefix, Time)>);
 
@@ -127,12 +127,11 @@ impl Sweep {
                     return Ok(go_on_if(false));
                 }
                 let mut kept = ids::in_row(step.disk, kind, key, row)?;
-                let count = kept.len();
-                _ = budget.spend(count * ids::PACKED_BYTES);
-                kept.retain(|(_, seen)| seen.seq > through);
-                if kept.len() < count {
+                _ = budget.spend(kept.len() * ids::PACKED_BYTES);
+                let gone = kept.extract_if(.., |(_, seen)| seen.seq <= through);
+                if let Some(Bucket(latest)) = gone.filter_map(|(id, _)| id.bucket).max() {
                     mark("store.ids_forgotten");
-                    Forgotten { through, before }.file(step, shelf)?;
+                    Forgotten { through, before: Bucket(latest + 1) }.file(step, shelf)?;
                     if kind == Kind::Annexed {
                         decode::<Listed>(row)?.extents.iter().for_each(|page| step.release(page));
                     }

@@ -428,7 +428,10 @@ fn clean(committees: &Committees, host: &mut Host) -> Option<Chore> {
     cleaner.wanted_bytes = host.tuning.reserve_bytes.saturating_mul(2);
     cleaner.notes_refunds = host.apps.has_tickets() && rule("core.trims_are_refunded");
     let forgetting = committees.iter().filter(|_| may_forget);
-    cleaner.log_times.0 = forgetting.map(|replica| (replica.committee, replica.ledger.time)).collect();
+    // Clients sign by their clocks, so where log time is ahead, their new deadlines must not pass for forgotten ones.
+    let latest = if rule("core.ids_are_forgotten_by_the_clock_too") { host.now.wall } else { Time(u64::MAX) };
+    cleaner.log_times.0 =
+        forgetting.map(|replica| (replica.committee, replica.ledger.time.min(latest))).collect();
     cleaner.held_at = if may_hold { upkeep.copied.floors() } else { BTreeMap::new() };
     let is_saved = upkeep.unsaved_since.take_if(|since| *since + CHECKPOINT_AFTER <= host.now.elapsed);
     Some(Chore::Clean(cleaner, storage.pinned, is_saved.is_some() && rule("core.cleaning_is_checkpointed")))

@@ -139,12 +139,41 @@ fn no_write_passes_a_predecessor_that_was_never_saved_and_may_be_forgotten() {
 }
 
 #[test]
-#[ignore = "fails: a new write's deadline lies among the forgotten ones"]
 fn a_clients_first_write_is_saved_once_fast_clocks_are_put_right() {
     holds(|| {
         let mut stage = Stage::new()?;
         let floor = stage.bid(A, "trimmed")? + 1;
         stage.restart_with_clocks(86_400_000)?;
+        trim_and_age(&mut stage, floor)?;
+        stage.restart_with_clocks(0)?;
+        expect(matches!(stage.try_bid(D, "the first")?, Outcome::Saved(_)), "it is saved")
+    });
+}
+
+#[test]
+fn a_clients_first_write_is_saved_however_long_log_time_stays_ahead() {
+    const SAVED: &str = "a new client's write is saved";
+    needs("core.ids_are_forgotten_by_the_clock_too", SAVED, || {
+        let mut stage = Stage::new()?;
+        stage.restart_with_clocks(86_400_000)?;
+        stage.bid(A, "takes log time ahead")?;
+        stage.restart_with_clocks(0)?;
+        let floor = stage.bid(A, "signed by the log's time")? + 1;
+        stage.change(Change::Trim { floor })?;
+        stage.run_for(ms(2 * limits::TRIMMED_IDS_KEPT_MS))?;
+        stage.change(Change::Trim { floor })?;
+        stage.run_for(ms(10_000))?;
+        expect(matches!(stage.try_bid(D, "the first")?, Outcome::Saved(_)), SAVED)
+    });
+}
+
+#[test]
+#[ignore = "fails: IDs that fast clocks both signed and forgot lie ahead of a new write's deadline"]
+fn a_clients_first_write_is_saved_after_fast_clocks_have_forgotten_their_own_writes() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.restart_with_clocks(86_400_000)?;
+        let floor = stage.bid(A, "trimmed")? + 1;
         trim_and_age(&mut stage, floor)?;
         stage.restart_with_clocks(0)?;
         expect(matches!(stage.try_bid(D, "the first")?, Outcome::Saved(_)), "it is saved")
