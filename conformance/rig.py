@@ -56,8 +56,8 @@ class Network:
         self.frozen: list[int] = []
         self.claim: socket.socket | None = None
 
-    def start(self) -> None:
-        [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5")
+    def start(self, *flags: str) -> None:
+        [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5", *flags)
         (self.home / "keys/dev.key").write_text(OWNER.seed)
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]

@@ -35,8 +35,10 @@ def seq(pending: keelway.Pending | None) -> int | None:
 
 
 class Adapter:
-    def __init__(self, urls: list[str], network: str, timeout_ms: int) -> None:
+    def __init__(self, urls: list[str], network: str, timeout_ms: int, tickets: list[str]) -> None:
         self.client = keelway.connect(urls, network, timeout=timeout_ms / 1000)
+        for ticket in tickets:
+            self.client.use_ticket(ticket)
         self.writer: keelway.Writer | None = None
         self.pending: list[keelway.Pending | None] = []
         self.readers: dict[str, keelway.Reader] = {}

@@ -22,6 +22,7 @@ struct Connect {
     urls: Vec<String>,
     network: NsId,
     timeout_ms: u64,
+    tickets: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -116,10 +117,15 @@ struct Adapter {
 #[tokio::main]
 async fn main() -> Result<()> {
     let mut lines = std::io::stdin().lines();
-    let Connect { urls, network, timeout_ms } = serde_json::from_str(&lines.next().context("no input")??)?;
+    let Connect { urls, network, timeout_ms, tickets } =
+        serde_json::from_str(&lines.next().context("no input")??)?;
     let options = Options { timeout: Duration::from_millis(timeout_ms), ..Options::new(urls, network) };
+    let client = Client::connect_with(options).await?;
+    for ticket in tickets {
+        client.use_ticket(ticket.parse()?);
+    }
     let mut adapter = Adapter {
-        client: Client::connect_with(options).await?,
+        client,
         writer: None,
         watches: HashMap::new(),
         readers: HashMap::new(),
@@ -161,9 +167,11 @@ impl Adapter {
             }
             Op::Create { name, accept_era } => {
                 let (ns, created) = client.with_accept_era(accept_era.unwrap_or(0)).create(key()?, &name);
-                match created.await.saved() {
-                    Err(Outcome::Refused(Refusal::Malformed)) => json!({"error": "invalid"}),
-                    saved => saved.map(|_| json!({"ns": ns}))?,
+                let created = created.await;
+                match created.outcome {
+                    Outcome::Saved(_) => json!({"ns": ns}),
+                    Outcome::Refused(Refusal::Malformed) => json!({"error": "invalid"}),
+                    _ => self.outcome(&created),
                 }
             }
             Op::Write { data, id, expect_seq, era, invitation } => {

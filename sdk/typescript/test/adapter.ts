@@ -57,8 +57,10 @@ const first = JSON.parse((await lines.next()).value as string) as {
   urls: string[];
   network: string;
   timeout_ms: number;
+  tickets: string[];
 };
-const client = await connect({ urls: first.urls, network: first.network, timeoutMs: first.timeout_ms });
+const { timeout_ms: timeoutMs, ...given } = first;
+const client = await connect({ ...given, timeoutMs });
 const watches = new Map<string, ReturnType<typeof client.closing>>();
 const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> }>();
 const pending: Promise<Written>[] = [];
@@ -75,6 +77,7 @@ const ops: Record<string, (call: Call) => unknown> = {
       return { ns: await client.create(name, { key, acceptEra: accept_era }) };
     } catch (error) {
       if (error instanceof RangeError) return { error: "invalid" };
+      if (error instanceof WriteError) return outcome(Promise.resolve(error.written));
       throw error;
     }
   },
