@@ -234,6 +234,23 @@ def test_a_stream_says_why_it_cannot_start(network: Network) -> None:
         assert "read from 3" in proxy.http.get("/v1/ns/room/entries?from=2").json()["error"]
 
 
+def test_a_worker_rejects_an_entry_and_learns_of_the_close(network: Network) -> None:
+    for command in "ns create lot", "ns create dead", "write lot bad", "write lot bid", "ns close lot":
+        network.cli(*command.split())
+    with running(network) as proxy:
+        rules = {"dead_letter": "dead", "tries": 1, "closes": True, "skip_trimmed": True, "from": "earliest"}
+        worker = proxy("join", body={"group": "g", "ns": "lot"} | rules)["worker"]
+        turn = proxy("next_turn", worker, body={})
+        taken: list[dict[str, object]] = []
+        while turn["kind"] != "ended":
+            is_bad = any(entry["data"] == "bad" for entry in turn["entries"])
+            taken += [] if is_bad else turn["entries"] + turn["notices"]
+            verdict = {"done": turn["turn"]} | ({"rejected": "no bid"} if is_bad else {})
+            turn = proxy("next_turn", worker, body=verdict)
+    assert [one["kind"] for one in taken] == ["create", "dead_letter", "data", "close", "closed"]
+    assert json.loads(network.cli("read", "dead")[1]["data"])["error"] == "no bid"
+
+
 def test_a_worker_stays_while_its_caller_gives_up_each_call(network: Network) -> None:
     network.cli("ns", "create", "lot")
     with running(network) as proxy:

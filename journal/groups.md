@@ -38,6 +38,38 @@ The cursor file of an app is appended to in the same way.
 `COPY` inside a transaction is the fast way in. But a worker that freezes there keeps its locks, and its successor waits for ever: no time-out ends a session in the middle of a message.
 So the fence, the rows and the places go in one statement, with arrays. The server has all of it or none.
 
+## Bad entries
+
+One bid that was not JSON ended all three workers of a webhook, each as it took the shares over, and none of 100 good bids arrived.
+
+| Who finds the bad entry | Cost | Verdict |
+|---|---|---|
+| The sink names it | A new answer format for commands and webhooks, and a crash names nothing | No |
+| Every entry is given alone after a failure | 15,000 runs of a command for one full batch | No |
+| The batch is given again in halves, by namespaces first | About twice the logarithm: at most 2 × 14 runs for that batch | Chosen. The halves are cut in memory, and each cut has a cursor with its root |
+
+| While it is tried again | Trouble | Verdict |
+|---|---|---|
+| The worker waits | Every other namespace waits too, for ever if there are no dead letters | No |
+| Its namespace's entries are kept in memory | A bidder who writes 1 MiB of junk to 5,000 lots takes 5 GB | No |
+| Its namespace's read is ended, and opened again after a pause | A round trip and perhaps a page for each try | Chosen. The letter is written by that namespace's own task too, so a dead-letter namespace that is down stops no other |
+
+A letter's write is named for the group, the entry and its era, so the log itself drops a second one. The count of tries is in the worker's memory, since a record for each try would cost the group a write. An entry that kills the worker's own process is therefore never counted.
+
+A sink that is broken for every entry cannot be told from one that gets only bad entries. Three rules were thought through and dropped. Ending the worker after many rejections in a row lets a bidder stop it, by writing junk to that many lots. Counting a try only if the sink has taken something since never gets past a lone bad entry in a quiet app. Probing with an empty batch sends webhooks what they have never had.
+So a sink says which it is, by exit 75 or status 503, and one that cannot say so fills the dead-letter log, where nothing is lost. Status 500 is the hard case, since most frameworks give it for both. It counts as a rejection unless that would end a worker which used to wait out its time-out.
+
+## Closes
+
+No entry marks a close by time. A watch for each lot would double the follows and their bytes, so a worker reads the policy once, again after an entry that sets the closing time, and when that time comes. Data can only put the close off, so the bids themselves need no look.
+That a close has been told is a note among the places, in the lot's own share. It is committed with the batch, so it is exactly once wherever the places are, and the group's log needed no new record.
+
+## Backlogs
+
+With 40 backlogs of 5,000 entries, a bid in a quiet lot waited behind all of them, in three queues: for the client's budget, for its page, and for a place in a batch. A namespace that is at most 256 entries behind now has a line of its own in each. It gets every other turn to ask and the first half of each batch, so neither kind starves.
+The first guess was to favour the lots that had been level before. But a worker that has just started has seen none level, and the quiet lot's first entry waited with the backlogs. How far behind it is needs no history.
+The second guess was to sort a namespace by its last piece. Each backlog's first page then still went with the level ones, and 111,387 entries came before the bid. A namespace now looks at its next page without taking it from the budget, and 11,249 came first, which is one batch.
+
 ## Speed
 
 `examples/settle/bench.py 200000 1000` books a backlog of uneven lots with three workers, from their start, and checks every row. The target is 100,000 a second, and **it was not reached**.

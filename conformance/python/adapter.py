@@ -34,6 +34,11 @@ def seq(pending: keelway.Pending | None) -> int | None:
     return None
 
 
+def notice(told: keelway.Notice) -> Json:
+    fields = told._asdict() | {"time": told.time and round(told.time * 1000)}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 class Adapter:
     def __init__(self, urls: list[str], network: str, timeout_ms: int, tickets: list[str]) -> None:
         self.client = keelway.connect(urls, network, timeout=timeout_ms / 1000)
@@ -169,17 +174,32 @@ class Adapter:
         )
         return {}
 
-    def batches(self, count: int) -> Json:
+    def batches(self, count: int, reject: str | None = None) -> Json:
         entries: list[str] = []
         cursors: dict[str, str] = {}
         claim = None
-        while len(entries) < count and (batch := next(self.source, None)):
+        notices: list[Json] = []
+        while len(entries) + len(notices) < count and (batch := next(self.source, None)):
+            words = [entry.data for entry in batch.entries] + [one.kind.encode() for one in batch.notices]
+            if reject and any(word.startswith(reject.encode()) for word in words):
+                assert isinstance(self.source, keelway.Worker)
+                self.source.reject("it is bad")
+                continue
+            notices += map(notice, batch.notices)
             entries += [f"{entry.ns}:{entry.seq}" for entry in batch.entries]
             cursors |= batch.cursors
             claim = batch.claim._asdict()
-        failed = [error.ns for error in self.failed]
+        failed = [error.ns for error in self.failed if not isinstance(error, keelway.Held)]
+        held = [f"{error.ns}:{error.seq}" for error in self.failed if isinstance(error, keelway.Held)]
         self.failed.clear()
-        return {"entries": entries, "cursors": [*cursors.values()], "claim": claim, "failed": failed}
+        return {
+            "entries": entries,
+            "cursors": [*cursors.values()],
+            "claim": claim,
+            "failed": failed,
+            "notices": notices,
+            "held": held,
+        }
 
     def leave(self) -> Json:
         self.source.close()

@@ -320,6 +320,7 @@ fn code(error: &ReadError) -> &'static str {
     match error {
         ReadError::NotFound => "no_namespace",
         ReadError::Outdated => "outdated",
+        ReadError::Held { .. } => "held",
         ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => "not_reader",
         ReadError::Frozen { .. } => "frozen",
         ReadError::Trimmed { .. } => "trimmed",

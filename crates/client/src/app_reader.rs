@@ -4,22 +4,33 @@
 //! its own place, and one that fails stops no other. Each entry after a place is given, or its loss is reported.
 
 mod catalog;
+mod close;
+mod lanes;
+mod letters;
 mod listers;
 mod notes;
 mod part;
+mod piece;
 mod starts;
 
 pub(crate) use catalog::Catalog;
-pub(crate) use part::{can_pass, has_left};
+pub(crate) use letters::DeadLetters;
+pub(crate) use notes::began_id;
+pub(crate) use part::{Rules, can_pass, has_left};
+pub use piece::Notice;
+pub(crate) use piece::Piece;
 pub(crate) use starts::{ANY_SIZE, LOOKS_IN_FLIGHT, Leeway, Resumed};
 
 use crate::client::Client;
 use crate::group::{Claim, Shares};
-use futures::stream::{self, AbortHandle, BoxStream, SelectAll, StreamExt};
+use close::Close;
+use futures::stream::{self, AbortHandle, StreamExt};
 use keelway_format::{Entry, NsId};
 use keelway_protocol::{Cursor, Read, ReadError, Start};
-use part::{Part, Revisits, Step};
+use lanes::Lanes;
+use part::{Part, Shared};
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 /// A batch ends with the page that takes it past either of these.
@@ -42,6 +53,8 @@ pub enum Turn {
 #[derive(Clone, Debug, Default)]
 pub struct AppBatch {
     pub entries: Vec<Entry>,
+    /// Only a worker gets any, and only the kinds that its [`crate::Group`] asks for.
+    pub notices: Vec<Notice>,
     /// The place after the last of them, for each of those namespaces. Outside a group there are also the starts of
     /// newly listed namespaces and the reader's notes, whose IDs are no namespace's. Store them all, in this order.
     pub cursors: Vec<Cursor>,
@@ -49,11 +62,12 @@ pub struct AppBatch {
     pub claim: Option<Claim>,
 }
 
+/// The pieces of one batch, or one namespace's failure.
+pub(crate) type Given = Result<Vec<Piece>, (NsId, ReadError)>;
+
 /// Reads the namespaces that a catalog lists. Deleted ones are passed over.
 pub struct AppReader {
-    client: Client,
-    /// What each namespace's read is made from.
-    read: Read,
+    shared: Arc<Shared>,
     pub(crate) catalog: Catalog,
     /// How many of the catalog's namespaces it has looked at, for these shares.
     met: usize,
@@ -67,8 +81,7 @@ pub struct AppReader {
     leeways: HashMap<NsId, Leeway>,
     resumed: Resumed,
     opened: HashMap<NsId, AbortHandle>,
-    revisits: Revisits,
-    steps: SelectAll<BoxStream<'static, Step>>,
+    lanes: Lanes,
     /// The namespaces whose places no batch has given yet. A group learns of its starts otherwise, and has None.
     untold: Option<Vec<NsId>>,
     /// Whether those are given without waiting for entries.
@@ -123,7 +136,7 @@ impl Client {
             untold: Some(leeways.keys().copied().collect()),
             tells_at_once: !is_owed,
             is_unknown: !has_run && !is_fixed,
-            ..AppReader::new(self, read, catalog)
+            ..AppReader::new(self, read, catalog, Rules::default())
         };
         reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
         reader.open_unlisted(|ns| members.contains(&ns) || listers.counts(ns).is_some());
@@ -133,23 +146,26 @@ impl Client {
 
 impl AppReader {
     /// It reads no share yet.
-    pub(crate) fn new(client: &Client, read: Read, catalog: Catalog) -> Self {
+    pub(crate) fn new(client: &Client, read: Read, catalog: Catalog, rules: Rules) -> Self {
         // Callers number their own groups of reads from 0.
         let group = Some(u32::MAX - client.id().0 as u32 % (1 << 31));
         Self {
-            client: client.clone(),
-            read: Read { group, wait: false, ..read },
+            mark_id: read.ns,
+            shared: Shared::new(
+                client.clone(),
+                Read { group, wait: false, ..read },
+                catalog.listers.clone(),
+                rules,
+            ),
             catalog,
             met: 0,
             noted: 0,
             shares: Shares::NONE,
-            mark_id: read.ns,
             places: HashMap::new(),
             leeways: HashMap::new(),
             resumed: Resumed::default(),
             opened: HashMap::new(),
-            revisits: Revisits::default(),
-            steps: SelectAll::new(),
+            lanes: Lanes::default(),
             untold: None,
             tells_at_once: false,
             is_unknown: false,
@@ -160,8 +176,37 @@ impl AppReader {
     /// All that has come, or None at the end. An error is the catalog's or the client's, and ends the reader.
     /// No entry is lost if the future is dropped.
     pub async fn next(&mut self) -> Option<Result<Turn, ReadError>> {
+        Some(self.next_pieces().await?.map(|given| match given {
+            Err((ns, error)) => Turn::Failed(ns, error),
+            Ok(pieces) => {
+                let mut batch = AppBatch::from_iter(pieces);
+                let mut moved = HashMap::<_, _>::from_iter(batch.cursors.drain(..).map(|one| (one.ns, one)));
+                moved
+                    .extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
+                batch.cursors.extend(moved.into_values());
+                self.sort(&mut batch.cursors);
+                Turn::Entries(batch)
+            }
+        }))
+    }
+
+    pub(crate) async fn next_pieces(&mut self) -> Option<Result<Given, ReadError>> {
         // Tokio's fairness would end each batch after some hundred namespaces.
         tokio::task::unconstrained(std::future::poll_fn(|cx| self.poll(cx))).await
+    }
+
+    /// Takes a namespace back to before a write or a notice that the worker has rejected.
+    pub(crate) fn hold(&mut self, piece: Piece, error: String) {
+        self.places.insert(piece.ns(), piece.before);
+        // Its close may have been among the later pieces, which the worker does not get.
+        let id = notes::closed_id(piece.ns());
+        if piece.tells_close || !self.places.get(&id).is_some_and(|note| notes::is_told(note, &piece.before))
+        {
+            self.places.remove(&id);
+        }
+        let mut part = self.part(piece.before);
+        part.hold_rejected(piece, error);
+        self.run(part);
     }
 
     /// The place after the last entry given, in each namespace, with the reader's notes.
@@ -186,12 +231,22 @@ impl AppReader {
     ) {
         let places = places.into_iter().filter(|cursor| shares.covers(cursor.ns));
         let before = std::mem::replace(&mut self.places, places.map(|cursor| (cursor.ns, cursor)).collect());
-        let stays =
-            |ns: &NsId| self.read.follow && shares.covers(*ns) && before.get(ns) == self.places.get(ns);
+        let Shared { read, rules, .. } = &*self.shared;
+        let is_same = |id: &NsId| before.get(id) == self.places.get(id);
+        let stays = |ns: &NsId| {
+            let has_same_close = || rules.closes.is_none() || is_same(&notes::closed_id(*ns));
+            read.follow && shares.covers(*ns) && is_same(ns) && has_same_close()
+        };
         self.opened.extract_if(|ns, _| !stays(ns)).for_each(|(_, read)| read.abort());
         (self.shares, self.leeways, self.resumed, self.met) = (shares, leeways, resumed, 0);
-        if let Err(error) = self.next_mark() {
-            self.steps.push(stream::iter([Err((self.read.ns, error))]).boxed());
+        match self.next_mark() {
+            Err(_) if rules.skip_trimmed => {
+                let mut part = self.part(self.places[&self.mark_id]);
+                part.hold_missed(self.catalog.mark_at_floor());
+                self.run(part);
+            }
+            Err(error) => self.lanes.push(stream::iter([(Some(Err((read.ns, error))), false)]).boxed()),
+            Ok(_) => {}
         }
         self.meet_listed();
     }
@@ -208,15 +263,16 @@ impl AppReader {
     /// Reports those of these places that a recovery has passed, and reads none of them.
     pub(crate) fn check(&mut self, places: Vec<Cursor>) {
         for place in places {
-            let (client, read) = (self.client.clone(), Read { ns: place.ns, ..self.read.clone() });
+            let (client, read) =
+                (self.shared.client.clone(), Read { ns: place.ns, ..self.shared.read.clone() });
             let looked = stream::once(async move { client.look(&read, Start::After(place)).await });
             let lost = looked.filter_map(move |looked| async move {
                 looked
                     .err()
                     .filter(|error| matches!(error, ReadError::Diverged { .. }))
-                    .map(|error| Err((place.ns, error)))
+                    .map(|error| (Some(Err((place.ns, error))), false))
             });
-            self.steps.push(lost.boxed());
+            self.lanes.push(lost.boxed());
         }
     }
 
@@ -229,15 +285,16 @@ impl AppReader {
         while let Some(&ns) = self.catalog.listed().get(self.met) {
             self.met += 1;
             if self.shares.covers(ns) {
-                let held = self.places.get(&ns).filter(|place| !(ns == self.read.ns && place.is_mark()));
+                let held =
+                    self.places.get(&ns).filter(|place| !(ns == self.shared.read.ns && place.is_mark()));
                 let place = held.copied().unwrap_or_else(|| {
-                    self.set_untold(match self.read.from {
+                    self.set_untold(match self.shared.read.from {
                         Start::At(seq @ 2..) => Cursor::ahead(ns, seq - 1),
                         _ => Cursor::bare(ns, 0, 0),
                     })
                 });
                 if let Some(note) =
-                    self.leeways.get(&ns).and_then(|leeway| notes::member(self.read.ns, ns, leeway))
+                    self.leeways.get(&ns).and_then(|leeway| notes::member(self.shared.read.ns, ns, leeway))
                 {
                     self.keep_note(note);
                 }
@@ -268,62 +325,73 @@ impl AppReader {
     }
 
     fn open(&mut self, place: Cursor) {
-        self.opened.entry(place.ns).or_insert_with(|| {
-            let leeway = self.leeways.remove(&place.ns);
-            let (client, read, listers) =
-                (self.client.clone(), self.read.clone(), self.catalog.listers.clone());
-            let mut part = Part::new(client, read, listers, place, leeway, self.resumed);
-            (part.is_listed, part.revisits) = (self.catalog.lists(place.ns), self.revisits.clone());
-            let (steps, handle) = stream::abortable(stream::unfold(part, Part::step));
-            self.steps.push(steps.boxed());
-            handle
-        });
-    }
-
-    fn poll(&mut self, cx: &mut Context) -> Poll<Option<Result<Turn, ReadError>>> {
-        let polled = self.catalog.poll(cx).map(|()| self.poll_turn(cx));
-        match polled {
-            Err(error) | Ok(Poll::Ready(Some(Turn::Failed(_, error @ ReadError::Stopped)))) => {
-                self.catalog.close();
-                self.steps.clear();
-                Poll::Ready(Some(Err(error)))
-            }
-            Ok(turn) => turn.map(|turn| turn.map(Ok)),
+        if !self.opened.contains_key(&place.ns) {
+            let part = self.part(place);
+            self.run(part);
         }
     }
 
-    fn poll_turn(&mut self, cx: &mut Context) -> Poll<Option<Turn>> {
+    fn part(&mut self, place: Cursor) -> Box<Part> {
+        let mut part = Part::new(self.shared.clone(), place, self.leeways.remove(&place.ns), self.resumed);
+        part.is_listed = self.catalog.lists(place.ns);
+        let is_told =
+            || self.places.get(&notes::closed_id(place.ns)).is_some_and(|note| notes::is_told(note, &place));
+        if self.shared.rules.closes.is_some() && !is_told() {
+            part.close = Close::unknown();
+        }
+        part
+    }
+
+    /// It takes the place of any other part for that namespace.
+    fn run(&mut self, part: Box<Part>) {
+        let ns = part.ns();
+        let (steps, handle) = stream::abortable(stream::unfold(part, Part::step));
+        self.lanes.push(steps.boxed());
+        self.opened.insert(ns, handle).inspect(AbortHandle::abort);
+    }
+
+    fn poll(&mut self, cx: &mut Context) -> Poll<Option<Result<Given, ReadError>>> {
+        let polled = self.catalog.poll(cx).map(|()| self.poll_pieces(cx));
+        match polled {
+            Err(error) | Ok(Poll::Ready(Some(Err((_, error @ ReadError::Stopped))))) => {
+                self.catalog.close();
+                self.lanes = Lanes::default();
+                Poll::Ready(Some(Err(error)))
+            }
+            Ok(given) => given.map(|given| given.map(Ok)),
+        }
+    }
+
+    fn poll_pieces(&mut self, cx: &mut Context) -> Poll<Option<Given>> {
         self.meet_listed();
-        let (mut entries, mut moved, mut weight) = (Vec::new(), HashMap::new(), 0);
+        let (mut pieces, mut moved, mut weight, mut has_work) = (Vec::new(), HashSet::new(), 0, false);
         while self.failure.is_none()
             && weight < BATCH_WEIGHT
-            && (entries.is_empty() || moved.len() < BATCH_NAMESPACES)
-            && let Poll::Ready(Some(step)) = self.steps.poll_next_unpin(cx)
+            && (!has_work || moved.len() < BATCH_NAMESPACES)
+            && let Some(step) =
+                self.lanes.poll(cx, 2 * weight >= BATCH_WEIGHT || 2 * moved.len() >= BATCH_NAMESPACES)
         {
             match step {
                 Ok(piece) => {
-                    entries.extend(piece.entries);
-                    moved.insert(piece.cursor.ns, piece.cursor);
-                    weight += piece.weight;
+                    self.places.extend(piece.cursors().map(|cursor| (cursor.ns, cursor)));
+                    moved.insert(piece.ns());
+                    (weight, has_work) = (weight + piece.weight, has_work || piece.is_work());
+                    pieces.push(*piece);
                 }
                 Err(failure) => self.failure = Some(failure),
             }
         }
-        self.places.extend(&moved);
         if let Some(untold) = &mut self.untold
-            && entries.is_empty()
+            && !has_work
         {
-            untold.extend(moved.drain().map(|(ns, _)| ns));
+            untold.extend(pieces.drain(..).map(|piece| piece.ns()));
         }
-        let is_over = !self.catalog.is_open() && self.steps.is_empty();
-        if (self.is_unknown && (self.tells_at_once || is_over)) || !moved.is_empty() {
+        let is_over = !self.catalog.is_open() && self.lanes.is_empty();
+        if (self.is_unknown && (self.tells_at_once || is_over)) || !pieces.is_empty() {
             self.is_unknown = false;
-            moved.extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
-            let mut cursors = Vec::from_iter(moved.into_values());
-            self.sort(&mut cursors);
-            Poll::Ready(Some(Turn::Entries(AppBatch { entries, cursors, claim: None })))
-        } else if let Some((ns, error)) = self.failure.take() {
-            Poll::Ready(Some(Turn::Failed(ns, error)))
+            Poll::Ready(Some(Ok(pieces)))
+        } else if let Some(failure) = self.failure.take() {
+            Poll::Ready(Some(Err(failure)))
         } else if is_over {
             Poll::Ready(None)
         } else {

@@ -1,7 +1,7 @@
 //! Watching a namespace's closing time, and its close.
 
 use crate::{Client, Reader};
-use keelway_format::{Entry, Era, Head, NsId, Time};
+use keelway_format::{Entry, Era, Head, NsId, Seq, Time};
 use keelway_log::{ClosingBounds, ClosingState, Eras, PolicyTrail};
 use keelway_protocol::{Access, Cursor, Lineage, Read, ReadError, Start};
 use std::time::{Duration, UNIX_EPOCH};
@@ -71,6 +71,12 @@ impl Client {
 impl ClosingWatch {
     pub fn state(&self) -> ClosingState {
         self.bounds.state()
+    }
+
+    /// The last entry of its first head, and how long after that the namespace is surely closed if no other comes.
+    pub(crate) fn outlook(&self) -> (Seq, Option<u64>) {
+        let Start::After(first) = self.read.from else { unreachable!("it starts after a head") };
+        (first.seq, self.bounds.left_ms(self.bounds.now()))
     }
 
     /// Follows the namespace until its state changes. None if it had closed already.

@@ -39,6 +39,7 @@ pub(crate) enum Listener {
 }
 
 /// The machine bounds how many of these are under way.
+#[derive(Debug)]
 pub(crate) enum ReadEvent {
     Started(Box<Certified<Head>>, Cursor),
     Entries(Batch),

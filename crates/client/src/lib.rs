@@ -55,7 +55,7 @@ mod window;
 mod writer;
 
 pub use app::{App, AppChange, AppError, Handover, Listed, Listing, Skip, Sweep, Swept};
-pub use app_reader::{AppBatch, AppReader, Turn};
+pub use app_reader::{AppBatch, AppReader, Notice, Turn};
 pub use bulk::bulk_order;
 pub use changes::Changes;
 pub use client::{Client, Pending};

@@ -3,7 +3,7 @@
 use crate::client::Client;
 use crate::driver::{Listener, ReadEvent};
 use futures::Stream;
-use keelway_format::{Certified, Entry, Head, Page};
+use keelway_format::{Certified, Entry, Head, Page, Seq};
 use keelway_protocol::{Batch, Command, Cursor, Id, Lineage, Place, Read, ReadError};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ struct Feed {
     client: Client,
     id: Id,
     events: mpsc::UnboundedReceiver<ReadEvent>,
+    /// The next event, if it has been looked at. It still counts against the budget.
+    peeked: Option<Box<ReadEvent>>,
     unreported_bytes: usize,
     ended: bool,
 }
@@ -35,7 +37,7 @@ impl Reader {
     pub(crate) async fn open(client: Client, read: Read) -> Result<Self, ReadError> {
         let (id, (sender, events)) = (client.id(), mpsc::unbounded_channel());
         client.command(id, Command::Read(read), Some(Listener::Read(sender)));
-        let mut feed = Feed { client, id, events, unreported_bytes: 0, ended: false };
+        let mut feed = Feed { client, id, events, peeked: None, unreported_bytes: 0, ended: false };
         match feed.events.recv().await {
             Some(ReadEvent::Started(head, cursor)) => {
                 Ok(Self { feed, head: *head, place: Place::new(cursor), rest: None })
@@ -59,6 +61,18 @@ impl Reader {
     /// taking them one by one. No entry is lost if the future is dropped.
     pub async fn next_batch(&mut self) -> Option<Result<Batch, ReadError>> {
         std::future::poll_fn(|cx| self.poll_batch(cx)).await
+    }
+
+    /// Waits until [`Reader::next_batch`] has an answer, and gives the size of that batch's head, or 0 at the end.
+    pub(crate) async fn peek_size(&mut self) -> Seq {
+        if self.feed.peeked.is_none() && !self.feed.ended {
+            self.feed.peeked = self.feed.events.recv().await.map(Box::new);
+        }
+        if let Some(ReadEvent::Entries(batch)) = self.feed.peeked.as_deref() {
+            batch.page.head.item.size
+        } else {
+            0
+        }
     }
 
     /// Waits until [`Reader::next_at_hand`] has an entry to give. The cursor does not move.
@@ -112,7 +126,11 @@ impl Feed {
         if self.ended {
             return Poll::Ready(None);
         }
-        let end = match ready!(self.events.poll_recv(cx)) {
+        let event = match self.peeked.take() {
+            Some(event) => Some(*event),
+            None => ready!(self.events.poll_recv(cx)),
+        };
+        let end = match event {
             Some(ReadEvent::Entries(batch)) => {
                 self.unreported_bytes += batch.weight();
                 // It is reported in steps, so that a small live page costs no message.

@@ -115,6 +115,7 @@ impl From<&ReadError> for Exit {
             | Deleted { .. }
             | Frozen { .. } => Self::NotYet,
             Timeout(_) | Stopped => Self::Unknown,
+            Held { .. } => Self::Local,
             Fork(_) | BadPolicy(_) | Diverged { .. } | Behind { .. } => Self::Broken,
         }
     }

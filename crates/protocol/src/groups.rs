@@ -5,6 +5,8 @@
 //!
 //! Verdicts queue behind pages, so a group also has a window: it asks for no more than the link carries in a short time.
 //!
+//! Reads that are nearly level wait in a line of their own, which gets every other turn, so no backlog holds them up.
+//!
 //! Unrelated reads have consumers of their own, of which any number may have stalled. So every other turn goes to the newest.
 
 use crate::api::Id;
@@ -24,6 +26,14 @@ const FIRST_WINDOW: usize = 2;
 const QUEUE_TIME: Duration = Duration::from_secs(2);
 const HEAVY_WEIGHT: usize = 64 << 10;
 
+/// Where a read waits for its turn to ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Line {
+    Seeking,
+    Level,
+    Behind,
+}
+
 pub(crate) struct Group {
     members: usize,
     /// Its members' part of the budget.
@@ -35,11 +45,13 @@ pub(crate) struct Group {
     pub pages_asked: usize,
     window: Option<usize>,
     seeking: BTreeSet<Id>,
-    /// The members that wait to ask, in order: those that are seeking, and the others.
-    waiting: [VecDeque<Id>; 2],
+    /// The members that wait to ask, in order, by their lines.
+    waiting: [VecDeque<Id>; 3],
     is_waiting: BTreeSet<Id>,
     /// For each of those lines, whether its newest read had the last turn.
-    newest_went: [bool; 2],
+    newest_went: [bool; 3],
+    /// Whether a backlog may ask before the next read that is level.
+    is_backlogs_turn: bool,
 }
 
 #[derive(Default)]
@@ -59,7 +71,8 @@ impl Groups {
                 seeking,
                 waiting,
                 is_waiting,
-                newest_went: [false; 2],
+                newest_went: [false; 3],
+                is_backlogs_turn: false,
             }
         };
         self.0.entry(number).or_insert_with(new).members += 1;
@@ -84,11 +97,10 @@ impl Groups {
     /// A read that has waited, and may ask now.
     pub fn next_turn(&mut self, budget_has_room: bool) -> Option<Id> {
         self.0.iter_mut().find_map(|(number, group)| {
-            let has_turn = |is_seeking: &bool| {
-                group.may_ask(*is_seeking, budget_has_room)
-                    && !group.waiting[usize::from(*is_seeking)].is_empty()
+            let has_turn = |line: &Line| {
+                group.may_ask(*line, budget_has_room) && !group.waiting[*line as usize].is_empty()
             };
-            let line = usize::from([true, false].into_iter().find(has_turn)?);
+            let line = [Line::Seeking, Line::Behind, Line::Level].into_iter().find(has_turn)? as usize;
             let (waiting, newest_goes) = (&mut group.waiting[line], &mut group.newest_went[line]);
             *newest_goes = *number == Read::UNRELATED && !*newest_goes;
             let at = if *newest_goes { (0..waiting.len()).max_by_key(|at| waiting[*at])? } else { 0 };
@@ -100,18 +112,28 @@ impl Groups {
 }
 
 impl Group {
-    pub fn may_ask(&self, is_seeking: bool, budget_has_room: bool) -> bool {
-        if is_seeking {
+    pub fn may_ask(&self, line: Line, budget_has_room: bool) -> bool {
+        if line == Line::Seeking {
             self.seeking.len() < SEEKING
+        } else if line == Line::Behind
+            && !self.is_backlogs_turn
+            && !self.waiting[Line::Level as usize].is_empty()
+        {
+            false
         } else {
             self.window.is_none_or(|window| self.pages_asked < window)
                 && (budget_has_room || self.used_bytes == self.early_bytes)
         }
     }
 
-    pub fn wait(&mut self, id: Id, is_seeking: bool) {
+    /// A read in this line has asked.
+    pub fn went(&mut self, line: Line) {
+        self.is_backlogs_turn = line != Line::Behind;
+    }
+
+    pub fn wait(&mut self, id: Id, line: Line) {
         if self.is_waiting.insert(id) {
-            self.waiting[usize::from(is_seeking)].push_back(id);
+            self.waiting[line as usize].push_back(id);
         }
     }
 
@@ -142,10 +164,25 @@ mod tests {
             let mut groups = Groups::default();
             groups.join(number);
             for id in [1, 2, 3, 9, 4] {
-                groups.get_mut(Some(number)).unwrap().wait(Id(id), false);
+                groups.get_mut(Some(number)).unwrap().wait(Id(id), Line::Behind);
             }
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| groups.next_turn(true))), turns.map(Id));
         }
+    }
+
+    #[test]
+    fn level_reads_and_backlogs_take_turns() {
+        let mut groups = Groups::default();
+        groups.join(1);
+        let line = |id: Id| if id.0 < 10 { Line::Behind } else { Line::Level };
+        [1, 2, 3, 11, 12]
+            .map(Id)
+            .into_iter()
+            .for_each(|id| groups.get_mut(Some(1)).unwrap().wait(id, line(id)));
+        let turns = std::iter::from_fn(|| {
+            groups.next_turn(true).inspect(|id| groups.get_mut(Some(1)).unwrap().went(line(*id)))
+        });
+        assert_eq!(Vec::from_iter(turns), [11, 1, 12, 2, 3].map(Id));
     }
 
     #[test]
@@ -156,7 +193,7 @@ mod tests {
             let group = groups.get_mut(Some(number)).unwrap();
             group.pages_asked = 2;
             group.measure(PAGE_WEIGHT, 2 * QUEUE_TIME);
-            assert_eq!(group.may_ask(false, true), may_ask);
+            assert_eq!(group.may_ask(Line::Behind, true), may_ask);
         }
     }
 }

@@ -67,6 +67,9 @@ impl Read {
     /// narrow the others' window.
     pub const UNRELATED: u32 = 0;
 
+    /// A read that is more entries than this behind has a backlog, and takes turns with the other such reads of its group.
+    pub const BACKLOG: Seq = 256;
+
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
         let (access, from) = (Access::Public, Start::At(1));
@@ -195,6 +198,9 @@ pub enum ReadError {
     Stopped,
     #[error("{}", NotYet::Outdated)]
     Outdated,
+    /// Only a worker gets this. It has rejected that entry, or the notice after it, on every try.
+    #[error("the place has not moved past entry {seq}: {error}")]
+    Held { seq: Seq, error: String },
 }
 
 fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {

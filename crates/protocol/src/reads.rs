@@ -7,7 +7,7 @@ use crate::api::{Answer, Event, Id};
 use crate::calls::{NEVER, Stage};
 use crate::cursor::Cursor;
 use crate::eras::{Height, Recovery};
-use crate::groups::{Group, Groups};
+use crate::groups::{Group, Groups, Line};
 use crate::job::{Opened, Work};
 use crate::lineage::Lineage;
 use crate::link::{Fault, Link};
@@ -729,11 +729,20 @@ impl Reads {
             charge(&mut self.budget, group.as_deref_mut(), id, reader, link);
             let Some(mut range) = reader.next_gap(allowance, link) else { return };
             if let Some(group) = &mut group {
-                if !group.may_ask(is_seeking, self.budget.has_room(&link.tuning)) {
-                    return group.wait(id, is_seeking);
+                let is_behind = reader.height().size - reader.delivered() > Read::BACKLOG;
+                let line = if is_seeking {
+                    Line::Seeking
+                } else if is_behind {
+                    Line::Behind
+                } else {
+                    Line::Level
+                };
+                if !group.may_ask(line, self.budget.has_room(&link.tuning)) {
+                    return group.wait(id, line);
                 } else if is_seeking {
                     range = *range.start()..=*range.start();
                 }
+                group.went(line);
             }
             let Read { ns, ref access, follow, timeout, .. } = reader.read;
             let (from, limit) = (*range.start(), (range.end() - range.start() + 1) as u32);

@@ -7,7 +7,7 @@ use crate::session::Session;
 use crate::task::Task;
 use futures::lock::Mutex;
 use keelway_client::format::NsId;
-use keelway_client::{AppReader, Cursor, Group, GroupError, Shares, Trust, Turn, Worker};
+use keelway_client::{AppReader, Cursor, Group, GroupError, Notice, Shares, Start, Trust, Turn, Worker};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -34,6 +34,41 @@ impl GroupName {
     pub fn split(self) -> (Group, Subject) {
         let Self(name, source, is_app, key) = self;
         (Group { is_app, ..Group::of_app(name, source.ns, &key.get().0) }, source)
+    }
+}
+
+/// `start`, `tries`, `dead_letter`, `skip_trimmed` and `closes`.
+#[derive(FromPyObject)]
+pub struct Rules(String, u32, Option<Subject>, bool, bool);
+
+impl Rules {
+    pub fn apply(self, group: Group) -> PyResult<Group> {
+        let Self(start, tries, dead_letter, skip_trimmed, closes) = self;
+        let from = match start.as_str() {
+            "earliest" => Start::Earliest,
+            "next" => Start::Next,
+            _ => return Err(PyValueError::new_err(r#"a group's `start` is "earliest" or "next""#)),
+        };
+        Ok(Group {
+            from,
+            tries,
+            dead_letter: dead_letter.map(|given| given.ns),
+            skip_trimmed,
+            closes,
+            ..group
+        })
+    }
+}
+
+/// The fields of `keelway.Notice`.
+type Told = (&'static str, String, u64, Option<u64>, Option<f64>, Option<String>);
+
+fn told(notice: Notice) -> Told {
+    let (kind, ns, seq) = (notice.kind(), notice.ns().to_string(), notice.seq());
+    match notice {
+        Notice::Closed { time, .. } => (kind, ns, seq, None, time.map(|ms| ms as f64 / 1000.0), None),
+        Notice::Missed { first, .. } => (kind, ns, seq, Some(first), None, None),
+        Notice::DeadLetter { error, .. } => (kind, ns, seq, None, None, Some(error)),
     }
 }
 
@@ -78,7 +113,7 @@ impl Lag {
 
 #[derive(IntoPyObject)]
 enum Given {
-    Entries(Vec<Entry>, BTreeMap<String, String>, Option<Claim>),
+    Entries(Vec<Entry>, BTreeMap<String, String>, Option<Claim>, Vec<Told>),
     Claimed(Claim),
     Failed(Raised),
 }
@@ -95,8 +130,20 @@ struct Hand {
     turn: Option<Turn>,
     /// Whether the worker has yet to hear that its last batch is not to be committed.
     is_put_back: bool,
+    /// Why that batch was rejected, until the worker has heard that.
+    rejection: Option<String>,
     /// An app reader's places before that turn. A group keeps its own.
     places: Option<BTreeMap<NsId, Cursor>>,
+}
+
+impl Hand {
+    fn tell(&mut self, worker: &mut Worker) {
+        match (self.rejection.take(), std::mem::take(&mut self.is_put_back)) {
+            (Some(error), _) => worker.reject(error),
+            (None, true) => worker.put_back(),
+            (None, false) => {}
+        }
+    }
 }
 
 #[pyclass(frozen, module = "keelway._native")]
@@ -145,9 +192,7 @@ impl Turns {
                 let turn = match &mut *origin {
                     Origin::App(reader) => reader.next().await.map(|turn| Ok(turn?)),
                     Origin::Group(worker) => {
-                        if std::mem::take(&mut hand.lock().expect("no holder panics").is_put_back) {
-                            worker.put_back();
-                        }
+                        hand.lock().expect("no holder panics").tell(worker);
                         worker.next().await
                     }
                     Origin::Closed => None,
@@ -167,6 +212,7 @@ impl Turns {
                     batch.entries.into_iter().map(Entry).collect(),
                     batch.cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())).collect(),
                     batch.claim.map(claim),
+                    batch.notices.into_iter().map(told).collect(),
                 ),
                 Turn::Claimed(new) => Given::Claimed(claim(new)),
                 Turn::Failed(ns, error) => Given::Failed(Subject::of(ns).error(error, client.trust())),
@@ -190,6 +236,12 @@ impl Turns {
         hand.is_put_back |= hand.turn.is_none();
     }
 
+    /// Has a worker look for what is bad in the batch that Python took last.
+    fn reject(&self, error: String) {
+        let mut hand = self.hand.lock().expect("no holder panics");
+        hand.rejection = Some(error).filter(|_| hand.turn.is_none());
+    }
+
     fn __iter__(this: Py<Self>) -> Py<Self> {
         this
     }
@@ -197,7 +249,7 @@ impl Turns {
     /// Takes the turn in hand. Nothing else moves a place.
     fn __next__(&self) -> Option<bool> {
         let mut hand = self.hand.lock().expect("no holder panics");
-        hand.is_put_back = false;
+        (hand.is_put_back, hand.rejection) = (false, None);
         if let (Turn::Entries(batch), Some(places)) = (hand.turn.take()?, &mut hand.places) {
             places.extend(batch.cursors.into_iter().map(|cursor| (cursor.ns, cursor)));
         }

@@ -360,8 +360,16 @@ impl Connection {
         })
     }
 
-    fn join(&self, group: GroupName, follow: bool, lease: f64, own_places: bool) -> PyResult<Task> {
+    fn join(
+        &self,
+        group: GroupName,
+        follow: bool,
+        lease: f64,
+        own_places: bool,
+        rules: apps::Rules,
+    ) -> PyResult<Task> {
         let ((group, source), session) = (group.split(), self.0.clone());
+        let group = rules.apply(group)?;
         self.0.ask(|client| async move {
             let worker = client.join(Group { follow, lease: apps::lease(lease), own_places, ..group }).await;
             let worker = worker.map_err(|error| group_error(error, &source, client.trust()))?;

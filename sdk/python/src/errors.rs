@@ -11,7 +11,7 @@ mod python {
     macro_rules! import {
         ($($name:ident)*) => { $(pyo3::import_exception!(keelway._errors, $name);)* };
     }
-    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Foreign Outdated Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Closed);
+    import!(ConnectFailed Refused NotYet Unknown NotFound NotReader Foreign Outdated Trimmed Deleted ReadTimeout ProofFailed Diverged Frozen Held Closed);
 }
 
 pub fn closed() -> PyErr {
@@ -128,6 +128,7 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::NotFound => python::NotFound::new_err(text),
         ReadError::NotReader | ReadError::TokenExpired => python::NotReader::new_err(text),
         ReadError::Foreign => python::Foreign::new_err(text),
+        ReadError::Held { seq, .. } => python::Held::new_err((text, seq)),
         ReadError::Outdated => python::Outdated::new_err(text),
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),

@@ -101,6 +101,11 @@ export class Catalog {
     this.reader?.close();
   }
 
+  /** The mark of a consumer that gives up the listings which were trimmed. */
+  get markAtFloor(): Place {
+    return markAt(this.trimmed, this.era);
+  }
+
   lists(ns: string): boolean {
     return this.isListed.has(ns);
   }

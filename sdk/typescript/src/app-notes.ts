@@ -29,3 +29,13 @@ export const leewayIn = (note: Place, place: Place): Leeway | undefined =>
   note.seq > 0 && place.seq === 0
     ? { older: 0, asOf: { time: Math.floor(note.seq / 2), hasLast: note.seq % 2 === 1, isLate: true } }
     : undefined;
+
+/** That of the note which says that a namespace's close has been told. It is in that namespace's share. */
+export const closedId = (ns: string): string => id(`keelway closed ${ns}`).slice(0, 62) + ns.slice(62);
+
+/** A recovery, or a seek to an earlier place, has the close told again. */
+export const isTold = (note: Place | undefined, place: Place): boolean =>
+  !!note?.isMark && note.seq <= place.seq && (note.era ?? 0) >= (place.era ?? 0);
+
+/** That of the note whose number is the time at which a group began, if it began with the next entries. */
+export const beganId = (): string => id("keelway began");

@@ -4,8 +4,11 @@
  * or its loss is reported.
  */
 
+import pLimit from "p-limit";
 import type { Catalog } from "./app-catalog.js";
-import { leewayIn, markId, memberId, memberNote } from "./app-notes.js";
+import { bearsOnClose, type Close, survey } from "./app-close.js";
+import { closedId, isTold, leewayIn, markId, memberId, memberNote } from "./app-notes.js";
+import { isWork, type Piece, placesOf } from "./app-pieces.js";
 import {
   after,
   bare,
@@ -13,12 +16,14 @@ import {
   isError,
   type Leeway,
   lookAtEach,
+  LOOKS_IN_FLIGHT,
   type Looks,
   NO_ANSWER,
   type Resumed,
 } from "./app-starts.js";
 import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
+import type { DeadLetters } from "./group/letters.js";
 import { ReadError } from "./outcome.js";
 import { Rota } from "./rota.js";
 
@@ -26,6 +31,8 @@ import { Rota } from "./rota.js";
 const BATCH = { bytes: 4 << 20, namespaces: 2048 };
 /** A follow tries a namespace again after the first wait, which doubles up to the longest. */
 const RETRY_MS = { first: 100, longest: 10_000 };
+/** The same for what a worker has rejected. */
+const REJECTED_MS = { first: 200, longest: 30_000 };
 /** A new namespace is listed before its readers are granted, so a follow reports only this try's failure. */
 const REPORTED_TRY = 5;
 /** A recovery can undo a deletion, so a follow asks after each namespace that has left, with a pause between any two. */
@@ -41,7 +48,15 @@ export interface AppBatch {
   cursors: Map<string, string>;
 }
 
+/** How a group gets past trouble. */
+export interface Rules {
+  tries: number;
+  deadLetters: DeadLetters | undefined;
+  skipTrimmed: boolean;
+}
+
 export interface Plan {
+  rules?: Rules | undefined;
   from: From;
   follow: boolean;
   /** `goesOn` says whether the namespace is tried again. */
@@ -60,7 +75,16 @@ interface Part {
   hasLeft?: boolean;
   /** Whether this visit is a plain read, because the node has no room for a follow. */
   polls?: boolean;
+  /** Whether a trim has passed the place, and the group goes on all the same. */
+  isOvertaken?: boolean;
+  /** How often the next write has been rejected. */
+  tries?: number | undefined;
+  /** It is absent unless a close is yet to be told. */
+  close?: Close | undefined;
+  closeTimer?: ReturnType<typeof setTimeout>;
 }
+
+const doubled = ({ first, longest }: typeof RETRY_MS, times: number) => Math.min(first * 2 ** times, longest);
 
 /** A payload as JSON, or nothing. */
 function jsonOf(entry: Entry): unknown {
@@ -82,6 +106,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
   readonly rota: Rota;
   /** @internal */
   places = new Map<string, Place>();
+  /** @internal Closes after this time are told. */
+  closesSince: number | undefined;
+  private readonly surveyInTurn = pLimit(LOOKS_IN_FLIGHT);
   private covers: (ns: string) => boolean = () => false;
   /** How many of the catalog's namespaces it has looked at, since the last `seek`. */
   private met = 0;
@@ -97,8 +124,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private isUnknown = false;
   /** The ID under which the catalog's mark is among the places. */
   private markId: string;
-  /** The starts that have moved, and that no entry is there to bring to the consumer. */
-  private readonly starts = new Map<string, Place>();
+  /** By namespace, the notices and the starts that come before its next entries. */
+  private readonly ready = new Map<string, Piece[]>();
   private readonly parts = new Map<string, Part>();
   private readonly running = new Set<Part>();
   private failure: Error | undefined;
@@ -145,9 +172,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
     this.rota.wake();
   }
 
-  /** @internal It holds only just after `take` has given nothing. */
+  /** @internal It holds only just after no piece has been given. */
   get isDone(): boolean {
-    return this.isClosed || (!this.catalog.isOpen && this.running.size === 0);
+    return this.isClosed || (!this.catalog.isOpen && this.running.size + this.ready.size === 0);
   }
 
   /** @internal Reads the whole app. Unless these places show that it has begun, it fixes the starts that they lack. */
@@ -186,17 +213,18 @@ export class AppReader implements AsyncIterable<AppBatch> {
     resumed: Resumed | undefined,
   ): void {
     const printed = (ns: string, place: Place | undefined) => place && printPlace(ns, place);
-    for (const [ns, part] of this.parts) {
-      if (this.plan.follow && covers(ns) && printed(ns, places.get(ns)) === printed(ns, this.places.get(ns)))
-        continue;
-      this.stop(part);
-      this.parts.delete(ns);
-      this.starts.delete(ns);
+    const isSame = (id: string) => printed(id, places.get(id)) === printed(id, this.places.get(id));
+    for (const ns of this.parts.keys()) {
+      const hasSameClose = this.closesSince === undefined || isSame(closedId(ns));
+      if (!(this.plan.follow && covers(ns) && isSame(ns) && hasSameClose)) this.drop(ns);
     }
     this.places = new Map([...places].filter(([ns]) => covers(ns)));
     [this.covers, this.leeways, this.resumed, this.met] = [covers, leeways, resumed, 0];
     const loss = this.catalog.loss(this.places.get(this.markId), this.markId);
-    if (loss) this.report(loss, false);
+    if (loss && this.plan.rules?.skipTrimmed) {
+      const part = this.replace(this.markId);
+      void this.getPast(part, this.missed(this.markId, this.catalog.markAtFloor));
+    } else if (loss) this.report(loss, false);
     this.meetListed();
   }
 
@@ -214,59 +242,84 @@ export class AppReader implements AsyncIterable<AppBatch> {
     );
   }
 
-  /** @internal All that has come. */
-  take(): AppBatch | undefined {
-    if (this.isClosed) return undefined;
+  /** @internal Takes a namespace back to before a write or a notice that the worker has rejected. */
+  hold(piece: Piece, error: string): void {
+    const { ns, before, tellsClose } = piece;
+    this.places.set(ns, before);
+    // Its close may have been among the later pieces, which the worker does not get.
+    if (tellsClose || !isTold(this.places.get(closedId(ns)), before)) this.places.delete(closedId(ns));
+    void this.getPast(this.replace(ns), piece, error);
+  }
+
+  /** All that has come, with the places that no batch has given yet. */
+  private take(): AppBatch | undefined {
+    const pieces = this.takePieces();
+    const hasWork = pieces.some(isWork);
+    for (const { ns } of pieces) this.untold!.add(ns);
+    if (this.isClosed || (!hasWork && !(this.isUnknown && (this.tellsAtOnce || this.isDone))))
+      return undefined;
+    // A consumer that stores only the first few has no place without its notes, and no mark without its places.
+    const turn = (ns: string) => (ns === this.markId ? 2 : Number(!this.places.get(ns)!.isMark));
+    const told = [...this.untold!].sort((a, b) => turn(a) - turn(b));
+    this.untold!.clear();
+    this.isUnknown = false;
+    return {
+      entries: pieces.flatMap(({ entries }) => entries),
+      cursors: new Map(told.map((ns) => [ns, printPlace(ns, this.places.get(ns)!)])),
+    };
+  }
+
+  /** @internal All that has come. Backlogs go first in the second half, so that none starves. */
+  takePieces(): Piece[] {
+    if (this.isClosed) return [];
     if ((this.failure ??= this.catalog.failure)) throw this.failure;
     this.meetListed();
-    const [pages, moved] = [[] as Entry[][], new Map(this.starts)];
-    this.starts.clear();
+    const [pieces, moved] = [[] as Piece[], new Set<string>()];
+    const add = (piece: Piece) => {
+      pieces.push(piece);
+      moved.add(piece.ns);
+      for (const [id, place] of placesOf(piece)) this.places.set(id, place);
+    };
+    const addReady = () => {
+      for (const ready of this.ready.values()) ready.forEach(add);
+      this.ready.clear();
+    };
+    addReady();
     for (
       let feed, bytes = 0;
       bytes < BATCH.bytes &&
-      (pages.length === 0 || moved.size < BATCH.namespaces) &&
-      (feed = this.rota.next());
+      (bytes === 0 || moved.size < BATCH.namespaces) &&
+      (feed = this.rota.next(2 * bytes >= BATCH.bytes || 2 * moved.size >= BATCH.namespaces));
     ) {
       const [{ ns }, part] = [feed, this.parts.get(feed.ns)];
       if (part?.feed !== feed || !part.hasStarted) continue;
       try {
-        const batch = feed.next();
+        const [before, batch] = [feed.place, feed.next()];
         if (batch) {
           // A feed from `earliest` may move until its first entry.
           const floor = batch.entries[0]!.seq;
           if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
             throw new ReadError("trimmed", ns, { floor });
-          pages.push(batch.entries);
+          add({ ns, ...batch, before, after: feed.place, tries: part.tries });
           bytes += batch.page.bytes;
-          moved.set(ns, feed.place);
-          this.places.set(ns, feed.place);
-          part.leeway = undefined;
+          [part.leeway, part.tries] = [undefined, undefined];
+          if (part.close?.kind === "found") this.awaitClose(ns, part);
+          else if (part.close && batch.entries.some(bearsOnClose))
+            this.awaitClose(ns, Object.assign(part, { close: { kind: "open", dueAt: 0 } }));
           this.rota.wake(feed);
         } else if (feed.isDone) {
           const { polls } = part;
           this.stop(part);
           if (polls) this.revisit(ns, part, POLL_MS);
+          if (polls) this.awaitClose(ns, part);
+          else if (part.close) void this.finish(ns, part);
         }
       } catch (error) {
         this.failed(ns, part, error as Error);
       }
     }
-    for (const [ns, place] of moved) this.places.set(ns, place);
-    if (this.untold && pages.length === 0) {
-      for (const ns of moved.keys()) this.untold.add(ns);
-      moved.clear();
-    }
-    if (moved.size === 0 && !(this.isUnknown && (this.tellsAtOnce || this.isDone)))
-      return this.failure && this.take();
-    // A consumer that stores only the first few has no place without its notes, and no mark without its places.
-    const turn = (ns: string) => (ns === this.markId ? 2 : Number(!this.places.get(ns)!.isMark));
-    const told = [...moved.keys(), ...(this.untold ?? [])].sort((a, b) => turn(a) - turn(b));
-    this.untold?.clear();
-    this.isUnknown = false;
-    return {
-      entries: pages.flat(),
-      cursors: new Map(told.map((ns) => [ns, printPlace(ns, this.places.get(ns)!)])),
-    };
+    addReady();
+    return this.failure && !pieces.some(isWork) ? this.takePieces() : pieces;
   }
 
   /** Gives each newly listed namespace a place, and only then moves the catalog's. */
@@ -297,23 +350,140 @@ export class AppReader implements AsyncIterable<AppBatch> {
   }
 
   private open(ns: string): void {
-    if (this.parts.has(ns)) return;
-    const part = {
-      failures: 0,
-      leeway: this.places.get(ns)!.root ? undefined : this.leeways.get(ns),
-    };
+    if (!this.parts.has(ns)) void this.start(ns, this.replace(ns));
+  }
+
+  /** A new part, in the place of any other for that namespace. */
+  private replace(ns: string): Part {
+    const place = this.places.get(ns)!;
+    const part: Part = { failures: 0, leeway: place.root ? undefined : this.leeways.get(ns) };
+    if (this.closesSince !== undefined && !isTold(this.places.get(closedId(ns)), place))
+      part.close = { kind: "open", dueAt: 0 };
+    this.drop(ns);
     this.leeways.delete(ns);
     this.parts.set(ns, part);
-    void this.start(ns, part);
+    this.running.add(part);
+    return part;
+  }
+
+  private drop(ns: string): void {
+    const part = this.parts.get(ns);
+    if (part) this.stop(part);
+    this.parts.delete(ns);
+    this.ready.delete(ns);
+  }
+
+  /** Where a namespace is once the consumer has had the pieces that are ready. */
+  private placeOf(ns: string): Place {
+    return this.ready.get(ns)?.at(-1)?.after ?? this.places.get(ns)!;
+  }
+
+  private makeReady(piece: Piece): void {
+    this.ready.set(piece.ns, [...(this.ready.get(piece.ns) ?? []), piece]);
+    this.rota.wake();
+  }
+
+  private missed(ns: string, after: Place): Piece {
+    const before = this.placeOf(ns);
+    const notice = {
+      kind: "missed",
+      ns,
+      first: Math.min(before.seq + 1, after.seq),
+      seq: after.seq,
+    } as const;
+    return { ns, entries: [], notice, before, after };
+  }
+
+  /**
+   * Goes on after a loss, or after what the worker has `rejected`. Nothing is passed over before the dead-letter
+   * namespace has it, and only a loss is passed over without one.
+   */
+  private async getPast(part: Part, piece: Piece, rejected?: string): Promise<void> {
+    const [{ ns }, { tries: mostTries, deadLetters }] = [piece, this.plan.rules!];
+    const [tries, lastTry] = [(piece.tries ?? 0) + 1, rejected === undefined ? 1 : mostTries];
+    const seq = piece.entries[0]?.seq ?? piece.after.seq;
+    let [error, isPast] = [rejected ?? "the entries were trimmed", rejected === undefined];
+    if (deadLetters && tries >= lastTry)
+      isPast = await deadLetters.record(piece, error).then(
+        () => true,
+        (why: Error) => ((error += `, and no dead letter could be written: ${why.message}`), false),
+      );
+    if (!this.running.has(part)) return;
+    const goOn = (next: Piece) => {
+      this.makeReady(next);
+      if (next.tellsClose) part.close = undefined;
+      if (next.after.isMark) this.stop(part);
+      else if (part.feed) this.hasBegun(ns, part);
+      else void this.start(ns, part);
+    };
+    const held = { ...piece, entries: [], page: undefined, tries };
+    if (isPast) {
+      const notice =
+        rejected === undefined ? piece.notice : ({ kind: "dead_letter", ns, seq, error } as const);
+      return goOn({ ...held, notice, tries: 0 });
+    }
+    const again = () => {
+      if (rejected === undefined) void this.getPast(part, held);
+      else if (held.notice) goOn(held);
+      else void this.start(ns, Object.assign(part, { tries }));
+    };
+    part.timer = setTimeout(again, doubled(REJECTED_MS, tries - 1));
+    if (tries !== lastTry) return;
+    if (!this.plan.follow) this.stop(part);
+    this.report(new ReadError("held", ns, { at: seq, why: error }), this.plan.follow);
+    this.rota.wake();
+  }
+
+  /** Tells the close if it has come, and otherwise sets the time of the next survey. */
+  private awaitClose(ns: string, part: Part): void {
+    const [{ close }, place] = [part, this.placeOf(ns)];
+    clearTimeout(part.closeTimer);
+    if (close?.kind === "found" && close.last <= place.seq) {
+      part.close = undefined;
+      const notice = { kind: "closed", ns, seq: place.seq, time: close.time } as const;
+      this.makeReady({ ns, entries: [], notice, before: place, after: place, tellsClose: true });
+    } else if (close?.kind === "open" && close.dueAt < Infinity && this.plan.follow) {
+      part.closeTimer = setTimeout(() => void this.survey(ns, part), close.dueAt - performance.now());
+    }
+  }
+
+  /** Its answer is dropped if an entry has called for a later one. */
+  private async survey(ns: string, part: Part): Promise<void> {
+    const asked = (part.close = { kind: "open", dueAt: Infinity } as Close);
+    try {
+      const close = await this.surveyInTurn(() => survey(this.looks, ns, this.closesSince!));
+      if (part.close === asked) part.close = close;
+      if (this.running.has(part)) this.awaitClose(ns, part);
+    } catch (error) {
+      if (part.close === asked) part.close = { kind: "open", dueAt: 0 };
+      if (this.running.has(part)) this.failed(ns, part, error as Error);
+    }
+  }
+
+  /** A read that has ended looks for the close once, and goes on if more entries came before that. */
+  private async finish(ns: string, part: Part): Promise<void> {
+    this.running.add(part);
+    if (part.close?.kind === "open") await this.survey(ns, part);
+    if (!this.running.has(part)) return;
+    if (part.close?.kind === "found") return this.start(ns, part);
+    this.stop(part);
+    this.rota.wake();
+  }
+
+  private hasBegun(ns: string, part: Part): void {
+    Object.assign(part, { hasStarted: true, hasLeft: false, failures: 0 });
+    this.awaitClose(ns, part);
+    this.rota.wake(part.feed);
   }
 
   private async start(ns: string, part: Part): Promise<void> {
-    const [{ looks, plan }, { leeway }, place] = [this, part, this.places.get(ns)!];
+    const [{ looks, plan }, { leeway }, place] = [this, part, this.placeOf(ns)];
     this.running.add(part);
     try {
       await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
       let start = after(place);
-      if (leeway?.asOf !== undefined)
+      if (part.isOvertaken) start = { from: "earliest", floor: undefined };
+      else if (leeway?.asOf !== undefined)
         start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };
       else if (leeway && part.seeksFloor) start = { from: "earliest", floor: undefined };
       else await looks.checkNotRewound(ns, place, this.resumed);
@@ -332,11 +502,19 @@ export class AppReader implements AsyncIterable<AppBatch> {
       await feed.start();
       if (!this.running.has(part)) return;
       const { seq } = feed.place;
+      if (part.isOvertaken) {
+        part.isOvertaken = false;
+        // Only a node's word moves a start, and this one has taken that back.
+        if (seq <= place.seq) throw new ReadError("timeout", ns);
+        // The feed could yet move again, with no notice.
+        feed.pin();
+        [part.tries, part.leeway] = [undefined, undefined];
+        return await this.getPast(part, this.missed(ns, feed.place));
+      }
       if (start.from === "earliest" && seq > leeway!.older)
         throw new ReadError("trimmed", ns, { floor: seq + 1 });
-      if (seq !== place.seq) this.starts.set(ns, feed.place);
-      Object.assign(part, { hasStarted: true, hasLeft: false, failures: 0 });
-      this.rota.wake(feed);
+      if (seq !== place.seq) this.makeReady({ ns, entries: [], before: place, after: feed.place });
+      this.hasBegun(ns, part);
     } catch (error) {
       if (this.running.has(part)) this.failed(ns, part, error as Error);
     }
@@ -344,6 +522,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
 
   private stop(part: Part): void {
     clearTimeout(part.timer);
+    clearTimeout(part.closeTimer);
     part.feed?.close();
     [part.feed, part.polls] = [undefined, false];
     this.running.delete(part);
@@ -366,9 +545,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (part.hasLeft) return this.plan.follow ? this.revisit(ns, part, REVISIT_MS) : undefined;
     if (error.code === "trimmed" && part.leeway && error.floor! - 1 <= part.leeway.older && !part.seeksFloor)
       return void this.start(ns, Object.assign(part, { seeksFloor: true }));
+    if (error.code === "trimmed" && this.plan.rules?.skipTrimmed && !part.isOvertaken)
+      return void this.start(ns, Object.assign(part, { isOvertaken: true }));
     const goesOn = this.plan.follow && CAN_PASS.includes(error.code);
     if (goesOn) {
-      const waitMs = Math.min(RETRY_MS.first * 2 ** part.failures++, RETRY_MS.longest);
+      const waitMs = doubled(RETRY_MS, part.failures++);
       part.timer = setTimeout(() => void this.start(ns, part), waitMs);
       this.running.add(part);
     }

@@ -18,7 +18,7 @@ import { Reader } from "./reader.js";
 import type { Session } from "./session.js";
 
 /** How many namespaces are looked at at once. */
-const LOOKS_IN_FLIGHT = 1024;
+export const LOOKS_IN_FLIGHT = 1024;
 export const NO_ANSWER: ReadError["code"][] = ["timeout", "busy", "unavailable"];
 
 export type From = "earliest" | "last" | "next";

@@ -1,7 +1,7 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
 import { Catalog, type Source } from "./app-catalog.js";
-import { AppReader } from "./app-reader.js";
+import { AppReader, type Rules } from "./app-reader.js";
 import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
@@ -16,6 +16,7 @@ import { type Action, type Change, FirstPolicy, type Invitation } from "./format
 import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
+import { DeadLetters } from "./group/letters.js";
 import { GroupLog } from "./group/log.js";
 import { begin, type Lag, lagOf, seek } from "./group/places.js";
 import { persist } from "./group/tries.js";
@@ -41,6 +42,7 @@ import { Writer } from "./writer.js";
 
 const TIMEOUT_MS = 30_000;
 const LIFETIME_MS = 30_000;
+const TRIES = 3;
 const LEASE_MS = { least: 1000, usual: 10_000, most: 3_600_000 };
 
 /** The options of each kind of call. */
@@ -114,6 +116,16 @@ export type WorkerOptions = GroupOptions &
     leaseMs?: number;
     /** For a caller that keeps the places in its own transactions. It is called for each new claim. */
     places?: OwnPlaces;
+    /** Where a new group begins: with the `earliest` entries by default, or with only those that come `next`. */
+    from?: "earliest" | "next";
+    /** How often one entry may be rejected, before it is a dead letter or is reported. The default is 3. */
+    tries?: number;
+    /** The namespace that records such an entry. Without one, it holds up its own namespace. */
+    deadLetter?: string;
+    /** Goes on where a trim has passed the group's place, with a notice of kind `missed`. */
+    skipTrimmed?: boolean;
+    /** Gives a notice of kind `closed` for each namespace that closes. */
+    closes?: boolean;
   };
 
 export class Client {
@@ -401,18 +413,39 @@ export class Client {
 
   /** Joins a group of workers, which share what it reads. `group` is a name, or the ID of another key's group. */
   async join(group: string, options: WorkerOptions): Promise<Worker> {
-    onlyForGroup(options, "follow", "onError", "leaseMs", "places");
-    const { follow = false, leaseMs = LEASE_MS.usual, places } = options;
+    onlyForGroup(
+      options,
+      "follow",
+      "onError",
+      "leaseMs",
+      "places",
+      "from",
+      "tries",
+      "deadLetter",
+      "skipTrimmed",
+      "closes",
+    );
+    const { follow = false, leaseMs = LEASE_MS.usual, places, from = "earliest", tries = TRIES } = options;
+    const { deadLetter, skipTrimmed = false, closes = false } = options;
+    if (!(Number.isInteger(tries) && tries >= 1)) throw new RangeError("an entry gets at least 1 try");
+    if (from !== "earliest" && from !== "next")
+      throw new RangeError("a group begins with the `earliest` entries or the `next`");
     if (!(LEASE_MS.least <= leaseMs && leaseMs <= LEASE_MS.most))
       throw new RangeError("a lease is from 1 second to 1 hour, in milliseconds");
     const [log, source] = this.groupLog(group, options);
     const patience = { follow, timeoutMs: this.timeout({}) };
+    const deadLetters =
+      deadLetter === undefined
+        ? undefined
+        : new DeadLetters(this, this.id(deadLetter), log.ns, this.signer(options));
+    const rules = { tries, deadLetters, skipTrimmed };
     const reader = await persist(patience, () =>
-      this.appReader(source, { ...options, from: "earliest" }, ({ catalog }) =>
-        begin(log, catalog, this.looks(options), places !== undefined),
-      ),
+      this.appReader(source, { ...options, from: "earliest", rules }, async ({ catalog }) => {
+        await deadLetters?.check(source.ns);
+        await begin(log, catalog, this.looks(options), places !== undefined, from);
+      }),
     );
-    return new Worker(log, reader, { ...patience, leaseMs: Math.round(leaseMs), places });
+    return new Worker(log, reader, { ...patience, leaseMs: Math.round(leaseMs), places, closes });
   }
 
   /** Compares a group's places with its namespaces' logs. */
@@ -493,7 +526,7 @@ export class Client {
 
   private async appReader(
     source: Source,
-    options: AppOptions,
+    options: AppOptions & { rules?: Rules },
     prepare: (reader: AppReader) => Promise<void>,
   ): Promise<AppReader> {
     const { from = "earliest", follow = false } = options;
@@ -503,7 +536,11 @@ export class Client {
       (options.onError ?? console.warn)(error);
     };
     const catalog = await Catalog.open(this, source, options);
-    const reader = new AppReader(this.looks(options), { from, follow, onError }, catalog);
+    const reader = new AppReader(
+      this.looks(options),
+      { from, follow, onError, rules: options.rules },
+      catalog,
+    );
     try {
       await prepare(reader);
     } catch (error) {

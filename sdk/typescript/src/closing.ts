@@ -112,6 +112,8 @@ class Watch {
   }
 }
 
+export const closingBounds = async (target: Target): Promise<Bounds> => (await Watch.survey(target)).bounds;
+
 export async function* watchClosing(target: Target): AsyncGenerator<ClosingState, void> {
   let watch = await Watch.survey(target);
   let told = watch.bounds.state;

@@ -27,6 +27,8 @@ const UNSEEN_ENTRY_BYTES = 128 << 10;
 /** The most that waits for the consumer, beside pages that were asked for. A live page past it is read later. */
 const HELD_BYTES = 8 << 20;
 const HELD_PAGES = 1024;
+/** A feed that is more entries than this behind takes turns with the other such feeds. */
+const BACKLOG = 256;
 /** How often a namespace that does not exist yet is asked for. */
 const POLL_MS = 500;
 
@@ -139,6 +141,10 @@ export class Feed {
 
   get isDone(): boolean {
     return this.place.seq >= this.to && !this.weighing;
+  }
+
+  get hasBacklog(): boolean {
+    return this.size - this.place.seq > BACKLOG;
   }
 
   /** Such a read is spared a policy that may be large. */
@@ -258,6 +264,11 @@ export class Feed {
     if (!this.isDone && !(this.cutOff && this.weighing)) this.throwIfFailed();
     this.fillGaps();
     return undefined;
+  }
+
+  /** Keeps the start where it is now, so that a later trim is an error. */
+  pin(): void {
+    this.mayMove = false;
   }
 
   close(): void {

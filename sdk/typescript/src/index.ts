@@ -1,5 +1,6 @@
 /** Keelway's client for browsers and Node. Keys and stores that last are in `keelway/browser` and `keelway/node`. */
 
+export type { Notice } from "./app-pieces.js";
 export type { AppBatch, AppReader } from "./app-reader.js";
 export {
   type AccessOptions,

@@ -108,6 +108,7 @@ const READ_ERRORS = {
   busy: "the node stayed busy: try again",
   unavailable: "the namespace's committee lacks a majority: try again later",
   stopped: "the client or reader was closed",
+  held: "the worker has rejected it on every try",
 };
 
 /** Why entries that a reader has seen are gone, and where it can go on. */
@@ -124,7 +125,7 @@ export class ReadError extends Error {
   override name = "ReadError";
   /** With `trimmed`, the first entry that can be read. */
   readonly floor: number | undefined;
-  /** With `deleted`, the entry that deleted it. With `diverged`, an entry that is missing or differs. */
+  /** With `deleted`, the entry that deleted it. With `diverged`, an entry that is missing or differs. With `held`, the one that is rejected. */
   readonly at: number | undefined;
   /** With `diverged`, if a decree explains it. */
   readonly recovery: Recovery | undefined;
@@ -132,13 +133,14 @@ export class ReadError extends Error {
   constructor(
     readonly code: keyof typeof READ_ERRORS,
     readonly ns: string,
-    values: { floor?: number; at?: number; recovery?: Recovery } = {},
+    values: { floor?: number; at?: number; recovery?: Recovery; why?: string } = {},
   ) {
-    const { recovery } = values;
+    const { recovery, at, why } = values;
     const cure = recovery
       ? `, since the stewards recovered it in era ${recovery.decree.era}: undo the entries after ${recovery.kept}, and resume from \`recovery.cursor\``
       : "";
-    super(`cannot read ${ns}: ${READ_ERRORS[code]}${cure}`);
+    const what = code === "held" ? `the place has not moved past entry ${at} of` : "cannot read";
+    super(`${what} ${ns}: ${why ?? READ_ERRORS[code]}${cure}`);
     ({ floor: this.floor, at: this.at, recovery: this.recovery } = values);
   }
 }

@@ -3,7 +3,7 @@
 import { createInterface } from "node:readline";
 import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOptions, token } from "keelway";
 import { WriteError } from "keelway";
-import type { AppBatch, Claim, Point, Role, Settings, Writer, Written } from "keelway";
+import type { AppBatch, Claim, Notice, Point, Role, Settings, Worker, Writer, Written } from "keelway";
 
 interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   op: string;
@@ -30,6 +30,11 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   group: string;
   lease_ms?: number;
   places?: string[];
+  tries?: number;
+  dead_letter?: string;
+  skip_trimmed?: boolean;
+  closes?: boolean;
+  reject?: string;
   what: string;
   point: number | string;
   era?: number | string;
@@ -66,9 +71,12 @@ const readers = new Map<string, { reader: Reader; entries: AsyncIterator<Entry> 
 const pending: Promise<Written>[] = [];
 let kept: Point;
 let writer: Writer | undefined;
-let batches: AsyncIterator<AppBatch & { claim?: Claim }>;
+let batches: AsyncIterator<AppBatch & { claim?: Claim; notices?: Notice[] }>;
+let worker: Worker;
+const held: string[] = [];
 const failed: string[] = [];
-const onError = ({ ns }: ReadError) => void failed.push(ns);
+const onError = ({ ns, code, at }: ReadError) =>
+  void (code === "held" ? held.push(`${ns}:${at}`) : failed.push(ns));
 
 const ops: Record<string, (call: Call) => unknown> = {
   url: () => ({ url: client.url ?? null }),
@@ -171,8 +179,13 @@ const ops: Record<string, (call: Call) => unknown> = {
     batches = reader[Symbol.asyncIterator]();
     return { cursor: reader.cursor() };
   },
-  async join({ ns: app, group, key, follow, lease_ms: leaseMs, places }: Call) {
-    const worker = await client.join(group, {
+  async join({ ns: app, group, key, follow, lease_ms: leaseMs, places, ...more }: Call) {
+    worker = await client.join(group, {
+      from: more.start as "next" | undefined,
+      tries: more.tries,
+      deadLetter: more.dead_letter,
+      skipTrimmed: more.skip_trimmed,
+      closes: more.closes,
       app,
       key,
       follow,
@@ -183,15 +196,30 @@ const ops: Record<string, (call: Call) => unknown> = {
     batches = worker[Symbol.asyncIterator]();
     return {};
   },
-  async batches({ count }: Call) {
+  async batches({ count, reject }: Call) {
     const [entries, cursors] = [[] as string[], new Map<string, string>()];
     let claim;
-    for (let next; entries.length < count && !(next = await batches.next()).done;) {
+    const notices: Notice[] = [];
+    for (let next; entries.length + notices.length < count && !(next = await batches.next()).done;) {
+      const told = next.value.notices ?? [];
+      const words = [...next.value.entries.map(({ text }) => text), ...told.map(({ kind }) => kind)];
+      if (reject && words.some((word) => word.startsWith(reject))) {
+        worker.reject("it is bad");
+        continue;
+      }
+      notices.push(...told);
       entries.push(...next.value.entries.map(({ ns, seq }) => `${ns}:${seq}`));
       for (const [ns, cursor] of next.value.cursors) cursors.set(ns, cursor);
       claim = next.value.claim;
     }
-    return { entries, cursors: [...cursors.values()], claim, failed: failed.splice(0) };
+    return {
+      entries,
+      cursors: [...cursors.values()],
+      claim,
+      failed: failed.splice(0),
+      notices,
+      held: held.splice(0),
+    };
   },
   leave: async () => (await batches.return!(), {}),
   async lag({ ns: app, group, key }: Call) {

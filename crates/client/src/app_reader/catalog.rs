@@ -164,6 +164,11 @@ impl Catalog {
         }
     }
 
+    /// The mark of a consumer that gives up the listings which were trimmed.
+    pub fn mark_at_floor(&self) -> Cursor {
+        Cursor { era: self.era, ..Cursor::mark(self.read.ns, self.trimmed) }
+    }
+
     /// A recovery may have given the mark's last numbers to other entries.
     fn is_passed(&self, mark: &Cursor) -> bool {
         let is_of_this_log = !mark.is_mark() || mark.era >= self.eras.last();

@@ -43,3 +43,24 @@ pub(super) fn leeway(note: &Cursor, place: &Cursor) -> Option<Leeway> {
     let (time, has_last) = (Time(note.seq / 2), note.seq % 2 == 1);
     (note.seq > 0 && place.seq == 0).then_some(Leeway::AsOf { time, has_last, is_late: true })
 }
+
+/// That of the note which says that a namespace's close has been told. It is in that namespace's share.
+pub(super) fn closed_id(ns: NsId) -> NsId {
+    let mut id = id(format!("keelway closed {ns}"));
+    id.0[31] = ns.0[31];
+    id
+}
+
+pub(super) fn closed(place: Cursor) -> Cursor {
+    Cursor { era: place.era, ..Cursor::mark(closed_id(place.ns), place.seq) }
+}
+
+/// A recovery, or a seek to an earlier place, has the close told again.
+pub(super) fn is_told(note: &Cursor, place: &Cursor) -> bool {
+    note.is_mark() && note.seq <= place.seq && note.era >= place.era
+}
+
+/// That of the note whose number is the time at which a group began, if it began with the next entries.
+pub(crate) fn began_id() -> NsId {
+    id("keelway began".into())
+}

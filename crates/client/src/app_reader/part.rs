@@ -1,14 +1,19 @@
 //! One namespace's read within an app's.
 
+use super::close::Close;
+use super::letters::DeadLetters;
 use super::listers::Listers;
-use super::starts::{Leeway, Resumed};
+use super::piece::{Notice, Piece};
+use super::starts::{LOOKS_IN_FLIGHT, Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Entry, NsId};
+use keelway_format::{NsId, Seq, Time};
 use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
+/// What a worker has rejected is given again after the first wait, which doubles up to the second.
+const REJECTED: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(30));
 /// A follow tries a namespace again after the first wait, which doubles up to the second.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// A new namespace is listed before its readers are granted, so a follow reports only this try's failure.
@@ -22,8 +27,8 @@ const REVISIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_mi
 const POLL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(1));
 
 /// When the last of a reader's visits of each kind is due.
-#[derive(Clone, Default)]
-pub(super) struct Revisits(Arc<[Mutex<Option<Instant>>; 2]>);
+#[derive(Default)]
+struct Revisits([Mutex<Option<Instant>>; 2]);
 
 impl Revisits {
     fn book(&self, has_left: bool) -> Instant {
@@ -35,19 +40,44 @@ impl Revisits {
     }
 }
 
-/// What one namespace adds to a batch. It has no entries if only the start has moved.
-pub(super) struct Piece {
-    pub entries: Vec<Entry>,
-    pub cursor: Cursor,
-    pub weight: usize,
+/// How a group gets past trouble, and what else it is told.
+#[derive(Default)]
+pub(crate) struct Rules {
+    pub tries: u32,
+    pub dead_letters: Option<DeadLetters>,
+    pub skip_trimmed: bool,
+    /// Closes after this time are told.
+    pub closes: Option<Time>,
 }
 
-pub(super) type Step = Result<Piece, (NsId, ReadError)>;
+/// What all the parts of one reader have in common.
+pub(super) struct Shared {
+    pub client: Client,
+    /// Its start is the consumer's, and not any namespace's.
+    pub read: Read,
+    pub rules: Rules,
+    listers: Arc<Listers>,
+    revisits: Revisits,
+    surveys: Semaphore,
+}
+
+impl Shared {
+    pub fn new(client: Client, read: Read, listers: Arc<Listers>, rules: Rules) -> Arc<Self> {
+        let (revisits, surveys) = (Revisits::default(), Semaphore::new(LOOKS_IN_FLIGHT));
+        Arc::new(Self { client, read, rules, listers, revisits, surveys })
+    }
+}
+
+pub(super) type Step = Result<Box<Piece>, (NsId, ReadError)>;
+
+fn doubled((first, longest): (Duration, Duration), times: u32) -> Duration {
+    (first * (1 << times.min(16))).min(longest)
+}
 
 /// Whether a follow keeps trying a namespace that has failed so.
 pub(crate) fn can_pass(error: &ReadError) -> bool {
     use ReadError::*;
-    matches!(error, NotFound | NotReader | Foreign | Frozen { .. } | Timeout(_))
+    matches!(error, NotFound | NotReader | Foreign | Frozen { .. } | Timeout(_) | Held { .. })
 }
 
 /// Whether a namespace that has failed so is no longer the app's.
@@ -55,72 +85,127 @@ pub(crate) fn has_left(error: &ReadError, is_listed: bool) -> bool {
     matches!((error, is_listed), (ReadError::Deleted { .. }, _) | (ReadError::NotReader, false))
 }
 
+/// What the part cannot go past yet, and why.
+enum Hold {
+    /// The worker has just rejected it.
+    Rejected(Piece, String),
+    /// It is given again after a pause.
+    Waiting(Piece),
+    /// It tells of a loss, which has yet to be recorded.
+    Missed(Piece),
+    /// It has turned out to have a backlog, and must first go to that lane.
+    Backlog,
+}
+
 pub(super) struct Part {
-    client: Client,
-    /// Its start is the consumer's, and not this namespace's.
-    read: Read,
-    listers: Arc<Listers>,
+    shared: Arc<Shared>,
     place: Cursor,
     leeway: Leeway,
     resumed: Resumed,
     /// Whether a trim has passed the start, within its leeway.
     seeks_floor: bool,
-    reader: Option<Reader>,
+    /// Whether one has passed the place, and the group goes on all the same.
+    is_overtaken: bool,
+    reader: Option<Box<Reader>>,
+    /// The largest size that it has seen.
+    size: Seq,
+    is_behind: bool,
     failures: u32,
     is_over: bool,
     pub is_listed: bool,
-    pub revisits: Revisits,
     has_left: bool,
     /// Whether this visit is a plain read, because the node has no room for a follow.
     polls: bool,
+    pub close: Close,
+    hold: Option<Box<Hold>>,
+    /// How often the next write has been rejected.
+    tries: u32,
 }
 
 impl Part {
-    pub fn new(
-        client: Client,
-        read: Read,
-        listers: Arc<Listers>,
-        place: Cursor,
-        leeway: Option<Leeway>,
-        resumed: Resumed,
-    ) -> Self {
-        let leeway = leeway.filter(|_| place.root.is_none()).unwrap_or(Leeway::Older(0));
-        let read = Read { ns: place.ns, gives_way: true, ..read };
-        Self {
-            client,
-            read,
-            listers,
+    pub fn new(shared: Arc<Shared>, place: Cursor, leeway: Option<Leeway>, resumed: Resumed) -> Box<Self> {
+        Box::new(Self {
+            shared,
             place,
-            leeway,
+            leeway: leeway.filter(|_| place.root.is_none()).unwrap_or(Leeway::Older(0)),
             resumed,
             seeks_floor: false,
+            is_overtaken: false,
             reader: None,
+            size: 0,
+            is_behind: false,
             failures: 0,
             is_over: false,
             is_listed: true,
-            revisits: Revisits::default(),
             has_left: false,
             polls: false,
-        }
+            close: Close::Done,
+            hold: None,
+            tries: 0,
+        })
     }
 
-    pub async fn step(mut self) -> Option<(Step, Self)> {
+    /// It begins with a write or a notice that the worker has rejected.
+    pub fn hold_rejected(&mut self, piece: Piece, error: String) {
+        self.hold = Some(Hold::Rejected(piece, error).into());
+    }
+
+    /// It begins by telling that the entries up to `after` are gone. For a catalog's mark that is all it does.
+    pub fn hold_missed(&mut self, after: Cursor) {
+        let notice =
+            Notice::Missed { ns: after.ns, first: self.place.seq.min(after.seq - 1) + 1, seq: after.seq };
+        self.hold = Some(Hold::Missed(Piece::of_notice(self.place, notice, after)).into());
+    }
+
+    pub fn ns(&self) -> NsId {
+        self.place.ns
+    }
+
+    fn read(&self) -> Read {
+        Read { ns: self.place.ns, gives_way: true, ..self.shared.read.clone() }
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.size.saturating_sub(self.place.seq) > Read::BACKLOG
+    }
+
+    /// Each step comes with whether there is a backlog after it. There is none if only that has changed.
+    pub async fn step(mut self: Box<Self>) -> Option<((Option<Step>, bool), Box<Self>)> {
+        let step = self.next_step().await?;
+        if let Some(Ok(piece)) = &step {
+            (self.place, self.leeway) = (piece.after, Leeway::Older(0));
+            self.is_over |= piece.after.is_mark();
+            if piece.tells_close {
+                self.close = Close::Done;
+            }
+        }
+        self.is_behind = self.has_backlog();
+        Some(((step, self.is_behind), self))
+    }
+
+    async fn next_step(&mut self) -> Option<Option<Step>> {
+        let follow = self.shared.read.follow;
         while !self.is_over {
-            if self.has_left {
-                tokio::time::sleep_until(self.revisits.book(true)).await;
+            if self.hold.take_if(|hold| matches!(**hold, Hold::Backlog)).is_some() {
+                return Some(None);
+            } else if let Some(hold) = self.hold.take() {
+                match Box::pin(self.get_past(*hold)).await {
+                    Some(step) => return Some(Some(step)),
+                    None => continue,
+                }
+            } else if self.has_left {
+                Box::pin(tokio::time::sleep_until(self.shared.revisits.book(true))).await;
             } else if let Some(doublings) = self.failures.checked_sub(1) {
-                tokio::time::sleep((RETRY.0 * (1 << doublings.min(16))).min(RETRY.1)).await;
+                Box::pin(tokio::time::sleep(doubled(RETRY, doublings))).await;
             }
             let error = match self.visit().await {
+                Ok(None) if self.hold.is_some() => continue,
                 Ok(None) => return None,
                 Err(error) if has_left(&error, self.is_listed) || (self.has_left && can_pass(&error)) => {
-                    (self.has_left, self.reader, self.is_over) = (true, None, !self.read.follow);
+                    (self.has_left, self.reader, self.is_over) = (true, None, !follow);
                     continue;
                 }
-                Ok(Some(piece)) => {
-                    (self.place, self.leeway) = (piece.cursor, Leeway::Older(0));
-                    return Some((Ok(piece), self));
-                }
+                Ok(Some(piece)) => return Some(Some(Ok(piece))),
                 Err(error) => error,
             };
             self.reader = None;
@@ -130,26 +215,76 @@ impl Part {
             {
                 continue;
             }
+            if matches!(error, ReadError::Trimmed { .. })
+                && self.shared.rules.skip_trimmed
+                && !std::mem::replace(&mut self.is_overtaken, true)
+            {
+                continue;
+            }
             self.failures = self.failures.saturating_add(1);
-            self.is_over = !(self.read.follow && can_pass(&error));
+            self.is_over = !(follow && can_pass(&error));
             // One that is listed and not created yet is no failure.
             if error != ReadError::NotFound && (self.is_over || self.failures == REPORTED_TRY) {
-                return Some((Err((self.read.ns, error)), self));
+                return Some(Some(Err((self.place.ns, error))));
             }
         }
         None
     }
 
+    /// Nothing is passed over before the dead-letter namespace has it, and only a loss is passed over without one.
+    async fn get_past(&mut self, hold: Hold) -> Option<Step> {
+        let shared = self.shared.clone();
+        let Shared { client, read, rules, .. } = &*shared;
+        let (mut piece, mut error, is_rejected) = match hold {
+            Hold::Rejected(piece, error) => (piece, error, true),
+            Hold::Missed(piece) => (piece, "the entries were trimmed".into(), false),
+            Hold::Backlog => return None,
+            Hold::Waiting(piece) => {
+                tokio::time::sleep(doubled(REJECTED, piece.tries - 1)).await;
+                if piece.notice.is_some() {
+                    return Some(Ok(piece.into()));
+                }
+                self.tries = piece.tries;
+                return None;
+            }
+        };
+        if !is_rejected && piece.tries > 0 {
+            tokio::time::sleep(doubled(REJECTED, piece.tries - 1)).await;
+        }
+        piece.tries = piece.tries.saturating_add(1);
+        let last_try = if is_rejected { rules.tries } else { 1 };
+        let recorded = match &rules.dead_letters {
+            Some(letters) if piece.tries >= last_try => Some(letters.record(client, &piece, &error).await),
+            _ => None,
+        };
+        match recorded {
+            Some(Err(why)) => error = format!("{error}, and no dead letter could be written: {why}"),
+            _ if !is_rejected => return Some(Ok(Piece { tries: 0, ..piece }.into())),
+            Some(Ok(())) => {
+                let notice = Some(Notice::DeadLetter { ns: piece.ns(), seq: piece.seq(), error });
+                piece.shed();
+                return Some(Ok(Piece { notice, tries: 0, ..piece }.into()));
+            }
+            None => {}
+        }
+        let is_reported = piece.tries == last_try;
+        let failure = (piece.ns(), ReadError::Held { seq: piece.seq(), error });
+        self.is_over = is_reported && !read.follow;
+        piece.shed();
+        self.hold = Some(if is_rejected { Hold::Waiting(piece) } else { Hold::Missed(piece) }.into());
+        is_reported.then_some(Err(failure))
+    }
+
     /// The next piece, from a follow while the node has room for one, and otherwise from paced reads.
-    async fn visit(&mut self) -> Result<Option<Piece>, ReadError> {
+    async fn visit(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
         loop {
             match self.next_piece().await {
-                Err(ReadError::Timeout(Doubt::Busy)) if self.read.follow && !self.polls => {
+                Err(ReadError::Timeout(Doubt::Busy)) if self.shared.read.follow && !self.polls => {
                     (self.reader, self.polls) = (None, true);
                 }
-                Ok(None) if self.polls => {
+                Ok(None) if self.polls && self.hold.is_none() => {
                     (self.reader, self.polls) = (None, false);
-                    tokio::time::sleep_until(self.revisits.book(false)).await;
+                    Box::pin(tokio::time::sleep_until(self.shared.revisits.book(false))).await;
                 }
                 next => {
                     self.polls &= next.is_ok();
@@ -159,31 +294,80 @@ impl Part {
         }
     }
 
-    async fn next_piece(&mut self) -> Result<Option<Piece>, ReadError> {
-        let reader = match self.reader {
-            Some(ref mut reader) => reader,
-            None => {
-                Box::pin(self.listers.admit(&self.client, self.place, self.is_listed, &self.read.access))
-                    .await?;
-                let reader = self.reader.insert(Box::pin(self.open()).await?);
-                (self.failures, self.has_left) = (0, false);
-                let cursor = reader.cursor();
-                // No entry is there to bring this start to the consumer.
-                if cursor.seq != self.place.seq && cursor.seq >= reader.head().item.size {
-                    let cursor = Cursor { root: None, ..cursor };
-                    return Ok(Some(Piece { entries: Vec::new(), cursor, weight: 0 }));
+    /// None at the read's end, and when there is a hold.
+    async fn next_piece(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
+        loop {
+            if self.reader.is_none() {
+                let piece = Box::pin(self.begin()).await?;
+                if piece.is_some() || self.hold.is_some() {
+                    return Ok(piece);
                 }
-                reader
             }
-        };
-        let Some(batch) = reader.next_batch().await.transpose()? else { return Ok(None) };
-        Ok(Some(Piece { weight: batch.weight(), entries: batch.entries, cursor: reader.cursor() }))
+            if let Close::Found { last, time } = self.close
+                && last <= self.place.seq
+            {
+                let notice = Notice::closed(self.place.ns, self.place.seq, time);
+                return Ok(Some(Piece::of_notice(self.place, notice, self.place).into()));
+            }
+            let reader = self.reader.as_mut().expect("it has begun");
+            let size = match self.close.due() {
+                Some(due) => Box::pin(tokio::time::timeout_at(due, reader.peek_size())).await.ok(),
+                None => Some(reader.peek_size().await),
+            };
+            self.size = self.size.max(size.unwrap_or(0));
+            if !self.is_behind && self.has_backlog() {
+                self.hold = Some(Hold::Backlog.into());
+                return Ok(None);
+            }
+            let reader = self.reader.as_mut().expect("it has begun");
+            match if size.is_some() { Some(reader.next_batch().await) } else { None } {
+                Some(Some(batch)) => {
+                    let (batch, after) = (batch?, reader.cursor());
+                    self.close.see(&batch.entries);
+                    let piece = Piece::of_batch(self.place, batch, after);
+                    return Ok(Some(Piece { tries: std::mem::take(&mut self.tries), ..piece }.into()));
+                }
+                // The last entries came after the read had begun.
+                Some(None) if matches!(self.close, Close::Found { .. }) => self.reader = None,
+                Some(None) if self.close.due().is_none_or(|due| due > Instant::now()) => return Ok(None),
+                _ => self.close = Box::pin(self.survey()).await?,
+            }
+        }
+    }
+
+    async fn survey(&self) -> Result<Close, ReadError> {
+        let Shared { client, rules, surveys, .. } = &*self.shared;
+        let _turn = surveys.acquire().await;
+        Close::survey(client, &self.read(), rules.closes.unwrap_or_default()).await
+    }
+
+    /// Opens the read. It gives a piece if no entry is there to bring its start to the consumer.
+    async fn begin(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
+        let Shared { client, read, listers, .. } = &*self.shared;
+        listers.admit(client, self.place, self.is_listed, &read.access).await?;
+        let reader = self.reader.insert(self.open().await?.into());
+        let cursor = reader.cursor();
+        (self.failures, self.has_left, self.size) = (0, false, reader.head().item.size);
+        if std::mem::take(&mut self.is_overtaken) {
+            // Only a node's word moves a start, and this one has taken that back.
+            if cursor.seq <= self.place.seq {
+                return Err(ReadError::Timeout(Doubt::NoAnswer));
+            }
+            self.tries = 0;
+            self.hold_missed(cursor);
+        } else if cursor.seq != self.place.seq && cursor.seq >= self.size {
+            return Ok(Some(Piece::between(self.place, Cursor { root: None, ..cursor }).into()));
+        } else if cursor.seq != self.place.seq {
+            self.place = cursor;
+        }
+        Ok(None)
     }
 
     async fn open(&self) -> Result<Reader, ReadError> {
-        let (client, read) =
-            (&self.client, Read { follow: self.read.follow && !self.polls, ..self.read.clone() });
+        let (client, read) = (&self.shared.client, self.read());
+        let read = Read { follow: read.follow && !self.polls, ..read };
         match self.leeway {
+            _ if self.is_overtaken => client.read(read.start(Start::Earliest)).await,
             Leeway::AsOf { time, has_last, is_late } => {
                 let size = client.size_at(&read, time).await?;
                 let is_kept = match client.look(&read, Start::At(size.max(1))).await {

@@ -9,16 +9,17 @@ mod places;
 mod record;
 mod seat;
 mod shares;
+mod sieve;
 mod tries;
 
 pub use places::Lag;
 pub use shares::Shares;
 pub use tries::Tries;
 
-use crate::app_reader::{AppReader, Catalog, Leeway, Turn};
+use crate::app_reader::{AppReader, Catalog, DeadLetters, Leeway, Rules, Turn, began_id};
 use crate::client::Client;
-use keelway_format::{Action, FirstPolicy, NotYet, NsId, SecretKey};
-use keelway_protocol::{Access, Cursor, Doubt, Draft, Outcome, Read, ReadError, Start};
+use keelway_format::{Action, FirstPolicy, NotYet, NsId, SecretKey, Time};
+use keelway_protocol::{Access, Answer, Cursor, Doubt, Draft, Outcome, Question, Read, ReadError, Start};
 use log::Log;
 use record::Record;
 use seat::{Ask, Seat};
@@ -41,6 +42,17 @@ pub struct Group {
     pub lease: Duration,
     /// Whether the caller keeps the places, in the transaction that deals with each batch. Otherwise the group does.
     pub own_places: bool,
+    /// Where a new group begins: [`Start::Earliest`], or [`Start::Next`] for only what comes later.
+    pub from: Start,
+    /// How often an entry may be [rejected](Worker::reject) by itself, before it is a dead letter or is reported.
+    pub tries: u32,
+    /// The namespace that records such an entry, so that the group can go on after it. Without one, it holds up its own
+    /// namespace.
+    pub dead_letter: Option<NsId>,
+    /// Whether to go on where a trim has passed the group's place, with a [`crate::Notice::Missed`].
+    pub skip_trimmed: bool,
+    /// Whether to get a [`crate::Notice::Closed`] for each namespace that closes.
+    pub closes: bool,
     /// Is told of each failure that does not end the worker. The default is a `tracing` warning.
     pub on_trouble: fn(&GroupError),
 }
@@ -48,12 +60,28 @@ pub struct Group {
 impl Group {
     const NAME_BYTES: usize = 128;
     const LEASES: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(3600);
+    const ERROR_CHARS: usize = 1000;
+    pub const DEFAULT_TRIES: u32 = 3;
     pub const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 
     pub fn of_app(name: impl Into<String>, catalog: NsId, key: &SecretKey) -> Self {
         let (name, key, lease) = (name.into(), Arc::new(key.clone()), Self::DEFAULT_LEASE);
         let on_trouble = |trouble: &GroupError| tracing::warn!(%trouble, "a worker goes on");
-        Self { name, source: catalog, is_app: true, key, follow: false, lease, own_places: false, on_trouble }
+        Self {
+            name,
+            source: catalog,
+            is_app: true,
+            key,
+            follow: false,
+            lease,
+            own_places: false,
+            from: Start::Earliest,
+            tries: Self::DEFAULT_TRIES,
+            dead_letter: None,
+            skip_trimmed: false,
+            closes: false,
+            on_trouble,
+        }
     }
 
     pub fn of_namespace(name: impl Into<String>, ns: NsId, key: &SecretKey) -> Self {
@@ -91,8 +119,10 @@ impl Group {
     async fn open(&self, client: &Client) -> Result<(Log, AppReader), GroupError> {
         let read = Read { from: Start::Earliest, follow: self.follow, ..self.read(self.source) };
         let catalog = Catalog::open(client, &read, self.is_app).await?;
+        self.check_dead_letter(client).await?;
         self.create(client).await?;
         let log = Log::open(client, self.read(self.id(client)).follow()).await?;
+        let mut began = log.ledger.place(began_id());
         if log.ledger.place(self.source).is_none() {
             let new = catalog.listed().iter().copied().filter(|ns| log.ledger.place(*ns).is_none()).collect();
             let copies = || log.ledger.places().filter(|copy| !catalog.is_note(copy));
@@ -103,7 +133,14 @@ impl Group {
             }
             let has_run = copies().any(|place| place.root.is_some());
             let mut starts = Vec::from_iter(catalog.notes().iter().map(|note| (*note, Leeway::Older(0))));
-            starts.extend(client.starts(&read, new, catalog.time, has_run).await?);
+            starts.extend(client.starts(&read.clone().start(self.from), new, catalog.time, has_run).await?);
+            // A start that is yet to be found has no record.
+            if starts.iter().any(|(_, leeway)| matches!(leeway, Leeway::AsOf { .. })) {
+                return Err(ReadError::Timeout(Doubt::NoAnswer).into());
+            } else if self.from == Start::Next {
+                starts
+                    .push((*began.get_or_insert(Cursor::mark(began_id(), catalog.time.0)), Leeway::Older(0)));
+            }
             starts.extend(catalog.next_mark(None)?.map(|mark| (mark, Leeway::Older(0))));
             // The source's place says that the group has begun.
             starts.sort_by_key(|(start, _)| start.ns == self.source);
@@ -121,7 +158,25 @@ impl Group {
                 client.send(self.draft(client, &record)).await.saved()?;
             }
         }
-        Ok((log, AppReader::new(client, read, catalog)))
+        let (group, key) = (self.id(client), self.key.clone());
+        let rules = Rules {
+            tries: self.tries,
+            dead_letters: self.dead_letter.map(|ns| DeadLetters { ns, group, key }),
+            skip_trimmed: self.skip_trimmed,
+            closes: self.closes.then(|| Time(began.map_or(0, |note| note.seq))),
+        };
+        Ok((log, AppReader::new(client, read, catalog, rules)))
+    }
+
+    async fn check_dead_letter(&self, client: &Client) -> Result<(), GroupError> {
+        let Some(ns) = self.dead_letter else { return Ok(()) };
+        match client.ask(ns, Access::Public, Question::AnyHead).await? {
+            _ if ns == self.source || ns == self.id(client) => {
+                Err(GroupError::Usage("dead letters need a namespace of their own: create one"))
+            }
+            Answer::Head(head) if head.item.size > 0 => Ok(()),
+            _ => Err(GroupError::Usage("the dead-letter namespace does not exist: create it")),
+        }
     }
 
     async fn create(&self, client: &Client) -> Result<(), GroupError> {
@@ -129,6 +184,10 @@ impl Group {
             return Err(GroupError::Usage("a group's name has 1 to 128 bytes"));
         } else if !Self::LEASES.contains(&self.lease) {
             return Err(GroupError::Usage("a lease is from 1 second to 1 hour"));
+        } else if self.tries == 0 {
+            return Err(GroupError::Usage("an entry gets at least 1 try"));
+        } else if !matches!(self.from, Start::Earliest | Start::Next) {
+            return Err(GroupError::Usage("a group begins with the `earliest` entries or the `next`"));
         } else if self.name.parse::<NsId>().is_err() {
             // A lost group of this name only costs its places, and a later era's fences are all higher.
             let client = client.with_accept_era(keelway_format::limits::ERA);
@@ -243,6 +302,14 @@ impl Worker {
     pub fn put_back(&mut self) {
         if !self.has_asked {
             drop(self.asks.send(Ask::PutBack));
+        }
+    }
+
+    /// Says that something in the last batch is bad. Its entries come again in smaller batches, until that is found.
+    /// It then gets the group's [tries](Group::tries), while the other namespaces go on.
+    pub fn reject(&mut self, error: impl ToString) {
+        if !self.has_asked {
+            drop(self.asks.send(Ask::Reject(error.to_string().chars().take(Group::ERROR_CHARS).collect())));
         }
     }
 

@@ -4,7 +4,7 @@
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
 use super::{Claim, Group, GroupError, Shares, Tries};
-use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record};
+use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
 use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
 use crate::client::Client;
@@ -25,6 +25,7 @@ pub(super) enum Ask {
     Resume(Vec<Cursor>),
     Commit,
     PutBack,
+    Reject(String),
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -55,6 +56,8 @@ pub(super) struct Seat {
     is_wanted: bool,
     /// The places after the batch that the caller has in hand.
     in_hand: Vec<Cursor>,
+    /// That batch, and those that have been read and come next.
+    sieve: Sieve,
     /// Whether the caller has put a batch back. No start then moves past a trim, which may have taken that batch.
     has_put_back: bool,
     /// The places that are committed, and not in the log yet.
@@ -93,6 +96,7 @@ impl Seat {
             serving: None,
             is_wanted: false,
             in_hand: Vec::new(),
+            sieve: Sieve::default(),
             has_put_back: false,
             unsaved: BTreeMap::new(),
             joined: None,
@@ -115,7 +119,7 @@ impl Seat {
         while let Ok(ask) = self.asks.try_recv() {
             match ask {
                 Ask::Next | Ask::Commit => self.take_back(),
-                Ask::PutBack => self.in_hand.clear(),
+                Ask::PutBack | Ask::Reject(_) => self.in_hand.clear(),
                 Ask::Resume(_) | Ask::Flush(_) => {}
             }
         }
@@ -155,6 +159,7 @@ impl Seat {
 
     /// Waits for one event. A worker that was frozen past its renewal hands out nothing before it has renewed.
     async fn wait(&mut self, stage: Option<Stage>) -> Result<(), GroupError> {
+        let may_give = self.is_wanted && stage == Some(Stage::Reading);
         tokio::select! {
             biased;
             ask = self.asks.recv() => match ask {
@@ -164,26 +169,30 @@ impl Seat {
                 }
                 Some(Ask::Commit) => self.commit().await?,
                 Some(Ask::PutBack) => self.put_back(),
+                Some(Ask::Reject(error)) => self.reject(error),
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(places)) => self.resume(places),
                 None => {}
             },
             () = tokio::time::sleep_until(self.renew_at), if stage.is_some() => {}
             batch = self.log.next_batch() => self.hear(batch).await?,
-            turn = self.reader.next(), if self.is_wanted && stage == Some(Stage::Reading) => match turn.transpose()? {
-                Some(Turn::Entries(starts)) if starts.entries.is_empty() => {
-                    self.in_hand = starts.cursors;
+            () = std::future::ready(()), if may_give && self.sieve.has_next() => {
+                let batch = self.sieve.next();
+                self.in_hand.clone_from(&batch.cursors);
+                // One with nothing to give only moves starts.
+                if batch.entries.is_empty() && batch.notices.is_empty() {
                     self.commit().await?;
-                }
-                Some(Turn::Entries(batch)) => {
-                    self.in_hand.clone_from(&batch.cursors);
+                } else {
                     self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
                 }
+            }
+            given = self.reader.next_pieces(), if may_give => match given.transpose()? {
+                Some(Ok(pieces)) => self.sieve.push(pieces),
                 // With no others to go on with, that is the worker's end.
-                Some(Turn::Failed(_, error)) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
+                Some(Err((_, error))) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
                     return Err(error.into());
                 }
-                Some(turn) => self.give(turn),
+                Some(Err((ns, error))) => self.give(Turn::Failed(ns, error)),
                 None => {
                     self.serving = self.serving.map(|(claim, _)| (claim, Stage::Done));
                     self.renew_at = Instant::now();
@@ -237,7 +246,7 @@ impl Seat {
 
     fn resume(&mut self, places: Vec<Cursor>) {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
-            *stage = Stage::Reading;
+            (*stage, self.sieve) = (Stage::Reading, Sieve::default());
             let ledger = &self.log.ledger;
             self.reader.catalog.listers.recall(ledger.places());
             let places = ledger.with_own(places, &self.reader.catalog);
@@ -271,7 +280,15 @@ impl Seat {
         }
     }
 
+    fn reject(&mut self, error: String) {
+        if !std::mem::take(&mut self.in_hand).is_empty() {
+            self.has_put_back = true;
+            self.sieve.reject().into_iter().for_each(|piece| self.reader.hold(piece, error.clone()));
+        }
+    }
+
     fn take_back(&mut self) {
+        self.sieve.accept();
         self.unsaved.extend(self.in_hand.drain(..).map(|cursor| (cursor.ns, cursor)));
     }
 

@@ -4,7 +4,8 @@ use crate::{exit::Exit, files, print};
 use anyhow::{Context as _, Result, ensure};
 use keelway_archive::{Joined, Store};
 use keelway_client::{
-    AppBatch, AppReader, Batch, Claim, Client, Cursor, ParseCursorError, Read, Reader, Start, Turn, Worker,
+    AppBatch, AppReader, Batch, Claim, Client, Cursor, Notice, ParseCursorError, Read, Reader, Start, Turn,
+    Worker,
 };
 use keelway_format::{Entry, Era, NsId, json::EntryJson};
 use std::collections::HashMap;
@@ -36,12 +37,37 @@ impl<'a> Line<'a> {
         with_eras(batch).map(move |(entry, era)| Self::new(entry, era, with_ns))
     }
 
+    /// What was missed comes before the entries, and closes come after them.
     pub fn all(batch: &AppBatch, with_ns: bool) -> Vec<u8> {
         let mut lines = Vec::new();
+        let tell = |lines: &mut Vec<u8>, kind: &str| {
+            for notice in for_sinks(batch).filter(|notice| notice.kind() == kind) {
+                print::json_line(&mut *lines, notice).expect("a notice is JSON");
+            }
+        };
+        tell(&mut lines, "missed");
         for line in Line::each(batch, with_ns) {
             print::json_line(&mut lines, &line).expect("an entry is JSON");
         }
+        tell(&mut lines, "closed");
         lines
+    }
+}
+
+/// The notices that a sink gets.
+pub fn for_sinks(batch: &AppBatch) -> impl Iterator<Item = &Notice> {
+    batch.notices.iter().filter(|notice| !matches!(notice, Notice::DeadLetter { .. }))
+}
+
+fn warn_of(notice: &Notice) {
+    match notice {
+        Notice::Closed { .. } => {}
+        Notice::Missed { ns, first, seq } => print::note(format_args!(
+            "warning: namespace {ns}: entries {first} to {seq} were trimmed before the group had them"
+        )),
+        Notice::DeadLetter { ns, seq, error } => {
+            print::note(format_args!("warning: namespace {ns}: entry {seq} is a dead letter: {error}"));
+        }
     }
 }
 
@@ -60,7 +86,7 @@ pub fn as_app_batch(Batch { entries, page, lineage }: Batch) -> AppBatch {
     AppBatch {
         entries,
         cursors: vec![Cursor { lineage, ..Cursor::bare(page.head.item.ns, last, era) }],
-        claim: None,
+        ..AppBatch::default()
     }
 }
 
@@ -135,11 +161,11 @@ impl Feed {
         Self { origin: Origin::Group(worker), file: None, moved: Vec::new(), failures: HashMap::new() }
     }
 
-    /// Saves the place after the last batch, and waits for the next that has entries.
+    /// Saves the place after the last batch, and waits for the next that has anything for a sink.
     pub async fn next(&mut self) -> Result<Option<AppBatch>> {
         while let Some(turn) = self.turn().await? {
             if let Turn::Entries(batch) = turn
-                && !batch.entries.is_empty()
+                && (!batch.entries.is_empty() || for_sinks(&batch).next().is_some())
             {
                 return Ok(Some(batch));
             }
@@ -160,7 +186,10 @@ impl Feed {
             Origin::Group(worker) => worker.next().await.transpose()?,
         };
         match &turn {
-            Some(Turn::Entries(batch)) => self.moved.clone_from(&batch.cursors),
+            Some(Turn::Entries(batch)) => {
+                self.moved.clone_from(&batch.cursors);
+                batch.notices.iter().for_each(warn_of);
+            }
             Some(Turn::Failed(ns, error)) => {
                 print::note(format_args!("error: namespace {ns}: {error}"));
                 self.failures.insert(*ns, error.into());
@@ -174,6 +203,13 @@ impl Feed {
     pub fn resume(&mut self, places: Vec<Cursor>) {
         if let Origin::Group(worker) = &mut self.origin {
             worker.resume(places);
+        }
+    }
+
+    /// Has a worker look for what its sink rejects in the last batch.
+    pub fn reject(&mut self, error: &anyhow::Error) {
+        if let Origin::Group(worker) = &mut self.origin {
+            worker.reject(format_args!("{error:#}"));
         }
     }
 

@@ -25,7 +25,7 @@ pub struct Source {
     pub app: Option<String>,
     /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
     #[arg(long, value_name = "N", default_value = "earliest")]
-    from: First,
+    pub from: First,
     /// Wait for new entries
     #[arg(long, short)]
     pub follow: bool,

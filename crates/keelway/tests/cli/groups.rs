@@ -365,3 +365,62 @@ fn a_seek_ends_the_tries_of_a_batch_that_the_webhook_cannot_take() {
     await_lag(&shell, ".lag == 0");
     assert!(bodies.lock().unwrap().last().unwrap().contains("later"));
 }
+
+#[test]
+fn a_bad_entry_is_named_and_only_a_dead_letter_gets_the_group_past_it() {
+    let (shell, (url, bodies, _server)) =
+        (with_lots(3), webhook(|_, body| if body.contains("poison") { 400 } else { 200 }));
+    let lot = text(&shell.json(0, "keelway ns show lot2")["ns"]);
+    shell.ok("keelway write lot2 poison; for n in 1 2 3; do keelway write lot$n bid$n; done");
+    let taken = || {
+        let bodies = bodies.lock().unwrap();
+        let all: String = bodies.iter().filter(|body| !body.contains("poison")).cloned().collect();
+        ["bid1", "bid2", "bid3"].map(|bid| all.matches(bid).count())
+    };
+    let pipe = format!("keelway pipe --app house --group g --to {url}");
+    shell.fails(
+        1,
+        &pipe,
+        &format!("namespace {lot}: the place has not moved past entry 2: the webhook answered 400"),
+    );
+    assert_eq!(taken(), [1, 0, 1]);
+
+    shell.fails(2, &format!("{pipe} --dead-letter dead"), "create it");
+    shell.fails(2, &format!("{pipe} --dead-letter house"), "of their own");
+    shell.fails(2, &format!("{pipe} --tries 0"), "at least 1");
+    shell.fails(2, &format!("{pipe} --from 3"), "`next`");
+    let before = bodies.lock().unwrap().len();
+    shell.ok(&format!("keelway ns create dead; {pipe} --dead-letter dead --tries 4"));
+    let is_alone = |body: &&String| body.contains("poison") && body.lines().count() == 1;
+    let tries = bodies.lock().unwrap()[before..].iter().filter(is_alone).count();
+    assert_eq!((tries, taken()), (4, [1, 1, 1]));
+    assert_eq!(shell.ok("keelway read dead --raw | jq -r .data"), "poison");
+}
+
+#[test]
+fn a_command_that_asks_for_another_try_or_cannot_run_makes_no_dead_letter() {
+    let shell = with_lots(1);
+    let pipe = "keelway pipe --app house --group g --dead-letter dead --tries 1 --closes --exec";
+    shell.ok("keelway ns create dead; keelway ns close lot1");
+    shell.fails(1, &format!("{pipe} ./absent"), "127");
+    let lines =
+        shell.json_lines(0, &format!("{pipe} 'echo >> runs; [ $(wc -l < runs) -gt 3 ] || exit 75; cat'"));
+    assert_eq!(Vec::from_iter(lines.iter().map(|line| text(&line["kind"]))), ["create", "close", "closed"]);
+    assert_eq!(shell.ok("keelway read dead --raw"), "");
+}
+
+#[test]
+fn a_webhook_is_told_who_calls_and_may_name_the_date_of_the_next_try() {
+    let (shell, runtime) = (with_lots(1), tokio::runtime::Runtime::new().unwrap());
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap());
+    let answer = async |headers: axum::http::HeaderMap| {
+        let is_named =
+            headers.get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"keelway/"));
+        let status = axum::http::StatusCode::from_u16(if is_named { 503 } else { 403 }).unwrap();
+        (status, [("retry-after", "Fri, 01 Jan 2100 00:00:00 GMT")])
+    };
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let _worker = shell.start(&format!("keelway pipe lot1 --group g --follow --to {url} 2> said"));
+    shell.ok("until grep 'Unavailable. Trying again in 60.0 s' said; do ((SECONDS < 60)); sleep 0.1; done");
+}

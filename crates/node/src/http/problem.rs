@@ -54,7 +54,7 @@ impl From<ReadError> for Problem {
             ReadError::NotFound => {
                 new(StatusCode::NOT_FOUND, "no_namespace", "check the ID, and that this is its network")
             }
-            ReadError::NotReader | ReadError::Foreign => {
+            ReadError::NotReader | ReadError::Foreign | ReadError::Held { .. } => {
                 new(StatusCode::FORBIDDEN, "not_reader", "pass token=, signed by a key that may read")
             }
             ReadError::TokenExpired => new(

@@ -8,7 +8,7 @@ with keelway.connect(urls, network, key=keelway.Key.load("alice.key")) as client
 """
 
 from ._app_rights import App, AsyncApp
-from ._apps import Batch, Batches, Claim
+from ._apps import Batch, Batches, Claim, Notice, Worker
 from ._client import AsyncClient, Client, connect, connect_async
 from ._closing import Closing
 from ._errors import (
@@ -19,6 +19,7 @@ from ._errors import (
     Diverged,
     Foreign,
     Frozen,
+    Held,
     KeelwayError,
     NotFound,
     NotReader,
@@ -66,12 +67,14 @@ __all__ = [
     "Foreign",
     "Frozen",
     "Head",
+    "Held",
     "KeelwayError",
     "Key",
     "Lag",
     "NotFound",
     "NotReader",
     "NotYet",
+    "Notice",
     "Outdated",
     "Pending",
     "Policy",
@@ -83,6 +86,7 @@ __all__ = [
     "Saved",
     "Trimmed",
     "Unknown",
+    "Worker",
     "WriteError",
     "Writer",
     "connect",

@@ -5,8 +5,8 @@ from __future__ import annotations
 import logging
 from collections.abc import Awaitable, Callable, Iterable
 from copy import copy
-from dataclasses import dataclass
-from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Literal, NamedTuple, TypeAlias
 
 from ._errors import Closed, ReadError
 from ._native import Entry, Task, Turns
@@ -16,7 +16,7 @@ from ._tasks import finish
 if TYPE_CHECKING:
     from typing_extensions import Self
 
-    from ._native import _Turn
+    from ._native import _Notice, _Turn
 
 
 class Claim(NamedTuple):
@@ -25,6 +25,21 @@ class Claim(NamedTuple):
 
     fence: int
     shares: list[int]
+
+
+class Notice(NamedTuple):
+    """What a worker is told of a namespace, beside its entries."""
+
+    kind: Literal["closed", "missed", "dead_letter"]
+    ns: str
+    seq: int
+    """The last entry before the close, the last that was missed, or the dead letter."""
+    first: int | None
+    """The first entry that was missed."""
+    time: float | None
+    """The closing time, unless the last data has been dropped."""
+    error: str | None
+    """Why the dead letter was rejected."""
 
 
 OwnPlaces: TypeAlias = Callable[[Claim], Iterable[str] | Awaitable[Iterable[str]]] | None
@@ -39,6 +54,8 @@ class Batch:
     """By namespace, the places that are new or have moved."""
     claim: Claim
     """The claim under which a worker got them. Outside a group it has fence 0 and no shares."""
+    notices: list[Notice] = field(default_factory=list)
+    """Only the kinds that the worker asks for. A batch may have these and no entries."""
 
 
 class Batches:
@@ -92,7 +109,7 @@ class Batches:
         while (turn := self._turn()) is not None:
             if isinstance(turn, ReadError):
                 self._report(turn)
-            elif len(turn) == 3:
+            elif len(turn) == 4:
                 batch = _batch(*turn)
                 for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
                     return batch
@@ -109,7 +126,7 @@ class Batches:
         while (turn := await self._aturn()) is not None:
             if isinstance(turn, ReadError):
                 self._report(turn)
-            elif len(turn) == 3:
+            elif len(turn) == 4:
                 batch = _batch(*turn)
                 for _ in self._turns:  # A loop, for the reason in `Reader.__next__`.
                     return batch
@@ -156,6 +173,12 @@ class Worker(Batches):
     def __aiter__(self) -> Self:
         return self.__iter__()
 
+    def reject(self, error: object) -> None:
+        """Says that something in the batch in hand is bad. Its entries come again in smaller batches, until
+        that is found. It then gets the group's `tries`, while the other namespaces go on."""
+        text = f"{type(error).__name__}: {error}" if isinstance(error, BaseException) else str(error)
+        self._turns.reject(text.encode(errors="replace").decode())
+
     def _ask(self) -> Task[_Turn]:
         if self._last_to_ask[0] is not self._loop:
             self._turns.put_back()
@@ -163,5 +186,9 @@ class Worker(Batches):
         return super()._ask()
 
 
-def _batch(entries: list[Entry], cursors: dict[str, str], claim: tuple[int, list[int]] | None) -> Batch:
-    return Batch(entries, cursors, Claim(*claim) if claim else Claim(0, []))
+def _batch(
+    entries: list[Entry], cursors: dict[str, str], claim: tuple[int, list[int]] | None, notices: list[_Notice]
+) -> Batch:
+    return Batch(
+        entries, cursors, Claim(*claim) if claim else Claim(0, []), [Notice(*told) for told in notices]
+    )

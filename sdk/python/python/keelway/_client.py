@@ -419,12 +419,24 @@ class Client(_Operations):
         follow: bool = False,
         lease: float = 10,
         places: OwnPlaces = None,
+        start: Literal["earliest", "next"] = "earliest",
+        tries: int = 3,
+        dead_letter: str | None = None,
+        skip_trimmed: bool = False,
+        closes: bool = False,
         key: Key | None = None,
         on_error: OnError = None,
-    ) -> Batches:
+    ) -> Worker:
         """Joins a group of workers, which share an `app` or take turns at one `ns`. The group keeps the
-        places, unless `places` gives, for each new claim, the cursors that you have kept."""
-        task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
+        places, unless `places` gives, for each new claim, the cursors that you have kept.
+
+        An entry that is rejected `tries` times goes to the namespace `dead_letter`, or else holds up its own.
+        With `skip_trimmed` and `closes`, batches have notices of what was missed and of what has closed."""
+        letters = None if dead_letter is None else self._subject(dead_letter)
+        rules = start, tries, letters, skip_trimmed, closes
+        task = self._connection.join(
+            self._group(group, app, ns, key), follow, lease, places is not None, rules
+        )
         return Worker(task.wait(), on_error, follow, places)
 
     def close(self) -> None:
@@ -522,11 +534,20 @@ class AsyncClient(_Operations):
         follow: bool = False,
         lease: float = 10,
         places: OwnPlaces = None,
+        start: Literal["earliest", "next"] = "earliest",
+        tries: int = 3,
+        dead_letter: str | None = None,
+        skip_trimmed: bool = False,
+        closes: bool = False,
         key: Key | None = None,
         on_error: OnError = None,
-    ) -> Batches:
+    ) -> Worker:
         """See `Client.join`."""
-        task = self._connection.join(self._group(group, app, ns, key), follow, lease, places is not None)
+        letters = None if dead_letter is None else self._subject(dead_letter)
+        rules = start, tries, letters, skip_trimmed, closes
+        task = self._connection.join(
+            self._group(group, app, ns, key), follow, lease, places is not None, rules
+        )
         return Worker(await finish(task), on_error, follow, places)
 
     def close(self) -> None:

@@ -72,6 +72,14 @@ class Outdated(ReadError):
     """This client is too old for what the namespace now uses."""
 
 
+class Held(ReadError):
+    """A worker has rejected entry `seq` on every try, and its namespace waits there."""
+
+    def __init__(self, message: str, seq: int) -> None:
+        super().__init__(message, seq)
+        self.seq = seq
+
+
 class ReadTimeout(ReadError, TimeoutError):
     """No certified answer came in time."""
 

@@ -1,6 +1,6 @@
 from os import PathLike
 from types import GenericAlias
-from typing import Any, Generic, TypeAlias, TypeVar, final
+from typing import Any, Generic, Literal, TypeAlias, TypeVar, final
 
 from typing_extensions import Self
 
@@ -37,7 +37,10 @@ _Subject: TypeAlias = dict[str, str]
 _Claim: TypeAlias = tuple[int, list[int]]
 _Point: TypeAlias = int | str | Saved | Head
 _Group: TypeAlias = tuple[str, _Subject, bool, Key]
-_Batch: TypeAlias = tuple[list[Entry], dict[str, str], _Claim | None]
+_Notice: TypeAlias = tuple[
+    Literal["closed", "missed", "dead_letter"], str, int, int | None, float | None, str | None
+]
+_Batch: TypeAlias = tuple[list[Entry], dict[str, str], _Claim | None, list[_Notice]]
 _Turn: TypeAlias = _Batch | _Claim | ReadError | None
 
 def parse_key(text: str) -> str: ...
@@ -129,6 +132,7 @@ class Turns:
     def next(self) -> Task[_Turn]: ...
     def resume(self, places: list[str]) -> None: ...
     def put_back(self) -> None: ...
+    def reject(self, error: str) -> None: ...
     def __iter__(self) -> Self: ...
     def __next__(self) -> bool: ...
     def cursors(self) -> list[str]: ...
@@ -240,7 +244,14 @@ class Connection:
     def read_app(
         self, app: _Subject, key: Key | None, places: Places | None, start: int | str, follow: bool
     ) -> Task[Turns]: ...
-    def join(self, group: _Group, follow: bool, lease: float, own_places: bool) -> Task[Turns]: ...
+    def join(
+        self,
+        group: _Group,
+        follow: bool,
+        lease: float,
+        own_places: bool,
+        rules: tuple[str, int, _Subject | None, bool, bool],
+    ) -> Task[Turns]: ...
     def lag(self, group: _Group) -> Task[Lag]: ...
     def seek(self, group: _Group, places: Places) -> Task[None]: ...
     def read(

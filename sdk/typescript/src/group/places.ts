@@ -1,7 +1,8 @@
 /** Holding a group's places against its namespaces: its beginning, the lag, and seeks. */
 
 import type { Catalog } from "../app-catalog.js";
-import { bare, isError, lookAtEach, type Looks } from "../app-starts.js";
+import { beganId } from "../app-notes.js";
+import { bare, isError, lookAtEach, type Looks, markAt } from "../app-starts.js";
 import { type Place, printPlace } from "../feed.js";
 import { toHex } from "../format/hash.js";
 import { ReadError, saved } from "../outcome.js";
@@ -26,6 +27,7 @@ export async function begin(
   catalog: Catalog,
   looks: Looks,
   hasOwnPlaces: boolean,
+  from: "earliest" | "next",
 ): Promise<void> {
   await log.create();
   await log.read();
@@ -38,7 +40,11 @@ export async function begin(
     if (forget.length > 0) saved(await log.write({ op: "begin", places: [], sizes: {}, forget }));
   const hasRun = copies.some(([ns]) => log.ledger.place(ns)!.root !== undefined);
   const notes = catalog.notes.map(([ns, place]) => ({ ns, place, older: 0 }));
-  const starts = [...notes, ...(await looks.starts("earliest", lacking, catalog.time, hasRun))];
+  const found = await looks.starts(from, lacking, catalog.time, hasRun);
+  // A start that is yet to be found has no record.
+  for (const { ns, asOf } of found) if (asOf) throw new ReadError("timeout", ns);
+  const starts = [...notes, ...found];
+  if (from === "next") starts.push({ ns: beganId(), place: markAt(catalog.time), older: 0 });
   if (mark) starts.push({ ns: catalog.ns, place: mark, older: 0 });
   // The source's place says that the group has begun.
   starts.sort((a, b) => Number(a.ns === catalog.ns) - Number(b.ns === catalog.ns));

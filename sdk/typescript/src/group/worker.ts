@@ -4,6 +4,8 @@
  */
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { beganId } from "../app-notes.js";
+import { type Notice, placesOf } from "../app-pieces.js";
 import type { AppBatch, AppReader } from "../app-reader.js";
 import { bare, isError } from "../app-starts.js";
 import { settledBy } from "../clock.js";
@@ -13,15 +15,19 @@ import { parseCursor } from "../reader.js";
 import { type Claim, inRecords, shareOf } from "./ledger.js";
 import type { GroupLog } from "./log.js";
 import type { GroupRecord } from "./record.js";
+import { Sieve } from "./sieve.js";
 import { type Patience, persist } from "./tries.js";
 
 const RENEWALS_PER_LEASE = 3;
 const LEAST_PAUSE_MS = 50;
 const LEASES_PER_SNAPSHOT = 6;
+const ERROR_CHARS = 1000;
 
 export interface WorkerBatch extends AppBatch {
   /** The claim under which the worker got it. */
   claim: Claim;
+  /** Only the kinds that the worker asks for. A batch may have these and no entries. */
+  notices: Notice[];
 }
 
 /** Gives the cursors that the caller has kept. Those of other shares are passed over. */
@@ -33,6 +39,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private serving: { claim: Claim; at: number; isDone: boolean } | undefined;
   /** The places that are committed, and not in the log yet. */
   private readonly unsaved = new Map<string, string>();
+  /** The batch in hand, and those that have been read and come next. */
+  private sieve = new Sieve();
+  /** Why the caller has rejected the batch in hand. */
+  private rejection: string | undefined;
   /** Its first claim's entry. */
   private joined = Infinity;
   /** Its last claim's. */
@@ -57,7 +67,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   constructor(
     private readonly log: GroupLog,
     private readonly reader: AppReader,
-    private readonly options: Patience & { leaseMs: number; places: OwnPlaces | undefined },
+    private readonly options: Patience & { leaseMs: number; places: OwnPlaces | undefined; closes: boolean },
   ) {}
 
   /** The namespace that holds the group's claims and places. */
@@ -72,18 +82,45 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     try {
       for (let batch; (batch = await this.next());) {
         const cursors = [...batch.cursors];
+        this.rejection = undefined;
         yield batch;
-        await this.commit(cursors);
+        if (this.rejection === undefined) await this.commit(cursors);
+        else this.sift(this.rejection);
       }
     } finally {
       await this.leave();
     }
   }
 
+  /**
+   * Says that something in the batch in hand is bad. Its entries come again in smaller batches, until that is found.
+   * It then gets the group's `tries`, while the other namespaces go on.
+   */
+  reject(error: unknown): void {
+    this.rejection = [...String(error).slice(0, 2 * ERROR_CHARS)].slice(0, ERROR_CHARS).join("");
+  }
+
   /** Ends the loop when it next asks for a batch, or at once if it waits for one. */
   close(): void {
     this.options.isStopping = true;
     this.reader.close();
+  }
+
+  private sift(error: string): void {
+    const bad = this.sieve.reject();
+    if (bad && !this.options.isStopping) this.reader.hold(bad, error);
+  }
+
+  private take(claim: Claim): WorkerBatch | undefined {
+    const pieces = this.sieve.next() ?? (this.sieve.push(this.reader.takePieces()), this.sieve.next());
+    return (
+      pieces && {
+        entries: pieces.flatMap(({ entries }) => entries),
+        notices: pieces.flatMap(({ notice }) => notice ?? []),
+        cursors: new Map(pieces.flatMap(placesOf).map(([ns, place]) => [ns, printPlace(ns, place)])),
+        claim,
+      }
+    );
   }
 
   private wake(failure?: Error): void {
@@ -107,9 +144,9 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       else if (!member || isOutdated || String(member.shares) !== String(due)) await this.claim(due);
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
-        const batch = this.reader.take();
-        if (batch?.entries.length) return { ...batch, claim: serving.claim };
-        // One with no entries only moves starts.
+        const batch = this.take(serving.claim);
+        if (batch?.entries.length || batch?.notices.length) return batch;
+        // One with nothing to give only moves starts.
         if (batch) await this.commit(batch.cursors);
         else if (this.reader.isDone && !serving.isDone) [serving.isDone, this.renewAt] = [true, 0];
         else await this.reader.rota.sleep();
@@ -131,6 +168,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
 
   private async takeUp(claim: Claim): Promise<void> {
     this.unsaved.clear();
+    this.sieve = new Sieve();
     this.serving = { claim, at: this.claimedAt, isDone: false };
     const [own, shares] = [claim.shares.length > 0 && this.options.places, new Set(claim.shares)];
     const covers = (ns: string) => shares.has(shareOf(ns));
@@ -139,9 +177,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     const [{ catalog }, { ledger }] = [this.reader, this.log];
     const copies = ledger.allPlaces();
     catalog.listers.recall(copies);
-    for (const [ns, copy] of copies) if (catalog.isNote(ns, copy)) copies.delete(ns);
+    if (this.options.closes) this.reader.closesSince = copies.get(beganId())?.seq ?? 0;
     const places = given || copies;
     for (const [ns, copy] of copies) {
+      if (catalog.isNote(ns, copy)) continue;
       const place = places.get(ns);
       // A caller's own places are only those that batches have moved, so the starts and the mark are the group's.
       if (catalog.isMark(ns, copy)) places.set(ns, catalog.movedByHand(copy, place));

@@ -4,6 +4,7 @@
 //! out its own statement that may still be under way, and goes on from what is stored.
 
 use super::postgres::{Database, Passing, Session};
+use super::{Rejection, sieves};
 use crate::{commands::feed::Feed, exit::Exit, signals};
 use anyhow::Result;
 use keelway_client::{Client, Group, Tries, Turn};
@@ -72,7 +73,10 @@ impl Booking {
             match turn? {
                 Some(Turn::Claimed(new)) => feed.resume(session.take_up(*claim.insert(new)).await?),
                 Some(Turn::Entries(batch)) => {
-                    session.book(&batch).await?;
+                    match session.book(&batch).await {
+                        Err(error) if sieves(&self.group) && error.is::<Rejection>() => feed.reject(&error),
+                        booked => booked?,
+                    }
                     self.tries = None;
                 }
                 Some(Turn::Failed(..)) => {}

@@ -1,6 +1,7 @@
 //! `keelway pipe`: feeds batches to a command, a webhook or PostgreSQL, and moves on once each is taken.
 
 mod booking;
+mod hosts;
 mod lag;
 mod postgres;
 mod webhook;
@@ -8,10 +9,10 @@ mod webhook;
 pub use lag::LagJson;
 
 use super::feed::{Feed, Line};
-use super::read::Source;
+use super::read::{First, Source};
 use crate::{context::Context, exit::Exit, print, print::Out, signals};
-use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{AppBatch, Cursor, Group, Tries};
+use anyhow::{Context as _, Result, anyhow, bail};
+use keelway_client::{AppBatch, Cursor, Group, Start, Tries};
 use keelway_format::Seq;
 use postgres::Database;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -24,6 +25,10 @@ use webhook::Webhook;
 /// Ends its own process group once its input closes, which happens however `pipe` ends. A command that ran on could
 /// apply its batch after the next run's.
 const WARDEN: &str = "trap '' TERM HUP; read -r line; kill -TERM 0; sleep 1; kill -KILL 0";
+
+/// The shell's codes for a command that it cannot run, and `EX_TEMPFAIL`.
+const CANNOT_RUN: [i32; 2] = [126, 127];
+const TRY_AGAIN: i32 = 75;
 
 #[derive(clap::Args)]
 #[group(id = "pipe")]
@@ -40,11 +45,23 @@ pub struct Args {
     #[arg(long, value_name = "NAME", default_value = "keelway_entries", requires = "to")]
     table: String,
     /// Share the namespaces with this group's other workers, and keep the places there
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "from", "archive"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["cursor", "archive"])]
     group: Option<String>,
     /// How long the others wait before they take over from this worker, if it goes silent
     #[arg(long, default_value = "10s", value_parser = keelway_node::duration::parse, requires = "group")]
     lease: Duration,
+    /// How often the sink may reject one entry, before that is a dead letter or is reported
+    #[arg(long, value_name = "N", default_value_t = Group::DEFAULT_TRIES, requires = "group")]
+    tries: u32,
+    /// Record such an entry in this namespace, and go on after it. Otherwise it holds up its own namespace
+    #[arg(long, value_name = "NS", requires = "group")]
+    dead_letter: Option<String>,
+    /// Go on where a trim has passed the group's place, and tell the sink what it has missed
+    #[arg(long, requires = "group")]
+    skip_trimmed: bool,
+    /// Tell the sink of each namespace that has closed, after its last data
+    #[arg(long, requires = "group")]
+    closes: bool,
     /// Only print the group's workers, and how far it is behind
     #[arg(long, requires = "group", conflicts_with_all = ["exec", "to", "follow"])]
     lag: bool,
@@ -53,8 +70,18 @@ pub struct Args {
     seek: Vec<Cursor>,
 }
 
+/// A sink's failure that one of the entries may have caused.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Rejection(String);
+
+/// Whether a worker looks for the entry that is to blame. Otherwise it has nothing to go on with, and ends.
+fn sieves(group: &Group) -> bool {
+    group.is_app || group.dead_letter.is_some()
+}
+
 enum Sink {
-    Command(String),
+    Command { command: String, tries: (bool, Duration) },
     Webhook(Webhook),
 }
 
@@ -70,17 +97,27 @@ impl Args {
             _ => {}
         }
         let last: Option<Seq> = self.to.as_ref().and_then(|to| to.parse().ok());
+        let (follow, timeout, sieves) =
+            (self.source.follow, context.global.timeout, group.as_ref().is_some_and(sieves));
         let mut sink = match (&self.exec, self.to.as_deref().filter(|_| last.is_none()), &group) {
             (.., Some(_)) if last.is_some() => {
                 bail!(Exit::Usage.because("a group has no last entry: leave out --to"))
             }
-            (Some(command), None, _) => Sink::Command(command.clone()),
+            (Some(command), None, _) => Sink::Command { command: command.clone(), tries: (follow, timeout) },
             (None, Some(url), _) if !url.starts_with("postgres") => {
-                Sink::Webhook(Webhook::new(url, context.global.timeout, self.source.follow)?)
+                // Without either, a webhook that is down would end the worker before its time-out.
+                let rejects_with_500 = sieves && (follow || self.dead_letter.is_some());
+                Sink::Webhook(Webhook::new(url, timeout, follow, rejects_with_500)?)
             }
             (None, Some(url), Some(group)) => {
                 let client = context.client()?;
-                let database = Database::new(url, &self.table, group.id(client), context.global.timeout)?;
+                let database = Database::new(
+                    url,
+                    &self.table,
+                    group.id(client),
+                    self.closes || self.skip_trimmed,
+                    timeout,
+                )?;
                 return booking::run(client, group.clone(), database).await;
             }
             (None, Some(_), None) => {
@@ -92,14 +129,21 @@ impl Args {
             Some(group) => Feed::of_group(context.client()?.join(group).await?),
             None => self.source.open(context, last).await?,
         };
-        let drained = sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some()).await;
+        let drained = sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some(), sieves).await;
         feed.end(drained).await
     }
 
     fn group(&self, context: &Context) -> Result<Option<Group>> {
         let Some(name) = &self.group else { return Ok(None) };
         let (is_app, follow, lease) = (self.source.app.is_some(), self.source.follow, self.lease);
+        // The group refuses any other start.
+        let from = if let First::Plain(start) = self.source.from { start } else { Start::Last };
         Ok(Some(Group {
+            from,
+            tries: self.tries,
+            dead_letter: self.dead_letter.as_ref().map(|ns| context.ns(ns)).transpose()?,
+            skip_trimmed: self.skip_trimmed,
+            closes: self.closes,
             is_app,
             follow,
             lease,
@@ -110,18 +154,29 @@ impl Args {
 }
 
 impl Sink {
-    async fn drain(&mut self, feed: &mut Feed, stop: &CancellationToken, with_ns: bool) -> Result<()> {
+    async fn drain(
+        &mut self,
+        feed: &mut Feed,
+        stop: &CancellationToken,
+        with_ns: bool,
+        sieves: bool,
+    ) -> Result<()> {
         while let Some(batch) = stop.run_until_cancelled(feed.next()).await.transpose()?.flatten() {
             let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
-            self.take(&batch, with_ns, stop, is_owed).await.with_context(|| {
-                let (first, last) = (batch.entries[0].seq, batch.entries[batch.entries.len() - 1].seq);
-                let entries = if with_ns {
-                    format!("{} entries", batch.entries.len())
-                } else {
-                    format!("entries {first} to {last}")
-                };
-                format!("the place has not moved past {entries}")
-            })?;
+            match self.take(&batch, with_ns, stop, is_owed).await {
+                Err(error) if sieves && error.is::<Rejection>() && !stop.is_cancelled() => {
+                    feed.reject(&error)
+                }
+                taken => taken.with_context(|| {
+                    let entries = match (batch.entries.first(), batch.entries.last()) {
+                        (Some(first), Some(last)) if !with_ns => {
+                            format!("entries {} to {}", first.seq, last.seq)
+                        }
+                        _ => format!("{} entries", batch.entries.len()),
+                    };
+                    format!("the place has not moved past {entries}")
+                })?,
+            }
         }
         Ok(())
     }
@@ -135,11 +190,21 @@ impl Sink {
     ) -> Result<()> {
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
-            Self::Command(command) => {
-                let status = run(command, fence, &Line::all(batch, with_ns))
-                    .await
-                    .context("cannot run the command")?;
-                ensure!(status.success(), "the command ended with {status}");
+            Self::Command { command, tries: (follow, timeout) } => {
+                let (lines, mut tries) = (Line::all(batch, with_ns), None);
+                while is_owed() || tries.is_none() {
+                    let status = run(command, fence, &lines).await.context("cannot run the command")?;
+                    let trouble = format!("the command ended with {status}");
+                    match status.code() {
+                        Some(0) => break,
+                        Some(TRY_AGAIN) if fence.is_some() => {
+                            let tries = tries.get_or_insert_with(|| Tries::new(*follow, *timeout));
+                            pause(tries, anyhow!(trouble), Duration::ZERO, stop).await?;
+                        }
+                        Some(code) if CANNOT_RUN.contains(&code) => bail!(trouble),
+                        _ => bail!(Rejection(trouble)),
+                    }
+                }
                 Ok(())
             }
             Self::Webhook(webhook) => webhook.post(fence, Line::all(batch, true).into(), stop, is_owed).await,

@@ -4,14 +4,15 @@
 //! open between two messages, so a worker that freezes holds no lock against the one that takes over. No statement is
 //! prepared under a name, which behind a pooler could be another pipe's.
 
-use crate::exit::Exit;
+use super::{Rejection, hosts};
+use crate::{commands::feed::for_sinks, exit::Exit};
 use anyhow::{Context as _, Result, anyhow, ensure};
-use keelway_client::{AppBatch, Claim, Cursor};
+use keelway_client::{AppBatch, Claim, Cursor, Notice};
 use keelway_format::{Entry, NsId};
 use std::{cell::Cell, collections::HashMap, error::Error as _, io, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::SqlState};
+use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::DbError, error::SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 const FENCES: &str = "grp text, share smallint, fence bigint not null, primary key (grp, share)";
@@ -20,6 +21,10 @@ const PLACES: &str =
 const ENTRIES: &str = r#"
     ns text collate "C", seq bigint, time timestamptz not null, kind text not null, signer text, data text, bytes bytea,
     primary key (ns, seq)"#;
+
+const NOTICES: &str = r#"
+    grp text collate "C", ns text collate "C", kind text, seq bigint, first bigint, time timestamptz,
+    primary key (grp, ns, kind, seq)"#;
 
 const RAISE_FENCES: &str = "
     insert into keelway_fences select $1, unnest($2), $3
@@ -65,6 +70,15 @@ const MOVE: &str = "
         on conflict (grp, ns) do update set cursor = excluded.cursor
     )";
 
+/// A close is told again after a recovery or a seek.
+const TELL: &str = "
+    , told as (
+        insert into keelway_notices (grp, ns, kind, seq, first, time)
+        select $1, ns, kind, seq, first, to_timestamp(0) + time * interval '1 ms'
+        from held, jsonb_to_recordset($14::jsonb) as notice (ns text, kind text, seq bigint, first bigint, time bigint)
+        where is_whole on conflict do nothing
+    )";
+
 /// It is null if the server does not track its statements.
 const AT_WORK: &str = "
     select case when current_setting('track_activities')::boolean then exists (
@@ -73,6 +87,8 @@ const AT_WORK: &str = "
     ) end";
 
 const SILENT: &str = "no answer came within --timeout";
+/// The errors that a row can cause: a bad value, a constraint, one too large for an index, and a trigger's exception.
+const REJECTING: [&str; 4] = ["22", "23", "54000", "P0001"];
 const POOLERS_PASSING: [&str; 6] = [
     "server_login_retry",
     "cannot connect",
@@ -90,7 +106,10 @@ type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
 pub struct Passing(pub String);
 
 pub struct Database {
-    config: Config,
+    hosts: Vec<Config>,
+    /// The one that is tried first, since it answered last.
+    host: Cell<usize>,
+    has_notices: bool,
     /// It always checks the server's certificate, so it is used only if the URL requires TLS.
     tls: Option<MakeRustlsConnect>,
     /// Quoted.
@@ -104,7 +123,7 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn new(url: &str, table: &str, group: NsId, timeout: Duration) -> Result<Self> {
+    pub fn new(url: &str, table: &str, group: NsId, has_notices: bool, timeout: Duration) -> Result<Self> {
         let config: Config = url
             .parse()
             .map_err(|why: Error| Exit::Usage.because(format_args!("--to: {:#}", anyhow!(why))))?;
@@ -113,7 +132,9 @@ impl Database {
         let tls =
             tls.transpose().map_err(|why| anyhow!("no root certificates: {why:?}"))?.map(|(tls, _)| tls);
         Ok(Self {
-            config,
+            hosts: hosts::each(config),
+            host: 0.into(),
+            has_notices,
             tls,
             table: parts.join("."),
             group: group.to_string(),
@@ -124,19 +145,36 @@ impl Database {
     }
 
     pub async fn connect(&self) -> Result<Session<'_>> {
-        let mut session = self.log_in().await?;
-        session.prepare().await?;
-        Ok(session)
+        let mut first_error = None;
+        for _ in &self.hosts {
+            let config = &self.hosts[self.host.get()];
+            let limit =
+                config.get_connect_timeout().filter(|_| self.hosts.len() > 1).unwrap_or(&Duration::MAX);
+            let opened = async {
+                let logged_in = tokio::time::timeout(*limit, self.log_in()).await;
+                let mut session =
+                    logged_in.map_err(|_| Passing("no answer came within connect_timeout".into()))??;
+                session.prepare().await.map(|()| session)
+            };
+            match opened.await {
+                Ok(session) => return Ok(session),
+                // If one host may yet answer, the worker waits for it.
+                Err(error) if error.is::<Passing>() => first_error = Some(error),
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
+            self.host.update(|host| (host + 1) % self.hosts.len());
+        }
+        Err(first_error.expect("there is a host"))
     }
 
     async fn log_in(&self) -> Result<Session<'_>> {
-        let mut task = JoinSet::new();
+        let (mut task, config) = (JoinSet::new(), &self.hosts[self.host.get()]);
         let client = if let Some(tls) = &self.tls {
-            let (client, connection) = self.answer(self.config.connect(tls.clone())).await?;
+            let (client, connection) = self.answer(config.connect(tls.clone())).await?;
             task.spawn(connection);
             client
         } else {
-            let (client, connection) = self.answer(self.config.connect(NoTls)).await?;
+            let (client, connection) = self.answer(config.connect(NoTls)).await?;
             task.spawn(connection);
             client
         };
@@ -222,7 +260,8 @@ impl Session<'_> {
     async fn prepare(&mut self) -> Result<()> {
         let tables =
             [("keelway_fences", FENCES), ("keelway_places", PLACES), (&self.database.table, ENTRIES)];
-        for (table, columns) in tables {
+        let notices = self.database.has_notices.then_some(("keelway_notices", NOTICES));
+        for (table, columns) in tables.into_iter().chain(notices) {
             // `if not exists` alone would need the right to create it. The lock lets workers start at the same time.
             if self.is("select to_regclass($1) is null", &[(&table, Type::TEXT)]).await? {
                 let create = format!(
@@ -282,7 +321,8 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub async fn book(&mut self, AppBatch { entries, cursors, claim }: &AppBatch) -> Result<()> {
+    pub async fn book(&mut self, batch: &AppBatch) -> Result<()> {
+        let AppBatch { entries, cursors, claim, .. } = batch;
         fn column<'a, T>(entries: &'a [Entry], value: impl Fn(&'a Entry) -> T) -> Vec<T> {
             entries.iter().map(value).collect()
         }
@@ -303,17 +343,28 @@ impl Session<'_> {
             (&others, Type::BYTEA_ARRAY),
             (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
         ];
+        let notices: Vec<&Notice> = for_sinks(batch).collect();
+        let told = serde_json::to_string(&notices)?;
+        let (tell, told): (_, Values) =
+            if notices.is_empty() { ("", &[]) } else { (TELL, &[(&told, Type::TEXT)]) };
+        let values = &[values, told].concat();
         loop {
             let book =
                 if self.shares_table { BOOK_LACKING } else { BOOK }.replace("ENTRIES", &self.database.table);
-            let work = format!("{ROWS}{book}{MOVE}");
+            let work = format!("{ROWS}{book}{MOVE}{tell}");
             let Err(error) =
                 self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await
             else {
                 break;
             };
-            ensure!(error.downcast_ref().and_then(Error::code) == Some(&SqlState::UNIQUE_VIOLATION), error);
+            let Some(said) = error.downcast_ref().and_then(Error::as_db_error) else { return Err(error) };
+            if *said.code() != SqlState::UNIQUE_VIOLATION {
+                let is_rejected = REJECTING.iter().any(|class| said.code().code().starts_with(class));
+                ensure!(!is_rejected, Rejection(format!("PostgreSQL: {}", said.message())));
+                return Err(error);
+            }
             if std::mem::replace(&mut self.shares_table, true) {
+                ensure!(is_of_the_key(said), Rejection(format!("PostgreSQL: {}", said.message())));
                 return Err(error
                     .context("the table has another row for an entry: delete it if a recovery has lost it"));
             }
@@ -345,6 +396,11 @@ impl Session<'_> {
         }
         Ok(text)
     }
+}
+
+/// Whether a row clashes with another in `ns` and `seq`, and not in an index of the user's own.
+fn is_of_the_key(error: &DbError) -> bool {
+    error.detail().is_none_or(|detail| detail.contains("(ns, seq)="))
 }
 
 fn columns(claim: Claim) -> (Vec<i16>, i64) {

@@ -1,11 +1,12 @@
 //! Posts each batch to a URL, until it answers with 2xx.
 
+use super::Rejection;
 use crate::exit::Exit;
 use anyhow::{Result, anyhow, ensure};
 use bytes::Bytes;
 use keelway_client::Tries;
 use reqwest::{StatusCode, Url, header, redirect};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio_util::sync::CancellationToken;
 
 /// Only a single line makes a longer body. It is within the usual servers' limit.
@@ -13,23 +14,33 @@ const BODY_BYTES: usize = 1_000_000;
 /// A longer `Retry-After` counts as this.
 const LONGEST_ASKED: Duration = Duration::from_secs(60);
 
+/// The answers that blame what was sent, and not the address or the right to use it.
+const REJECTING: [u16; 4] = [400, 409, 413, 422];
+const USER_AGENT: &str = concat!("keelway/", env!("CARGO_PKG_VERSION"));
+
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
     timeout: Duration,
     follow: bool,
+    /// Most servers answer so when an entry makes their handler fail.
+    rejects_with_500: bool,
     /// It halves whenever the webhook finds a body too large.
     body_bytes: usize,
 }
 
 impl Webhook {
-    pub fn new(url: &str, timeout: Duration, follow: bool) -> Result<Self> {
+    pub fn new(url: &str, timeout: Duration, follow: bool, rejects_with_500: bool) -> Result<Self> {
         let url = (Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"))).ok_or_else(
             || Exit::Usage.because("--to takes a number, or an http://, https:// or postgres:// URL"),
         )?;
         // After a redirect the request would be a GET, whose success says nothing of the batch.
-        let http = reqwest::Client::builder().timeout(timeout).redirect(redirect::Policy::none()).build()?;
-        Ok(Self { http, url, timeout, follow, body_bytes: BODY_BYTES })
+        let http = reqwest::Client::builder()
+            .user_agent(USER_AGENT)
+            .timeout(timeout)
+            .redirect(redirect::Policy::none())
+            .build()?;
+        Ok(Self { http, url, timeout, follow, rejects_with_500, body_bytes: BODY_BYTES })
     }
 
     fn tries(&self) -> Tries {
@@ -70,18 +81,25 @@ impl Webhook {
                 self.body_bytes = body.len() / 2;
             } else {
                 let is_busy = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
-                let trouble = anyhow!("the webhook answered {status}");
-                ensure!(status.is_server_error() || is_busy, trouble);
-                let seconds = answer
-                    .headers()
-                    .get(header::RETRY_AFTER)
-                    .and_then(|value| value.to_str().ok()?.parse().ok());
-                let asked = Duration::from_secs(seconds.unwrap_or(0)).min(LONGEST_ASKED);
+                let asked =
+                    answer.headers().get(header::RETRY_AFTER).and_then(|value| wait_in(value.to_str().ok()?));
+                let has_failed = status == StatusCode::INTERNAL_SERVER_ERROR && asked.is_none();
+                let said = format!("the webhook answered {status}");
+                ensure!(!REJECTING.contains(&status.as_u16()), Rejection(said));
+                ensure!(!(has_failed && self.rejects_with_500), Rejection(said));
+                ensure!(status.is_server_error() || is_busy, said);
+                let (trouble, asked) = (anyhow!(said), asked.unwrap_or_default().min(LONGEST_ASKED));
                 super::pause(tries.get_or_insert_with(|| self.tries()), trouble, asked, stop).await?;
             }
         }
         Ok(())
     }
+}
+
+/// A `Retry-After` is a number of seconds, or a date.
+fn wait_in(text: &str) -> Option<Duration> {
+    let until = |date: SystemTime| date.duration_since(SystemTime::now()).unwrap_or_default();
+    text.parse().map(Duration::from_secs).ok().or_else(|| httpdate::parse_http_date(text).ok().map(until))
 }
 
 /// The length of as many whole lines as fit, and at least one.

@@ -9,7 +9,7 @@ use crate::commands::{feed::Line, pipe::LagJson};
 use crate::exit::Exit;
 use anyhow::Result;
 use axum::{Json, extract::Path, http::StatusCode, response::Response};
-use keelway_client::{Cursor, Group, Worker};
+use keelway_client::{Cursor, Group, Notice, Start, Worker};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -89,6 +89,16 @@ pub struct Joining {
     lease_ms: Option<u64>,
     /// Whether the caller keeps the places. It then gets a turn with no entries for each new claim.
     own_places: Option<bool>,
+    /// Where a new group begins: `earliest`, which is the default, or `next`.
+    from: Option<String>,
+    /// How often one entry may be rejected, before it is a dead letter or is reported. The default is 3.
+    tries: Option<u32>,
+    /// The namespace that records such an entry. Without one, it holds up its own namespace.
+    dead_letter: Option<String>,
+    /// Whether to go on where a trim has passed the group's place, with a notice of kind `missed`.
+    skip_trimmed: Option<bool>,
+    /// Whether to get a notice of kind `closed` for each namespace that closes.
+    closes: Option<bool>,
 }
 
 fn group<Q>(call: &Call<Q>, name: &str, app: &Option<String>, ns: &Option<String>) -> Result<Group> {
@@ -113,8 +123,22 @@ pub async fn join(call: Call, Body(joining): Body<Joining>) -> Answer<Json<Joine
     let (place, lease) =
         (call.proxy.budget.large_read()?, Duration::from_millis(joining.lease_ms.unwrap_or(LEASE_MS)));
     let (follow, own_places) = (joining.follow == Some(true), joining.own_places == Some(true));
-    let group =
-        Group { follow, lease, own_places, ..group(&call, &joining.group, &joining.app, &joining.ns)? };
+    let from = match joining.from.as_deref() {
+        None | Some("earliest") => Start::Earliest,
+        Some("next") => Start::Next,
+        Some(_) => return Err(usage("a group's `from` is `earliest` or `next`").into()),
+    };
+    let group = Group {
+        from,
+        tries: joining.tries.unwrap_or(Group::DEFAULT_TRIES),
+        dead_letter: joining.dead_letter.as_ref().map(|ns| call.proxy.context.ns(ns)).transpose()?,
+        skip_trimmed: joining.skip_trimmed == Some(true),
+        closes: joining.closes == Some(true),
+        follow,
+        lease,
+        own_places,
+        ..group(&call, &joining.group, &joining.app, &joining.ns)?
+    };
     let joined = call.proxy.stop.run_until_cancelled(call.client.join(group)).await;
     let worker = joined.ok_or_else(|| Exit::Unknown.because("the proxy is stopping"))??;
     let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), _place: place };
@@ -132,6 +156,26 @@ pub struct Progress {
     /// If that turn was a new claim, the cursors that the caller has kept.
     #[schema(value_type = Option<Vec<String>>)]
     places: Option<Vec<Cursor>>,
+    /// If something in that turn was bad, the error. Its entries then come again in smaller turns, until that is found.
+    rejected: Option<String>,
+}
+
+/// What a worker is told of a namespace, beside its entries.
+#[derive(ToSchema)]
+#[schema(as = Notice)]
+#[expect(dead_code, reason = "it only describes `Notice`")]
+struct NoticeJson {
+    /// `closed`, `missed` or `dead_letter`.
+    kind: String,
+    ns: String,
+    /// The last entry before the close, the last that was missed, or the dead letter.
+    seq: u64,
+    /// The first entry that was missed.
+    first: Option<u64>,
+    /// The closing time, in milliseconds since the Unix epoch.
+    time: Option<u64>,
+    /// Why the entry was rejected.
+    error: Option<String>,
 }
 
 #[derive(Default, Serialize, ToSchema)]
@@ -142,6 +186,8 @@ struct Turn<'a> {
     turn: u64,
     #[schema(value_type = Vec<Entry>)]
     entries: Vec<Line<'a>>,
+    #[schema(value_type = Vec<NoticeJson>)]
+    notices: &'a [Notice],
     /// The places that they have moved.
     cursors: Vec<String>,
     fence: Option<u64>,
@@ -160,6 +206,7 @@ impl<'a> Turn<'a> {
         match given {
             keelway_client::Turn::Entries(batch) => Self {
                 entries: Line::each(batch, true).collect(),
+                notices: &batch.notices,
                 cursors: batch.cursors.iter().map(Cursor::to_string).collect(),
                 ..under("entries", batch.claim)
             },
@@ -188,7 +235,11 @@ pub async fn next_turn(
         if let Some(keelway_client::Turn::Claimed(_)) = seat.in_hand {
             seat.worker.resume(progress.places.ok_or_else(|| usage("that turn was a claim: give `places`"))?);
         }
-        seat.in_hand = None;
+        if let (Some(keelway_client::Turn::Entries(_)), Some(error)) =
+            (seat.in_hand.take(), progress.rejected)
+        {
+            seat.worker.reject(error);
+        }
     }
     let answer = async {
         let mut kind = "idle";

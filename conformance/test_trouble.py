@@ -1,0 +1,178 @@
+"""Workers get past bad entries and trims, begin with the next entries, and learn of closes."""
+
+import base64
+import json
+import time
+from collections.abc import Sequence
+from typing import Any
+
+import pytest
+
+from rig import ALICE, Client, Connect, Json, Network
+from test_apps import LONG_LEASE_MS, create_lots
+
+BAD = "bad"
+
+
+def work(client: Client, house: str, reject: str = BAD, count: int = 1_000_000, **options: Any) -> Json:
+    """Joins, takes so many entries and notices, and leaves what each namespace gave in its order."""
+    assert client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, **options) == {}
+    return take(client, count, reject)
+
+
+def take(client: Client, count: int, reject: str = BAD) -> Json:
+    taken = client.send(op="batches", count=count, reject=reject)
+    return taken | {"entries": sorted(taken["entries"], key=lambda place: place[:64])}
+
+
+def fill(client: Client, ns: str, payloads: list[bytes]) -> None:
+    client.call("append", ns, data=payloads)
+    assert None not in client.flush()
+
+
+def places(**numbers: Sequence[int]) -> list[str]:
+    return [f"{ns}:{seq}" for ns in sorted(numbers) for seq in numbers[ns]]
+
+
+def letters(network: Network, ns: str) -> list[Json]:
+    return [json.loads(payload) for payload in network.payloads(ns)]
+
+
+def test_a_bad_entry_holds_up_only_its_own_namespace(network: Network, connect: Connect) -> None:
+    client = connect()
+    *good, stuck = create_lots(network, *range(6))
+    house = client.create("house")
+    for lot in good:
+        fill(client, lot, [b"bid"] * 9)
+    fill(client, stuck, [b"bid"] * 20 + [b"bad"] + [b"bid"] * 20)
+    taken = work(client, house)
+    assert taken["entries"] == places(**dict.fromkeys(good, range(1, 11)), **{stuck: range(1, 22)})
+    assert taken["held"] == [f"{stuck}:22"]
+
+    # A follow keeps trying it, so a worker that has been mended needs no seek.
+    client.write(good[0], b"later")
+    assert work(client, house, count=1, follow=True)["entries"] == [f"{good[0]}:11"]
+    assert take(client, 21, reject="other")["entries"] == places(**{stuck: range(22, 43)})
+
+
+@pytest.mark.parametrize("own", [{}, {"places": []}], ids=["in the group", "own places"])
+def test_bad_entries_become_dead_letters_in_order(network: Network, connect: Connect, own: Json) -> None:
+    client = connect()
+    one, other = create_lots(network, *range(2))
+    house, dead = client.create("house"), client.create("dead")
+    bad = [b'bad "caf\xc3\xa9"', b"bad \xff", b"bad" + bytes((1 << 20) - 3)]
+    fill(client, one, [b"bid", bad[0], bad[1], *[b"bid"] * 30, bad[2]])
+    fill(client, other, [b"bid"] * 30)
+    taken = work(client, house, dead_letter=dead, tries=2, **own)
+    assert taken["entries"] == places(**{one: [1, 2, *range(5, 35)], other: range(1, 32)})
+    notices = [{"kind": "dead_letter", "ns": one, "seq": seq, "error": "it is bad"} for seq in (3, 4, 35)]
+    assert (taken["notices"], taken["held"]) == (notices, [])
+
+    log, group = network.log(one), network.cli("pipe", "--app", house, "--group", "g", "--lag")[0]["group"]
+    text, *others = written = letters(network, dead)
+    assert text == log[2] | {"data": bad[0].decode(), "ns": one, "group": group, "error": "it is bad"}
+    assert [(part["seq"], part.get("part"), part.get("parts")) for part in others] == [
+        (4, None, None),
+        (35, 1, 2),
+        (35, 2, 2),
+    ]
+    assert b"".join(base64.b64decode(part["data_b64"]) for part in others) == bad[1] + bad[2]
+
+    # A worker that meets them again, in any language, writes no second letter.
+    assert len(work(client, house, dead_letter=dead, **own)["notices"]) == (3 if own else 0)
+    if not own:
+        network.cli("pipe", "--app", house, "--group", "g", "--seek", f"{one}:0")
+        command = "! grep -q 'bad\\|YmFk'"
+        network.cli("pipe", "--app", house, "--group", "g", "--dead-letter", dead, "--exec", command)
+    assert letters(network, dead) == written
+
+
+def test_nothing_is_skipped_without_its_letter(network: Network, connect: Connect) -> None:
+    client = connect()
+    [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
+    fill(client, lot, [b"bad", b"bid"])
+    client.call("close", dead)
+    taken = work(client, house, dead_letter=dead)
+    assert (taken["entries"], taken["held"]) == ([f"{lot}:1"], [f"{lot}:2"])
+    network.cli("ns", "trim", lot, "--below", "3")
+    taken = work(client, house, dead_letter=dead, skip_trimmed=True)
+    assert (taken["entries"], taken["held"]) == ([], [f"{lot}:2"])
+
+
+def test_a_group_goes_on_past_a_trim_and_is_told_what_it_missed(network: Network, connect: Connect) -> None:
+    client = connect()
+    [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
+    work(client, house)
+    fill(client, lot, [b"bid"] * 5)
+    network.cli("ns", "trim", lot, "--below", "5")
+    _hidden, listed = create_lots(network, "hidden") + create_lots(network, "listed")
+    floor = network.log(house)[-1]["seq"]
+    network.cli("ns", "trim", house, "--below", str(floor))
+    assert sorted(work(client, house)["failed"]) == sorted([lot, house])
+
+    taken = work(client, house, skip_trimmed=True, dead_letter=dead)
+    missed = [
+        {"kind": "missed", "ns": lot, "first": 2, "seq": 4},
+        {"kind": "missed", "ns": house, "first": floor - 1, "seq": floor - 1},
+    ]
+    assert (taken["entries"], taken["failed"]) == (places(**{lot: range(5, 8)}), [])
+    for told in taken["notices"], letters(network, dead):
+        assert len(told) == 2
+        assert all(any(one.items() >= loss.items() for one in told) for loss in missed)
+    client.write(listed, b"bid")
+    taken = work(client, house)
+    assert (taken["entries"], taken["failed"]) == ([f"{listed}:2"], [])
+
+
+@pytest.mark.parametrize("own", [{}, {"places": []}], ids=["in the group", "own places"])
+def test_a_group_begins_with_the_next_entries(network: Network, connect: Connect, own: Json) -> None:
+    client = connect()
+    old, sold = create_lots(network, *range(2))
+    house = client.create("house")
+    client.write(old, b"bid")
+    client.call("close", sold)
+    taken = work(client, house, start="next", closes=True, **own)
+    assert (taken["entries"], taken["notices"]) == ([], [])
+    client.write(old, b"later")
+    client.call("close", old)
+    [new] = create_lots(network, "new")
+    taken = work(client, house, start="next", closes=True, **own)
+    assert taken["entries"] == places(**{old: [3, 4], new: [1]})
+    assert [(notice["ns"], notice["seq"]) for notice in taken["notices"]] == [(old, 4)]
+
+
+def test_a_close_is_told_once_after_the_last_bid(network: Network, connect: Connect) -> None:
+    client, writer = connect(), connect()
+    timed, ended, still_open = create_lots(network, *range(3))
+    house = client.create("house")
+    work(client, house, count=3, follow=True, closes=True)
+    writer.call("set", timed, settings={"close_at": round(time.time() * 1000) + 5000, "extend_ms": 6000})
+    last = writer.write(timed, b"bid")["seq"]
+    taken = take(client, 3)
+    assert taken["entries"] == places(**{timed: [2, 3]})
+    closes_at = network.log(timed)[-1]["time"] + 6000
+    assert taken["notices"] == [{"kind": "closed", "ns": timed, "seq": last, "time": closes_at}]
+    writer.write(still_open, b"bid")
+    assert take(client, 1)["entries"] == [f"{still_open}:2"]
+    client.send(op="leave")
+
+    # A close that is rejected comes again, and one that is committed does not.
+    writer.call("close", ended)
+    writer.call("grant", timed, keys=[ALICE.public])
+    assert work(client, house, reject="closed", closes=True)["held"] == [f"{ended}:2"]
+    assert [notice["ns"] for notice in work(client, house, closes=True)["notices"]] == [ended]
+    assert work(client, house, closes=True)["notices"] == []
+
+
+def test_a_level_namespace_waits_for_no_backlog(network: Network, connect: Connect) -> None:
+    client, backlog = connect(), 3000
+    quiet, *busy = create_lots(network, *range(25))
+    house = client.create("house")
+    for lot in busy:
+        fill(client, lot, [bytes(400)] * backlog)
+    work(client, house, count=1, follow=True)
+    urgent, ahead = f"{quiet}:{client.write(quiet, b'urgent')['seq']}", 0
+    while urgent not in (entries := take(client, 1)["entries"]):
+        ahead += len(entries)
+        time.sleep(0.5)
+    assert ahead < len(busy) * backlog / 2

@@ -1,0 +1,70 @@
+//! A group's dead-letter namespace, which records all that the group goes past without having dealt with it.
+
+use super::piece::{Notice, Piece};
+use crate::client::Client;
+use base64::{Engine, engine::general_purpose::STANDARD};
+use keelway_format::{Action, Entry, NsId, Refusal, SecretKey};
+use keelway_protocol::{Draft, Outcome};
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+/// A longer payload might not fit one letter as JSON text, so it goes as Base64, in parts of the second size.
+const TEXT_BYTES: usize = 128 << 10;
+const PART_BYTES: usize = 512 << 10;
+
+pub(crate) struct DeadLetters {
+    pub ns: NsId,
+    pub group: NsId,
+    pub key: Arc<SecretKey>,
+}
+
+impl DeadLetters {
+    /// Records a piece's entries or its notice, in order. Each letter is named for what it records, so that a worker
+    /// which takes over adds no second one.
+    pub async fn record(&self, client: &Client, piece: &Piece, error: &str) -> Result<(), String> {
+        if piece.ns() == self.ns {
+            return Err("the group reads its own dead letters".into());
+        }
+        let notice = piece.notice.iter().map(|notice: &Notice| json!(notice));
+        for mut letter in Vec::from_iter(piece.entries.iter().flat_map(letters_of).chain(notice)) {
+            let era = piece.after.era_of(letter["seq"].as_u64().unwrap_or_default());
+            let (kind, part) = (letter["kind"].as_str().unwrap_or_default(), letter["part"].as_u64());
+            let id =
+                format!("{} {} {kind} {}@{era} {}", self.group, piece.ns(), letter["seq"], part.unwrap_or(0));
+            (letter["group"], letter["error"]) = (json!(self.group), json!(error));
+            if era > 0 {
+                letter["era"] = json!(era);
+            }
+            let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter.to_string())).id(id);
+            match client.send(draft).await.outcome {
+                // An earlier letter had other words for the error.
+                Outcome::Saved(_) | Outcome::Refused(Refusal::Conflict { .. }) => {}
+                outcome => return Err(outcome.to_string()),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn letters_of(Entry { seq, time, write }: &Entry) -> Vec<Value> {
+    let (kind, signer) = (write.body.action.kind(), write.signatures().next().map(|(key, _)| key));
+    let with = |mut more: Value| {
+        let place = json!({"ns": write.body.ns, "seq": seq, "time": time.0, "kind": kind, "signer": signer});
+        more.as_object_mut()
+            .into_iter()
+            .for_each(|more| more.extend(place.as_object().cloned().unwrap_or_default()));
+        more
+    };
+    let Some(payload) = write.payload() else { return vec![with(json!({}))] };
+    match str::from_utf8(payload) {
+        Ok(text) if text.len() <= TEXT_BYTES => vec![with(json!({"data": text}))],
+        _ if payload.len() <= PART_BYTES => vec![with(json!({"data_b64": STANDARD.encode(payload)}))],
+        _ => {
+            let (parts, each) = (payload.len().div_ceil(PART_BYTES), payload.chunks(PART_BYTES).zip(1..));
+            let letter = |(bytes, part): (&[u8], u32)| {
+                with(json!({"data_b64": STANDARD.encode(bytes), "part": part, "parts": parts}))
+            };
+            each.map(letter).collect()
+        }
+    }
+}
