@@ -1,10 +1,9 @@
-//! What a gateway has missed between two subscriptions, at this member or at another.
+//! The entries that gateways have missed, and that this member is sending them.
 //!
-//! The gateway says where its stream broke off. Once one of its follows is granted, the entries from there to the grant's
-//! head go first, and all else in its stream waits behind them. Gateways that lack the same entries share the reads.
+//! A gateway names them when it finds a gap. One whose stream has broken off names its cursor as it asks to follow again,
+//! so that they come with its grant. Gateways that lack the same entries share the reads.
 //!
-//! A backlog always ends in a page that reaches the head. If the entries are slow to come, trimmed or too many, that page
-//! is empty, and the readers ask for them by themselves.
+//! Each backlog ends in a [`ToGateway::Resent`], however far it has come. The gateway then asks for more, if it got any.
 
 use keelway_format::{NsId, Page, PublicKey, Seq, Time};
 use keelway_marks::mark;
@@ -15,16 +14,15 @@ use std::time::Duration;
 
 const MOST_CURSORS: usize = 1 << 17;
 const CURSORS_LAST: Duration = Duration::from_secs(5);
-/// So many namespaces' backlogs are read at once.
+/// So many backlogs are read at once.
 const MOST_BACKLOGS: usize = 1024;
-const MOST_BYTES: usize = 32 << 20;
-/// Live pages wait no longer than this, so that no gateway takes its source for one that keeps them back.
-const MOST_WAIT: Duration = Duration::from_millis(750);
+/// What one question brings.
+const MOST_BYTES: usize = 8 << 20;
 
-/// A follow that has been granted.
+/// What a subscriber may have.
 #[derive(Clone)]
 pub struct Grant {
-    /// An empty page at its head.
+    /// An empty page at a certified head.
     pub end: Arc<Page>,
     pub terms: Terms,
     pub outlook: Outlook,
@@ -32,22 +30,17 @@ pub struct Grant {
     pub aged: Time,
 }
 
-impl Grant {
-    fn message(&self, page: Arc<Page>) -> ToGateway {
-        ToGateway::Page { page, terms: self.terms, part: Part::Same, outlook: self.outlook }
-    }
-}
-
-/// A namespace, the last entry that its gateways had, and the size at which they were granted.
-pub type BacklogId = (NsId, Seq, Seq);
+/// A namespace, and a number that no other backlog has had.
+pub type BacklogId = (NsId, u64);
 
 struct Backlog {
     grant: Grant,
-    gateways: Vec<PublicKey>,
-    /// The last entry that has been sent, and the size of all those.
-    sent: (Seq, usize),
-    is_reading: bool,
-    due: Duration,
+    /// Each with the cursor that it named.
+    gateways: Vec<(PublicKey, Seq)>,
+    /// The last entry that has been sent, and the last that is wanted.
+    sent: Seq,
+    until: Seq,
+    sent_bytes: usize,
 }
 
 #[derive(Default)]
@@ -57,8 +50,9 @@ pub struct Backlogs {
     /// When the cursors may next be searched for old ones.
     sweep_at: Duration,
     open: BTreeMap<BacklogId, Backlog>,
-    /// What waits behind a backlog.
-    held: BTreeMap<(PublicKey, NsId), Vec<ToGateway>>,
+    /// Those that need a page, for which none is being read.
+    idle: Vec<BacklogId>,
+    opened: u64,
 }
 
 impl Backlogs {
@@ -71,116 +65,88 @@ impl Backlogs {
         self.cursors.extend(cursors.map(|(ns, had)| ((gateway, ns), (had, now))));
     }
 
-    /// Opens a backlog, if the gateway lacks entries before the grant.
-    pub fn granted(
-        &mut self,
-        gateway: PublicKey,
-        grant: Grant,
-        now: Duration,
-        send: impl FnMut(PublicKey, ToGateway),
-    ) {
-        let (ns, size) = (grant.end.head.item.ns, grant.end.head.item.size);
-        let Some((had, at)) = self.cursors.remove(&(gateway, ns)).filter(|(had, _)| *had < size) else {
-            return;
-        };
-        let has_begun = self.open.get(&(ns, had, size)).is_some_and(|backlog| backlog.sent.0 > had);
-        if has_begun
-            || at + CURSORS_LAST <= now
-            || self.open.len() >= MOST_BACKLOGS
-            || self.held.contains_key(&(gateway, ns))
-        {
-            return self.pass(gateway, ns, grant.message(grant.end.clone()), send);
-        }
-        let backlog =
-            Backlog { grant, gateways: Vec::new(), sent: (had, 0), is_reading: false, due: now + MOST_WAIT };
-        self.open.entry((ns, had, size)).or_insert(backlog).gateways.push(gateway);
-        self.held.insert((gateway, ns), Vec::new());
+    /// Opens a backlog from the cursor that the gateway has named, if any. Returns that cursor.
+    pub fn granted(&mut self, gateway: PublicKey, grant: Grant, now: Duration) -> Option<Seq> {
+        let (had, at) = self.cursors.remove(&(gateway, grant.end.head.item.ns))?;
+        (now < at + CURSORS_LAST && self.open(gateway, (had, Seq::MAX), grant)).then_some(had)
     }
 
-    /// Sends a message of a namespace's stream, or keeps it until the gateway's backlog has gone.
-    pub(crate) fn pass(
-        &mut self,
-        gateway: PublicKey,
-        ns: NsId,
-        message: ToGateway,
-        mut send: impl FnMut(PublicKey, ToGateway),
-    ) {
-        match self.held.get_mut(&(gateway, ns)) {
-            Some(held) => held.push(message),
-            None => send(gateway, message),
+    /// Opens a backlog in place of the gateway's last. False if there is nothing to send, or no room.
+    pub fn open(&mut self, gateway: PublicKey, (had, until): (Seq, Seq), grant: Grant) -> bool {
+        let (ns, until) = (grant.end.head.item.ns, until.min(grant.end.last()));
+        self.leave(gateway, ns);
+        let mut others = self.open.range_mut((ns, 0)..=(ns, u64::MAX)).map(|(_, backlog)| backlog);
+        if let Some(same) = others.find(|other| (other.sent, other.until) == (had, until)) {
+            same.gateways.push((gateway, had));
+        } else if had < until && self.open.len() < MOST_BACKLOGS {
+            self.opened += 1;
+            let backlog = Backlog { grant, gateways: vec![(gateway, had)], sent: had, until, sent_bytes: 0 };
+            self.open.insert((ns, self.opened), backlog);
+            self.idle.push((ns, self.opened));
+        } else {
+            return false;
         }
+        true
     }
 
-    /// The backlogs that need a page, each with its first entry. The caller owes each a call of [`Backlogs::read`].
-    pub fn take_wanted(&mut self) -> Vec<(BacklogId, Seq, Grant)> {
-        let idle = self.open.iter_mut().filter(|(_, backlog)| !backlog.is_reading);
-        Vec::from_iter(idle.map(|(id, backlog)| {
-            backlog.is_reading = true;
-            (*id, backlog.sent.0 + 1, backlog.grant.clone())
-        }))
+    /// A backlog that needs a page, with the first and the last entry that it lacks. The caller owes it a [`Backlogs::read`].
+    pub fn next_wanted(&mut self) -> Option<(BacklogId, (Seq, Seq), Grant)> {
+        std::iter::from_fn(|| self.idle.pop()).find_map(|id| {
+            self.open.get(&id).map(|backlog| (id, (backlog.sent + 1, backlog.until), backlog.grant.clone()))
+        })
     }
 
     /// Takes the page that was wanted, or None if it may not be read.
     pub fn read(
         &mut self,
-        id: BacklogId,
+        id @ (ns, _): BacklogId,
         page: Option<Arc<Page>>,
         mut send: impl FnMut(PublicKey, ToGateway),
     ) {
         let Some(backlog) = self.open.get_mut(&id) else { return };
-        let Some(page) = page else { return self.close(id, send) };
-        // It may have been read for an earlier backlog of the same entries, under another grant.
-        if (page.left.size(), &page.head) != (backlog.sent.0, &backlog.grant.end.head) {
-            return;
-        }
-        mark("feed.backlog_sent");
-        (backlog.sent, backlog.is_reading) = ((page.last(), backlog.sent.1 + page.payload_bytes()), false);
-        backlog.gateways.iter().for_each(|gateway| send(*gateway, backlog.grant.message(page.clone())));
-        if page.last() == id.2 || backlog.sent.1 >= MOST_BYTES {
-            self.close(id, send);
-        }
-    }
-
-    /// Gives up the backlogs that are overdue, and returns when the next will be.
-    pub fn expire(&mut self, now: Duration, mut send: impl FnMut(PublicKey, ToGateway)) -> Option<Duration> {
-        for id in
-            Vec::from_iter(self.open.iter().filter(|(_, backlog)| backlog.due <= now).map(|(id, _)| *id))
-        {
-            self.close(id, &mut send);
-        }
-        self.open.values().map(|backlog| backlog.due).min()
-    }
-
-    fn close(&mut self, id @ (ns, _, size): BacklogId, mut send: impl FnMut(PublicKey, ToGateway)) {
-        let Some(Backlog { grant, gateways, sent, .. }) = self.open.remove(&id) else { return };
-        for gateway in gateways {
-            if sent.0 < size {
-                mark("feed.backlog_given_up");
-                send(gateway, grant.message(grant.end.clone()));
+        if let Some(page) = page {
+            mark("feed.backlog_sent");
+            (backlog.sent, backlog.sent_bytes) = (page.last(), backlog.sent_bytes + page.payload_bytes());
+            let Grant { terms, outlook, .. } = backlog.grant;
+            for (gateway, _) in &backlog.gateways {
+                send(*gateway, ToGateway::Page { page: page.clone(), terms, part: Part::Missed, outlook });
             }
-            self.held.remove(&(gateway, ns)).into_iter().flatten().for_each(|message| send(gateway, message));
+            if backlog.sent < backlog.until && backlog.sent_bytes < MOST_BYTES {
+                return self.idle.push(id);
+            }
         }
+        for &(gateway, had) in &backlog.gateways {
+            send(gateway, ToGateway::Resent { ns, had, end: Some(backlog.grant.end.clone()) });
+        }
+        self.open.remove(&id);
+    }
+
+    fn leave(&mut self, gateway: PublicKey, ns: NsId) {
+        let emptied =
+            self.open.extract_if((ns, 0)..=(ns, u64::MAX), |_, backlog| backlog.loses_last(gateway));
+        emptied.for_each(drop);
     }
 
     /// The gateway has no more use for this stream.
     pub(crate) fn unsubscribe(&mut self, gateway: PublicKey, ns: NsId) {
         self.cursors.remove(&(gateway, ns));
-        if self.held.remove(&(gateway, ns)).is_some() {
-            let emptied = self.open.extract_if((ns, 0, 0)..=(ns, Seq::MAX, Seq::MAX), |_, backlog| {
-                backlog.gateways.retain(|other| *other != gateway);
-                backlog.gateways.is_empty()
-            });
-            emptied.for_each(drop);
-        }
+        self.leave(gateway, ns);
     }
 
     pub(crate) fn remove_gateway(&mut self, gateway: PublicKey) {
-        let its = self.held.range((gateway, NsId([0; 32]))..=(gateway, NsId([0xff; 32])));
-        Vec::from_iter(its.map(|((_, ns), _)| *ns)).into_iter().for_each(|ns| self.unsubscribe(gateway, ns));
+        self.open.retain(|_, backlog| !backlog.loses_last(gateway));
     }
 
     /// Every gateway has been told to ask again. The cursors stay, since a gateway may have sent its own already.
     pub fn reset(&mut self) {
-        (self.open, self.held) = Default::default();
+        (self.open, self.idle) = Default::default();
+    }
+}
+
+impl Backlog {
+    /// Takes a gateway off its list, and returns whether none is left.
+    fn loses_last(&mut self, gateway: PublicKey) -> bool {
+        self.gateways.retain(|(other, _)| *other != gateway);
+        self.gateways.is_empty()
     }
 }

@@ -14,7 +14,7 @@
 //! drops a publication, it first tells [`Publication::gateways`] to ask again.
 //!
 //! Pages go to the first few gateways, which relay them to the rest. Those get pulses, by which to judge their relays.
-//! [`Watchers`] lets other members' gateways judge those members. [`Backlogs`] puts what a gateway has missed before its pages.
+//! [`Watchers`] lets other members' gateways judge those members. [`Backlogs`] sends a gateway what it has missed.
 
 mod backlogs;
 mod pulses;
@@ -75,8 +75,8 @@ impl SiteId {
 pub struct Past {
     /// The policy's floor and greatest age after the last checked section. None while it awaits its owners.
     pub kept: Option<(Seq, Option<u64>)>,
-    /// An empty page at the last certified head.
-    pub end: Option<Arc<Page>>,
+    /// An empty page at the last certified head, and the terms there.
+    pub end: Option<(Arc<Page>, Terms)>,
 }
 
 /// What one section of a batch means for its namespace's subscribers.
@@ -85,7 +85,7 @@ pub struct Publication {
     left: Frontier,
     ended: Vec<(PublicKey, Vec<Reader>)>,
     /// The gateways that get its entries from here.
-    copies: Vec<(PublicKey, Part<SealKey>)>,
+    copies: Vec<tree::Copy>,
 }
 
 /// A copy for a page. A run is cut from a whole batch, all of which a page that waits for a slow reader would keep
@@ -125,11 +125,29 @@ impl Feed {
     }
 
     /// Adds a reader from the section after `tree` on. For one with no key, the gateway may grant any reader until it
-    /// is told that this one has ended.
-    pub fn subscribe(&mut self, gateway: Gateway, ns: NsId, reader: Reader, tree: &Frontier) {
+    /// is told that this one has ended. No other node may be able to guess a `new_key`.
+    pub fn subscribe(
+        &mut self,
+        gateway: Gateway,
+        ns: NsId,
+        reader: Reader,
+        tree: &Frontier,
+        new_key: impl FnOnce() -> SealKey,
+    ) {
         let subscribers = self.namespaces.entry(ns).or_insert_with(|| Subscribers::new(tree.clone()));
         assert_eq!(subscribers.tree.size(), tree.size(), "a feed is shown every section");
-        subscribers.add(gateway, reader);
+        subscribers.add(gateway, reader, new_key);
+    }
+
+    /// What the gateway's relayed pages are sealed with.
+    pub fn key_of(&self, gateway: PublicKey, ns: NsId) -> Option<SealKey> {
+        self.namespaces.get(&ns)?.gateways.key_of(gateway)
+    }
+
+    /// None unless the gateway is subscribed, by a batch that is certified.
+    pub fn past_of_subscriber(&self, gateway: PublicKey, ns: NsId) -> Option<&Past> {
+        let Subscribers { past, gateways, .. } = self.namespaces.get(&ns)?;
+        gateways.has_since(gateway, past.end.as_ref()?.0.last()).then_some(past)
     }
 
     /// None unless the gateway follows for this reader.
@@ -141,11 +159,18 @@ impl Feed {
         self.namespaces.get_mut(&ns).map(|known| &mut known.past)
     }
 
-    /// Pages do not reach `leaf`, which blames `relay`.
-    pub fn unrelay(&mut self, leaf: PublicKey, ns: NsId, relay: Option<PublicKey>, fan_out: usize) {
-        if let Some(Subscribers { gateways, .. }) = self.namespaces.get_mut(&ns) {
-            relay.into_iter().for_each(|relay| gateways.demote(relay, leaf, fan_out));
-            gateways.tell_again(leaf);
+    /// The entry after `had` has not reached `leaf`, which may name its relay.
+    pub fn unrelay(
+        &mut self,
+        leaf: PublicKey,
+        ns: NsId,
+        (named, had): (Option<PublicKey>, Seq),
+        fan_out: usize,
+    ) {
+        if let Some(Subscribers { gateways, .. }) = self.namespaces.get_mut(&ns)
+            && let Some(relay) = gateways.culprit(leaf, named, had)
+        {
+            gateways.demote(relay, leaf, fan_out);
         }
     }
 
@@ -176,19 +201,19 @@ impl Feed {
     }
 
     /// Takes in a checked section, after which the namespace has this tree, and this policy on who may read.
-    /// None if nobody follows the namespace, or the section has no entries. No other node may be able to guess a `new_key`.
+    /// None if nobody follows the namespace, or the section has no entries.
     pub fn advance(
         &mut self,
         ns: NsId,
         tree: &Frontier,
         has_change: bool,
-        (fan_out, new_key): (usize, impl FnMut() -> SealKey),
+        fan_out: usize,
         may_read: impl Fn(&Reader) -> bool,
     ) -> Option<Publication> {
         let subscribers = self.namespaces.get_mut(&ns).filter(|known| known.tree.size() < tree.size())?;
         let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
         let ended = if has_change && !is_public { subscribers.keep_readers(may_read) } else { Vec::new() };
-        let copies = subscribers.gateways.route(fan_out, new_key);
+        let copies = subscribers.gateways.route(fan_out, left.size());
         if !ended.is_empty() {
             self.retain(ns..=ns, |_| {});
         }
@@ -196,26 +221,24 @@ impl Feed {
     }
 
     /// Sends a section's entries, after which `end` is an empty page. A pulse, if it needs one, follows within `pulse_every`.
+    /// Returns the page, if a gateway is likely to miss some like it.
     pub fn publish(
         &mut self,
         Publication { left, ended, copies }: Publication,
         (entries, end, terms): (Run, &Arc<Page>, Terms),
         (outlook, Limits { pulse_every, heavy_bytes_per_s }, now): (Outlook, Limits, Duration),
         mut send: impl FnMut(PublicKey, ToGateway),
-    ) {
+    ) -> Option<Arc<Page>> {
         let ns = end.head.item.ns;
         for (gateway, readers) in ended {
-            self.backlogs.pass(gateway, ns, ToGateway::Ended { ns, readers }, &mut send);
+            send(gateway, ToGateway::Ended { ns, after: left.size(), readers });
         }
         let is_heavy = self.namespaces.get_mut(&ns).is_some_and(|Subscribers { gateways, .. }| {
             gateways.traffic.note(entries.writes.len(), gateways.remote(), heavy_bytes_per_s, now);
             gateways.is_heavy()
         });
-        if copies.iter().any(|(_, part)| matches!(part, Part::Relay(leaves) if !leaves.is_empty())) {
-            self.pulses.add(end.clone(), pulse_every / if is_heavy { 4 } else { 1 }, now);
-        }
         if copies.is_empty() {
-            return;
+            return None;
         }
         let page = Arc::new(Page {
             left,
@@ -223,21 +246,18 @@ impl Feed {
             right: Vec::new(),
             head: end.head.clone(),
         });
-        for (gateway, part) in copies {
-            let part = match part {
-                Part::Relay(leaves) => {
-                    Part::Relay(leaves.iter().map(|&(leaf, key)| (leaf, terms.seal(&page, key))).collect())
-                }
-                Part::Leaf(relay, key) => Part::Leaf(relay, key),
-                Part::Same => Part::Same,
-            };
-            self.backlogs.pass(
+        let digest = copies.iter().any(|(_, leaves)| !leaves.is_empty()).then(|| terms.digest(&page));
+        if digest.is_some() {
+            self.pulses.add(end.clone(), pulse_every / if is_heavy { 4 } else { 1 }, now);
+        }
+        for (gateway, leaves) in copies {
+            let seals = leaves.into_iter().filter_map(|(leaf, key)| Some((leaf, key.seal(&digest?))));
+            send(
                 gateway,
-                ns,
-                ToGateway::Page { page: page.clone(), terms, part, outlook },
-                &mut send,
+                ToGateway::Page { page: page.clone(), terms, part: Part::Live(seals.collect()), outlook },
             );
         }
+        (digest.is_some() || outlook.throttle.pace().is_some()).then_some(page)
     }
 
     /// Sends the pulses that are due, and returns when the next is. A gateway that is served from here gets them too,
@@ -254,7 +274,7 @@ impl Feed {
             for gateway in
                 self.namespaces.get(&ns).into_iter().flat_map(|subscribers| subscribers.gateways.all())
             {
-                self.backlogs.pass(gateway, ns, ToGateway::Pulse(page.clone()), &mut send);
+                send(gateway, ToGateway::Pulse(page.clone()));
             }
         }
         self.pulses.deadline(lag)

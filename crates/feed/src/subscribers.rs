@@ -2,7 +2,7 @@
 
 use crate::tree::Tree;
 use crate::{Gateway, Past};
-use keelway_format::{Frontier, PublicKey};
+use keelway_format::{Frontier, PublicKey, SealKey};
 use keelway_marks::rule;
 use keelway_peer::Reader;
 use std::collections::BTreeSet;
@@ -20,9 +20,11 @@ impl Subscribers {
         Self { tree, past: Past::default(), gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
-    pub fn add(&mut self, gateway: Gateway, reader: Reader) {
+    pub fn add(&mut self, gateway: Gateway, reader: Reader, new_key: impl FnOnce() -> SealKey) {
         if !self.has(gateway.key) {
-            self.gateways.add(gateway);
+            self.gateways.add(gateway, new_key(), self.tree.size());
+        } else if rule("feed.relays_overtake_no_grant") {
+            self.gateways.tell_again(gateway.key);
         }
         self.readers.insert((gateway.key, reader));
     }

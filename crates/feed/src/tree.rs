@@ -4,15 +4,13 @@
 //! nothing, and a gateway that has lost its last reader is in no later list. While the pages are many bytes, the relays
 //! are fewer, and each serves its own site.
 //!
-//! A relayed page could overtake the member's news that a reader has ended. So a leaf gets a page straight from the
-//! member, behind that news, and takes later ones from its relay only if they are sealed with the new key that came
-//! with that page. The same page tells it of a new relay.
+//! A relayed page could overtake the member's news that a reader has been granted or has ended. So the page after that
+//! news goes straight from the member, behind it, and a gateway hands pages on only in their order.
 
 use crate::traffic::Traffic;
 use crate::{Gateway, SiteId};
-use keelway_format::{PublicKey, SealKey};
+use keelway_format::{PublicKey, SealKey, Seq};
 use keelway_marks::{mark, rule};
-use keelway_peer::Part;
 use std::collections::BTreeMap;
 
 /// Heavy pages go to this many relays at most, or to the square root of the gateways.
@@ -36,9 +34,17 @@ pub(crate) struct Tree {
 struct Place {
     gateway: PublicKey,
     site: SiteId,
-    /// The relay that it was last told of, and the key.
-    told: Option<(PublicKey, SealKey)>,
+    key: SealKey,
+    /// The size at which it subscribed.
+    since: Seq,
+    /// Its relay, and the size since which all its pages have gone there.
+    relay: Option<(PublicKey, Seq)>,
+    /// Whether its next page goes straight to it.
+    has_news: bool,
 }
+
+/// A gateway that gets a page from the member, and the leaves to which it passes that.
+pub(crate) type Copy = (PublicKey, Vec<(PublicKey, SealKey)>);
 
 impl Tree {
     pub fn all(&self) -> impl Iterator<Item = PublicKey> {
@@ -59,13 +65,13 @@ impl Tree {
     }
 
     /// `gateway` must be new to the tree.
-    pub fn add(&mut self, Gateway { key: gateway, site, is_own }: Gateway) {
+    pub fn add(&mut self, Gateway { key: gateway, site, is_own }: Gateway, key: SealKey, since: Seq) {
         if is_own {
             self.own = Some(gateway);
         } else {
             // Most namespaces have one gateway.
             self.places.reserve_exact(usize::from(self.places.is_empty()));
-            self.places.push(Place { gateway, site, told: None });
+            self.places.push(Place { gateway, site, key, since, relay: None, has_news: true });
         }
     }
 
@@ -81,8 +87,28 @@ impl Tree {
     /// The gateway's next page goes straight to it.
     pub fn tell_again(&mut self, gateway: PublicKey) {
         if let Some(at) = self.place_of(gateway) {
-            self.places[at].told = None;
+            self.places[at].has_news = true;
         }
+    }
+
+    /// None for the member's own gateway, which is never a leaf.
+    pub fn key_of(&self, gateway: PublicKey) -> Option<SealKey> {
+        self.find(gateway).map(|place| place.key)
+    }
+
+    /// Whether the gateway had subscribed by this size.
+    pub fn has_since(&self, gateway: PublicKey, size: Seq) -> bool {
+        self.own == Some(gateway) || self.find(gateway).is_some_and(|place| place.since <= size)
+    }
+
+    fn find(&self, gateway: PublicKey) -> Option<&Place> {
+        self.places.iter().chain(&self.apart).find(|place| place.gateway == gateway)
+    }
+
+    /// The leaf's relay, if that is the one which it has `named`, or was to bring it the entry after `had`.
+    pub fn culprit(&self, leaf: PublicKey, named: Option<PublicKey>, had: Seq) -> Option<PublicKey> {
+        let (relay, since) = self.find(leaf)?.relay?;
+        named.map_or(since <= had, |named| named == relay).then_some(relay)
     }
 
     /// If `relay` still serves `leaf`, both are set apart, since either may be at fault. The leaves take turns as the
@@ -101,7 +127,7 @@ impl Tree {
         self.promoted += 1;
         let [relay, leaf] =
             [relay, leaf].map(|gateway| self.place_of(gateway).map(|at| self.places.swap_remove(at)));
-        self.apart.extend(leaf.into_iter().chain(relay).map(|place| Place { told: None, ..place }));
+        self.apart.extend(leaf.into_iter().chain(relay).map(|place| Place { relay: None, ..place }));
         let most = if self.is_heavy() { HEAVY_APART } else { fan_out };
         self.places.extend(self.apart.drain(..self.apart.len().saturating_sub(most)));
     }
@@ -129,32 +155,23 @@ impl Tree {
         relays
     }
 
-    /// The gateways to which the member sends the next page.
-    pub fn route(
-        &mut self,
-        fan_out: usize,
-        mut new_key: impl FnMut() -> SealKey,
-    ) -> Vec<(PublicKey, Part<SealKey>)> {
-        let (mut leaves, mut newcomers) = (BTreeMap::<usize, Vec<_>>::new(), Vec::new());
+    /// Where the member sends the page after `size`.
+    pub fn route(&mut self, fan_out: usize, size: Seq) -> Vec<Copy> {
+        let mut copies = BTreeMap::<usize, Vec<_>>::new();
         for (at, relay_at) in self.deal(fan_out).into_iter().enumerate() {
-            let (relay, its_leaves) = (self.places[relay_at].gateway, leaves.entry(relay_at).or_default());
-            let Place { gateway, told, .. } = &mut self.places[at];
-            if at == relay_at {
-                *told = None;
-            } else if let Some((_, key)) = told.filter(|(known, _)| *known == relay) {
-                its_leaves.push((*gateway, key));
+            let its_relay = self.places[relay_at].gateway;
+            let Place { gateway, key, relay, has_news, .. } = &mut self.places[at];
+            if std::mem::take(has_news) || at == relay_at {
+                *relay = None;
+                copies.entry(at).or_default();
             } else {
                 mark("feed.source_full");
-                let key = new_key();
-                *told = Some((relay, key));
-                newcomers.push((*gateway, Part::Leaf(relay, key)));
+                *relay = relay.filter(|(known, _)| *known == its_relay).or(Some((its_relay, size)));
+                copies.entry(relay_at).or_default().push((*gateway, *key));
             }
         }
-        let relays = leaves.into_iter().map(|(at, leaves)| (self.places[at].gateway, Part::Relay(leaves)));
-        relays
-            .chain(newcomers)
-            .chain(self.alone().map(|gateway| (gateway, Part::Relay(Vec::new()))))
-            .collect()
+        let copies = copies.into_iter().map(|(at, leaves)| (self.places[at].gateway, leaves));
+        copies.chain(self.alone().map(|gateway| (gateway, Vec::new()))).collect()
     }
 
     fn place_of(&self, gateway: PublicKey) -> Option<usize> {
@@ -174,14 +191,13 @@ mod tests {
                 (0..).zip(sites).flat_map(|(site, count)| std::iter::repeat_n(SiteId(site), *count)),
             );
             for (number, site) in (0..).zip(&all) {
-                tree.add(Gateway { key: PublicKey([number; 32]), site: *site, is_own: false });
+                tree.add(Gateway { key: PublicKey([number; 32]), site: *site, is_own: false }, SealKey(0), 0);
             }
             tree.traffic.is_heavy = true;
-            assert_eq!(tree.route(16, || SealKey(0)).len(), all.len());
-            let (copies, mut reached) = (tree.route(16, || unreachable!()), Vec::new());
+            assert_eq!(tree.route(16, 0).len(), all.len());
+            let (copies, mut reached) = (tree.route(16, 1), Vec::new());
             assert_eq!(copies.len(), expected);
-            for (relay, part) in copies {
-                let Part::Relay(leaves) = part else { panic!("every leaf has been told") };
+            for (relay, leaves) in copies {
                 let site = |gateway: &PublicKey| all[usize::from(gateway.0[0])];
                 assert!(sites.len() > expected || leaves.iter().all(|(leaf, _)| site(leaf) == site(&relay)));
                 reached.extend(leaves.iter().map(|(leaf, _)| *leaf).chain([relay]));

@@ -12,6 +12,11 @@ pub struct SealKey(pub u128);
 pub struct Seal([u8; 8]);
 
 impl SealKey {
+    /// What stands for a long value under many seals.
+    pub fn digest(value: &impl BorshSerialize) -> Hash {
+        Hash::of(Domain::Seal, value)
+    }
+
     pub fn seal(self, value: &impl BorshSerialize) -> Seal {
         Seal(Hash::of(Domain::Seal, &(self, value)).short())
     }

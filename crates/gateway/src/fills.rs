@@ -5,12 +5,13 @@
 //! asks for a single entry if the [recent pages](crate::recent) hold the rest.
 
 use crate::follows::Follows;
+use crate::recent::log_of;
 use crate::sessions::{Call, Open};
 use crate::{BUSY_RETRY_MS, Context, Gateway, Kind, Way};
 use foldhash::HashMap;
 use keelway_flow::Stage;
 use keelway_format::wire::{Query, Reply, Tag};
-use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq, Time};
+use keelway_format::{Decline, NsId, Page, Prefix, PublicKey, Seq, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, Question, Session, What};
 use std::collections::{BTreeMap, BTreeSet};
@@ -120,8 +121,8 @@ impl Gateway {
         let (recent, fills) = (&self.follows.recent, &mut self.follows.fills);
         let Some(open) = self.sessions.get_mut(call) else { return false };
         let ns = open.ask.ns();
-        let is_shared = |_: &_| recent.is_followed(ns) && rule("gateway.fills_share_entries");
-        let Some((first, _)) = range(open).filter(is_shared) else {
+        let era = || self.follows.streams.get(ns).filter(|_| rule("gateway.fills_share_entries"));
+        let Some((first, era)) = range(open).and_then(|(first, _)| Some((first, era()?.era))) else {
             make_read(open);
             return false;
         };
@@ -131,7 +132,7 @@ impl Gateway {
         let line = |need| LineId { ns, to: (open.committee, member), need };
         let lane = |lane| line(Need::Judgement(right(open), lane));
         let is_free = |id: &LineId| fills.lines.get(id).is_none_or(|line| line.out.is_none());
-        let id = match recent.holds(ns, first) {
+        let id = match recent.holds((ns, era), first) {
             true => (0..LANES).map(lane).find(is_free).unwrap_or_else(|| lane(0)),
             false => line(Need::Entries(first)),
         };
@@ -196,12 +197,14 @@ impl Gateway {
             Reply::Page { page, .. } if is_allowed(page) => Some(page),
             _ => None,
         };
-        if let (Some(page), Need::Entries(_)) = (page, id.need) {
+        let log = self.follows.streams.get(id.ns).map(|stream| (id.ns, stream.era));
+        let current = page.filter(|page| Some(log_of(page)) == log);
+        if let (Some(page), Need::Entries(_)) = (current, id.need) {
             self.out.time_page(Stage::PageFilled, page, cx.wall);
             self.follows.recent.keep(page, cx.now);
         }
         // Otherwise a line that was formed again would settle only one fill in each round trip.
-        let goes_on = page.is_some_and(|page| self.follows.recent.holds_start_of(page));
+        let goes_on = current.is_some_and(|page| self.follows.recent.holds(log_of(page), page.first()));
         let mut made = BTreeMap::new();
         for (_, call @ (session, tag)) in self.follows.fills.lines[&id].waiting.clone() {
             let open = self.sessions.get(call).expect("a fill leaves its line when it is closed");
@@ -217,7 +220,9 @@ impl Gateway {
                         Some(Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } })
                     } else {
                         let make = || {
-                            let page = goes_on.then(|| recent.read(id.ns, first, last, cx.now))??;
+                            let page = goes_on.then(|| {
+                                recent.read(log_of(page), first..=last, limits::PAGE_BYTES, cx.now)
+                            })??;
                             mark("gateway.filled_from_memory");
                             fills.made_bytes += page.payload_bytes();
                             Some(page)

@@ -6,20 +6,20 @@
 //! arrivals cost the committee a few queries.
 
 use crate::digest::{Digest, join};
-use crate::early::Early;
 use crate::fills::Fills;
 use crate::outbox::Outbox;
 use crate::recent::Recent;
-use crate::relay::Relay;
-use crate::resumes::Resumes;
 use crate::sessions::{Call, Open};
+use crate::slices::Index;
+use crate::streams::Streams;
+use crate::witnesses::Seat;
 use crate::{Context, Way};
 use foldhash::HashMap;
 use keelway_format::challenge::{self, Period};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{NsId, Page, PublicKey, Seq, Time};
 use keelway_marks::rule;
-use keelway_peer::Session;
+use keelway_peer::{NAMESPACES_PER_WATCH, Session, ToMember};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +57,6 @@ pub(crate) struct Follows {
     periods: HashMap<NsId, Period>,
     /// The follows that have been refused, and whose arrears are being read.
     pub refused: BTreeSet<(NsId, Call)>,
-    /// How far each namespace's granted follows have been sent entries, or told of them.
-    sizes: HashMap<NsId, Seq>,
     /// The follows that went to a member, by the tags that they went under. A client chooses its tags and may use one
     /// twice, so the page that answers one query could otherwise pass for the grant of another.
     pub sent: HashMap<Tag, Call>,
@@ -70,12 +68,13 @@ pub(crate) struct Follows {
     scouts: BTreeMap<Tag, NsId>,
     /// When each crowd may be sent the page that is held for it.
     digests: BTreeSet<(Duration, NsId)>,
-    /// The namespaces of which this gateway is a leaf.
-    pub relays: BTreeMap<NsId, Relay>,
-    pub early: Early,
+    /// The namespaces of which this gateway is a leaf, each with the last relay to bring a page.
+    pub relays: BTreeMap<NsId, PublicKey>,
     pub recent: Recent,
     pub fills: Fills,
-    pub resumes: Resumes,
+    pub streams: Streams,
+    /// The cursors of the streams that have broken off, for the members that are asked to grant them again.
+    untold: BTreeMap<Seat, BTreeMap<NsId, Seq>>,
 }
 
 impl Follows {
@@ -108,24 +107,25 @@ impl Follows {
         let was_last = !self.has(ns);
         if was_last {
             self.disband(ns, out);
-            self.sizes.remove(&ns);
             self.periods.remove(&ns);
             self.relays.remove(&ns);
             self.recent.forget(ns);
-            self.resumes.end(ns);
+            self.streams.remove(ns);
         }
         was_last
     }
 
-    pub fn size(&self, ns: NsId) -> Option<Seq> {
-        self.sizes.get(&ns).copied()
+    /// A follow that has been granted before goes to `member`. Unless another keeps its stream going, the cursor goes too.
+    pub fn resume(&mut self, ns: NsId, member: Seat) {
+        if let Some(had) = self.streams.cursor(ns).filter(|_| !self.has_audience(ns))
+            && rule("gateway.streams_resume_at_their_cursor")
+        {
+            self.untold.entry(member).or_default().insert(ns, had);
+        }
     }
 
-    /// Notes a page that goes to a followed namespace's readers.
-    pub fn tell(&mut self, page: &Page) {
-        let size = self.sizes.entry(page.head.item.ns).or_default();
-        *size = page.last().max(*size);
-        self.resumes.reached(page.head.item.ns, *size);
+    pub fn has_audience(&self, ns: NsId) -> bool {
+        self.audience(ns).next().is_some()
     }
 
     pub fn has(&self, ns: NsId) -> bool {
@@ -174,10 +174,10 @@ impl Follows {
 
     /// Sends what has come due.
     pub fn poll(&mut self, out: &mut Outbox, now: Duration) {
-        self.resumes.tell_members(out);
-        self.early.thin(now);
-        while let Some(head) = self.resumes.pop_overdue(now) {
-            self.publish(&head, out, now);
+        for ((committee, member), cursors) in std::mem::take(&mut self.untold) {
+            for part in Vec::from_iter(cursors).chunks(NAMESPACES_PER_WATCH) {
+                out.tell_member(member, ToMember::Resume { committee, cursors: part.into() });
+            }
         }
         while let Some(&(due, ns)) = self.digests.first().filter(|(due, _)| *due <= now) {
             self.digests.remove(&(due, ns));
@@ -191,8 +191,7 @@ impl Follows {
             .map(|(due, _)| *due)
             .into_iter()
             .chain(self.recent.deadline())
-            .chain(self.resumes.deadline())
-            .chain(self.early.deadline())
+            .chain(self.streams.deadline())
             .min()
     }
 
@@ -213,16 +212,23 @@ impl Follows {
     }
 
     /// Sends these as one page. A grant can pass pages on their way here, whose entries may have been trimmed before
-    /// its reader had any right. So a connection gets none from before its start.
+    /// its reader had any right. So a connection gets no entry from before its start.
     fn send(&mut self, pages: &[Arc<Page>], out: &mut Outbox) -> usize {
         let Some(last) = pages.last() else { return 0 };
-        self.tell(last);
-        let (mut joined, mut copies) = (BTreeMap::new(), 0);
+        let (mut parts, mut indexes, mut copies) = (BTreeMap::new(), BTreeMap::new(), 0);
         for (session, start) in self.audience(last.head.item.ns) {
-            let is_early =
-                |page: &Arc<Page>| page.left.size() < start && rule("gateway.follows_get_no_earlier_pages");
-            let from = pages.partition_point(is_early);
-            if let Some(page) = joined.entry(from).or_insert_with(|| join(&pages[from..])) {
+            let start = if rule("gateway.follows_get_no_earlier_pages") { start } else { 0 };
+            let start = start.max(pages[0].left.size());
+            let part = || {
+                let from = pages.partition_point(|page| page.left.size() < start && page.last() <= start);
+                let (first, rest) = pages[from..].split_first()?;
+                if start <= first.left.size() {
+                    return join(&pages[from..]);
+                }
+                let index = indexes.entry(from).or_insert_with(|| Index::of(first)).as_ref()?;
+                join(&[&[Arc::new(index.cut(first, start + 1, first.last())?)], rest].concat())
+            };
+            if let Some(page) = parts.entry(start).or_insert_with(part) {
                 out.reply(session, Reply::Live(page.clone()));
                 copies += 1;
             }

@@ -8,8 +8,8 @@
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
-//! - `follows`, `pages`, `relay` and `early` hand live pages to readers, and `digest` joins those for a crowd.
-//! - `resumes` carries their stream across a change of member or leader.
+//! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
+//! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
@@ -20,7 +20,6 @@ mod barred;
 mod canaries;
 mod credit;
 mod digest;
-mod early;
 mod fills;
 mod follows;
 mod goodwill;
@@ -29,16 +28,17 @@ mod pages;
 mod passes;
 mod recent;
 mod relay;
-mod resumes;
 mod route;
 mod routes;
 mod scrutiny;
 mod sessions;
 mod slices;
+mod streams;
 mod witnesses;
 
 pub use api::{Context, Counters, Limits, Output};
 pub use credit::Stock;
+pub use recent::Recent;
 
 use barred::Barred;
 use fills::FILLER;
@@ -255,7 +255,13 @@ impl Gateway {
             return;
         }
         // A page must not reach a follow whose grant an earlier message has voided.
-        if matches!(message, ToGateway::Page { .. } | ToGateway::Pulse(_) | ToGateway::Relayed { .. }) {
+        if matches!(
+            message,
+            ToGateway::Page { .. }
+                | ToGateway::Pulse(_)
+                | ToGateway::Relayed { .. }
+                | ToGateway::Resent { .. }
+        ) {
             self.resend_void(cx);
         }
         if matches!(&message, ToGateway::Answer { reply: Reply::Page { page, .. }, .. } if !page.runs.is_empty())
@@ -310,8 +316,11 @@ impl Gateway {
             ToGateway::Page { page, terms, part, outlook } => {
                 self.on_page(from, &page, (terms, &part), outlook, cx)
             }
-            ToGateway::Ended { ns, readers } => self.on_ended(from, ns, &readers, cx),
-            ToGateway::Terms(ns, terms) => self.on_terms(from, ns, terms, cx),
+            ToGateway::Ended { ns, after, readers } => self.on_ended(from, ns, after, readers, cx),
+            ToGateway::Terms { ns, terms, key, resumes } => {
+                self.on_terms(from, ns, terms, (key, resumes), cx)
+            }
+            ToGateway::Resent { ns, had, end } => self.on_resent(from, ns, had, end, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
             ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
             ToGateway::Relayed { page, terms, seal } => self.on_relayed(from, &page, terms, seal, cx),
@@ -356,7 +365,6 @@ impl Gateway {
         let has_moved = |open: &Open| cx.directory.owner(open.ask.ns()).committee != open.committee;
         self.resume(self.sessions.select(has_moved), cx);
         self.void_abandoned(has_moved, cx);
-        self.check_unproved(committees, cx);
     }
 
     /// Does the work that the inputs and the time call for.
@@ -389,6 +397,9 @@ impl Gateway {
             }
             route.credit.holds_any()
         });
+        while let Some(ns) = self.follows.streams.pop_overdue(cx.now) {
+            self.advance(ns, cx);
+        }
         self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
@@ -450,8 +461,8 @@ impl Gateway {
             }
             return;
         };
-        if let Some(had) = open.start.and_then(|_| self.follows.size(open.ask.ns())) {
-            self.follows.resumes.ask(open.ask.ns(), (open.committee, member), had);
+        if open.start.is_some() {
+            self.follows.resume(open.ask.ns(), (open.committee, member));
         }
         let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
         open.way = match open.ask.what {
@@ -550,6 +561,9 @@ impl Gateway {
                 false
             }
             Reply::Page { tag, page } => {
+                if !rule("core.follows_have_own_tags") {
+                    self.start_stream(from, &reply, cx);
+                }
                 self.settle(from, (session, *tag), Answer::Page(page.head.item.size), cx)
             }
             // The client is told only what this node has found itself, as it will when the write comes again.
@@ -602,8 +616,9 @@ impl Gateway {
             open.start = Some(open.start.map_or(size, |start| start.min(size)));
             route.waiting -= usize::from(!std::mem::replace(&mut open.is_granted, true));
             let ns = open.ask.ns();
-            open.arrears
-                .take_if(|arrears| !arrears.end_gap(self.follows.size(ns).unwrap_or(0).max(size), cx.now));
+            open.arrears.take_if(|arrears| {
+                !arrears.end_gap(self.follows.streams.cursor(ns).unwrap_or(0).max(size), cx.now)
+            });
             self.follows.set(open, true);
             self.cut_arrears_short(ns, call.0);
             return true;
@@ -666,7 +681,7 @@ impl Gateway {
         for call in &calls {
             if let Some(open) =
                 self.sessions.get_mut(*call).filter(|open| open.is_granted && open.token().is_some())
-                && let Some(had) = self.follows.size(open.ask.ns())
+                && let Some(had) = self.follows.streams.cursor(open.ask.ns())
             {
                 open.arrears.get_or_insert_default().begin_gap(had);
             }

@@ -1,11 +1,13 @@
 //! What a gateway does with grants and live pages, from members and from relays.
 
 use crate::follows::SCOUT;
+use crate::recent::log_of;
 use crate::sessions::{Call, Open};
+use crate::streams::{Step, Stream};
 use crate::{Answer, Context, Gateway, Output, Way};
 use keelway_flow::Stage;
 use keelway_format::wire::{Query, Reply};
-use keelway_format::{Head, NsId, Page, Prefix, PublicKey};
+use keelway_format::{Era, Head, NsId, Page, Prefix, PublicKey, SealKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Part, Question, Reader, Terms, ToMember, What};
 use std::collections::BTreeSet;
@@ -35,32 +37,57 @@ impl Gateway {
     }
 
     /// Takes the answer to a follow or a scout.
-    pub(crate) fn on_grant(&mut self, from: (Prefix, PublicKey), mut reply: Reply, cx: Context<'_>) {
+    pub(crate) fn on_grant(&mut self, from: (Prefix, PublicKey), reply: Reply, cx: Context<'_>) {
         if let Reply::Page { tag, .. } | Reply::Declined { tag, .. } = &reply
             && let Some(&call) = self.follows.sent.get(tag)
             && self.takes_arrears(from, call, &reply, cx)
         {
             return;
         }
-        if let Reply::Page { page, .. } = &reply
-            && page.runs.is_empty()
-            && self.routes.source_of(page.head.item.ns, cx) == Some(from.1)
+        let started = self.start_stream(from, &reply, cx);
+        self.settle_grant(from, reply, cx);
+        started.into_iter().for_each(|ns| self.advance(ns, cx));
+    }
+
+    /// Starts a namespace's stream, if this is a grant and no other follow of it stands granted.
+    pub(crate) fn start_stream(
+        &mut self,
+        from: (Prefix, PublicKey),
+        reply: &Reply,
+        cx: Context<'_>,
+    ) -> Option<NsId> {
+        let Reply::Page { page: head, .. } = reply else { return None };
+        let (ns, era) = log_of(head);
+        if !head.runs.is_empty()
+            || self.routes.source_of(ns, cx) != Some(from.1)
+            || self.follows.has_audience(ns)
         {
-            let Head { ns, size, .. } = page.head.item;
-            let is_alone = self.follows.audience(ns).next().is_none();
-            self.follows.recent.grant_at(ns, size, is_alone);
-            let had = self.follows.size(ns).unwrap_or(size);
-            if is_alone && had < size {
-                self.time_gap(Stage::GapGrant, ns, cx);
-            }
-            if self.follows.has(ns) && !self.follows.resumes.granted(from.1, page, had, cx.now) {
-                self.follows.tell(page);
-            }
-            if self.follows.has(ns) && is_alone {
-                let size = if self.follows.resumes.is_behind(ns) { had } else { size };
-                self.witnesses.start(ns, from, size, &mut self.out, cx.now);
-            }
+            return None;
         }
+        self.advance(ns, cx);
+        self.follows.of(ns).next()?;
+        self.heed(ns, from.1, era);
+        let has_started = |call| self.sessions.get(call).is_some_and(|open| open.start.is_some());
+        let resumes = self.follows.of(ns).any(has_started) && rule("gateway.streams_resume_at_their_cursor");
+        self.follows.streams.start(head, resumes, cx.now);
+        let had = self.follows.streams.cursor(ns).unwrap_or_default();
+        if had < head.last() {
+            self.time_gap(Stage::GapGrant, ns, cx);
+        }
+        self.witnesses.start(ns, from, had, &mut self.out, cx.now);
+        Some(ns)
+    }
+
+    /// What another source has sent is not handed out again, since that one may have been left for a forgery.
+    fn heed(&mut self, ns: NsId, source: PublicKey, era: Era) -> &mut Stream {
+        if self.follows.streams.get(ns).is_some_and(|stream| (stream.source, stream.era) != (source, era)) {
+            self.follows.recent.forget(ns);
+            self.follows.relays.remove(&ns);
+        }
+        self.follows.streams.heed(ns, source, era)
+    }
+
+    fn settle_grant(&mut self, from: (Prefix, PublicKey), mut reply: Reply, cx: Context<'_>) {
         let (Reply::Page { tag, .. } | Reply::Declined { tag, .. }) = &mut reply else { return };
         let Some(&call) = self.follows.sent.get(tag) else { return self.on_scout(from, reply, cx) };
         *tag = call.1;
@@ -80,7 +107,8 @@ impl Gateway {
         cx: Context<'_>,
     ) -> bool {
         let ns = head.head.item.ns;
-        let had = self.follows.size(ns).filter(|_| self.follows.resumes.is_behind(ns));
+        let is_behind = self.follows.streams.get(ns).is_some_and(Stream::is_behind);
+        let had = self.follows.streams.cursor(ns).filter(|had| is_behind && *had < head.last());
         let is_resumed = |open: &Open| open.start.is_some_and(|start| Some(start) <= had);
         let is_resumed = self.sessions.get(call).is_some_and(is_resumed);
         let is_granted = self.settle(from, call, Answer::Page(head.head.item.size), cx);
@@ -95,7 +123,7 @@ impl Gateway {
         for open in
             calls.iter().filter_map(|call| self.sessions.get(*call)).filter(|open| open.start.is_some())
         {
-            self.follows.resumes.broke(open.ask.ns());
+            self.follows.flush(open.ask.ns(), &mut self.out);
         }
         self.move_on(calls, cx);
     }
@@ -143,49 +171,144 @@ impl Gateway {
         cx: Context<'_>,
     ) {
         if self.is_source(from, page, cx) {
-            let stage = if matches!(part, Part::Same) { Stage::PageResent } else { Stage::PageDirect };
-            self.out.time_page(stage, page, cx.wall);
-            self.pass_on(page, terms, part, cx);
-            self.take_part(from, page.head.item.ns, part);
-            self.hand_out(from, page, terms, cx);
-            if let Part::Leaf(relay, _) = part {
-                self.take_early(page.head.item.ns, *relay, cx);
+            if let Part::Live(leaves) = part {
+                self.pass_on(page, terms, leaves, cx);
             }
+            let stage = if matches!(part, Part::Missed) { Stage::PageResent } else { Stage::PageDirect };
+            self.out.time_page(stage, page, cx.wall);
+            self.take_page(page, terms, true, cx);
             let committee = cx.directory.owner(page.head.item.ns).committee;
             self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
         }
     }
 
+    /// The source and the cursor of a stream that has a granted follow.
+    pub(crate) fn running(&self, ns: NsId, cx: Context<'_>) -> Option<(PublicKey, Seq)> {
+        let (source, had) = (self.follows.streams.get(ns)?.source, self.follows.streams.cursor(ns)?);
+        (self.follows.has_audience(ns) && self.routes.source_of(ns, cx) == Some(source))
+            .then_some((source, had))
+    }
+
+    /// Takes a page that the source has sent or sealed. A stream with no granted follow stays where it is.
+    pub(crate) fn take_page(&mut self, page: &Arc<Page>, terms: Terms, is_direct: bool, cx: Context<'_>) {
+        let ns = page.head.item.ns;
+        let Some((_, had)) = self.running(ns, cx) else { return };
+        let Some(stream) = self.follows.streams.get(ns).filter(|stream| stream.era == terms.era) else {
+            return;
+        };
+        let was_behind = stream.is_behind();
+        if page.runs.is_empty() {
+            self.end_expired(page, terms, cx);
+        } else if page.last() <= had {
+            // Its readers may have been left to ask for it.
+            if !self.follows.recent.holds(log_of(page), page.first()) {
+                self.hand_out(page, terms, cx);
+            }
+        } else if self.follows.streams.passes(page) {
+            self.hand_out(page, terms, cx);
+        } else {
+            if !was_behind {
+                self.time_gap(Stage::GapPage, ns, cx);
+            }
+            self.follows.streams.hold(page, terms, is_direct, cx.now);
+            self.advance(ns, cx);
+        }
+    }
+
+    /// Takes all the steps that a stream can take now.
+    pub(crate) fn advance(&mut self, ns: NsId, cx: Context<'_>) {
+        while let Some((source, had)) = self.running(ns, cx) {
+            let Some(step) = self.follows.streams.next(ns, cx.now) else { return };
+            if matches!(&step, Step::Page(page, _) | Step::Head(page) if had < page.left.size()) {
+                self.time_gap(Stage::GapLeft, ns, cx);
+            }
+            match step {
+                Step::Page(page, terms) => self.hand_out(&page, terms, cx),
+                Step::Head(head) => self.follows.publish(&head, &mut self.out, cx.now),
+                Step::End { readers, is_short } => self.end_readers(source, ns, &readers, is_short, cx),
+                Step::Ask { had, until } => {
+                    let committee = cx.directory.owner(ns).committee;
+                    self.out.tell_member(source, ToMember::Resend { committee, ns, had, until });
+                }
+            }
+        }
+        let ended = self.follows.streams.abandon(ns);
+        if let Some(stream) = self.follows.streams.get(ns).filter(|_| !ended.is_empty()) {
+            self.end_readers(stream.source, ns, &ended, true, cx);
+        }
+    }
+
+    pub(crate) fn on_resent(
+        &mut self,
+        from: PublicKey,
+        ns: NsId,
+        had: Seq,
+        end: Option<Arc<Page>>,
+        cx: Context<'_>,
+    ) {
+        if let Some(stream) = self.follows.streams.get(ns).filter(|stream| stream.source == from) {
+            let end = end.filter(|end| end.runs.is_empty() && log_of(end) == (ns, stream.era));
+            self.follows.streams.answered(ns, had, end.as_ref());
+            self.advance(ns, cx);
+        }
+    }
+
     /// Gives a live page to its readers. The news of every reader that it ends has come before it.
-    pub(crate) fn hand_out(&mut self, source: PublicKey, page: &Arc<Page>, terms: Terms, cx: Context<'_>) {
+    fn hand_out(&mut self, page: &Arc<Page>, terms: Terms, cx: Context<'_>) {
+        self.end_expired(page, terms, cx);
+        self.out.time_page(Stage::PageHanded, page, cx.wall);
+        if self.follows.has(page.head.item.ns) {
+            self.follows.recent.keep(page, cx.now);
+        }
+        self.follows.publish(page, &mut self.out, cx.now);
+        if !terms.is_public {
+            // A private page is only for those who are granted now.
+            self.follows.flush(page.head.item.ns, &mut self.out);
+        }
+    }
+
+    /// The follows whose tokens a private page may have outlived are asked for again.
+    fn end_expired(&mut self, page: &Page, terms: Terms, cx: Context<'_>) {
         let Head { ns, time, .. } = page.head.item;
-        // The follows whose tokens a private page may have outlived are asked for again instead.
         if !terms.is_public && rule("core.follows_end_with_tokens") {
             let latest = if rule("gateway.follows_end_at_a_doubtful_time") { terms.latest } else { time };
             let expired = self.follows.expired(ns, time, latest);
             self.resend(expired, cx);
         }
-        self.out.time_page(Stage::PageHanded, page, cx.wall);
-        if self.follows.size(ns).is_some_and(|had| had < page.left.size())
-            && page.left.size() > self.follows.recent.streamed(ns)
-        {
-            self.time_gap(if page.runs.is_empty() { Stage::GapLeft } else { Stage::GapPage }, ns, cx);
-        }
-        self.follows.recent.heed(ns, (source, terms.era));
-        self.follows.recent.keep_live(page, cx.now);
-        self.follows.publish(page, &mut self.out, cx.now);
-        if !terms.is_public {
-            // A private page is only for those who are granted now.
-            self.follows.flush(ns, &mut self.out);
-        }
     }
 
     pub(crate) fn time_gap(&mut self, stage: Stage, ns: NsId, cx: Context<'_>) {
-        self.out.trace.ended(stage, self.follows.recent.last_came_at(ns).unwrap_or(cx.now), cx.now);
+        let last =
+            self.follows.streams.get(ns).and_then(|one| self.follows.recent.last_came_at((ns, one.era)));
+        self.out.trace.ended(stage, last.unwrap_or(cx.now), cx.now);
     }
 
-    /// A member has cut these readers off. They are asked for again, which brings them the reason.
-    pub(crate) fn on_ended(&mut self, from: PublicKey, ns: NsId, readers: &[Reader], cx: Context<'_>) {
+    /// A member has cut these readers off after an entry, which its relays may not have brought yet.
+    pub(crate) fn on_ended(
+        &mut self,
+        from: PublicKey,
+        ns: NsId,
+        after: Seq,
+        readers: Vec<Reader>,
+        cx: Context<'_>,
+    ) {
+        if self.running(ns, cx).is_some_and(|(source, had)| source == from && had < after) {
+            self.follows.streams.end(ns, after, readers, cx.now);
+            self.advance(ns, cx);
+        } else {
+            self.end_readers(from, ns, &readers, false, cx);
+        }
+    }
+
+    /// Their follows are asked for again, which brings them the reason.
+    fn end_readers(
+        &mut self,
+        from: PublicKey,
+        ns: NsId,
+        readers: &[Reader],
+        is_short: bool,
+        cx: Context<'_>,
+    ) {
         let readers: BTreeSet<_> = readers.iter().collect();
         let is_private = readers.contains(&None)
             && self.routes.source_of(ns, cx) == Some(from)
@@ -198,8 +321,7 @@ impl Gateway {
             (is_private && open.way == Way::Rides) || (open.sent_to == Some(from) && is_named(open))
         };
         let ended = self.pick_follows(ns, is_ended);
-        // This news may have overtaken a relay's last pages, which the readers are owed.
-        if self.follows.relays.contains_key(&ns) && rule("gateway.leaves_read_arrears") {
+        if is_short && rule("gateway.leaves_read_arrears") {
             self.move_on(ended, cx);
         } else {
             self.resend(ended, cx);
@@ -210,9 +332,17 @@ impl Gateway {
         self.follows.of(ns).filter(|call| self.sessions.get(*call).is_some_and(&pick)).collect()
     }
 
-    pub(crate) fn on_terms(&mut self, from: PublicKey, ns: NsId, terms: Terms, cx: Context<'_>) {
+    pub(crate) fn on_terms(
+        &mut self,
+        from: PublicKey,
+        ns: NsId,
+        terms: Terms,
+        (key, resumes): (Option<SealKey>, Option<Seq>),
+        cx: Context<'_>,
+    ) {
         if self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from) {
-            self.follows.recent.heed(ns, (from, terms.era));
+            let stream = self.heed(ns, from, terms.era);
+            (stream.key, stream.promised) = (key, resumes);
             if terms.is_public {
                 self.follows.crowds.entry(ns).or_default();
             }

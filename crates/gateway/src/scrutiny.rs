@@ -34,7 +34,7 @@ pub(crate) struct Probe {
 }
 
 /// Whether the page's entries are under its head, and the head is certified.
-pub(crate) fn check_page(page: &Page, cx: Context<'_>) -> Result<(), ProofError> {
+fn check_page(page: &Page, cx: Context<'_>) -> Result<(), ProofError> {
     page.open().and_then(|_| cx.directory.verify(&page.head.certificate))
 }
 
@@ -43,10 +43,16 @@ impl Gateway {
     pub(crate) fn catches_forgery(&mut self, from: PublicKey, message: &ToGateway, cx: Context<'_>) -> bool {
         let (ToGateway::Page { page, .. }
         | ToGateway::Pulse(page)
+        | ToGateway::Resent { end: Some(page), .. }
         | ToGateway::Answer { reply: Reply::Page { page, .. }, .. }) = message
         else {
             return false;
         };
+        self.catches_forged_page(from, page, cx)
+    }
+
+    /// As [`Gateway::catches_forgery`], for a page that the member `from` has sent or sealed.
+    pub(crate) fn catches_forged_page(&mut self, from: PublicKey, page: &Page, cx: Context<'_>) -> bool {
         if from == self.out.me || !rule("gateway.members_pages_are_checked") {
             return false;
         }

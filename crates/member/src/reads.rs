@@ -38,6 +38,7 @@ pub struct Range {
     pub tree: Frontier,
     pub from: Seq,
     pub(crate) limit: u32,
+    pub(crate) max_bytes: usize,
     pub(crate) reason: Reason,
     /// No entry that was stamped before this is served.
     pub(crate) aged: Time,
@@ -72,8 +73,9 @@ enum Bar {
 
 impl Range {
     fn read(self, disk: &Disk) -> Result<Result<Arc<Page>, Bar>, StoreError> {
-        let Self { head, tree, from, limit, reason, aged } = self;
-        let store::Slice { left, runs, right } = store::read(disk, head.item.ns, from, limit, &tree)?;
+        let Self { head, tree, from, limit, max_bytes, reason, aged } = self;
+        let store::Slice { left, runs, right } =
+            store::read_within(disk, head.item.ns, from, (limit, max_bytes), &tree)?;
         let is_old =
             |time: Time| time.plus_ms(ARREARS_MS) < head.item.time && rule("core.arrears_are_recent");
         Ok(match runs.first() {

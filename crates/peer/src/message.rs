@@ -3,7 +3,10 @@
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Judged, Reply, Request};
-use keelway_format::{Certificate, Era, NsId, Page, Prefix, Proof, PublicKey, Seal, SealKey, Seq, Time};
+use keelway_format::{
+    Certificate, Era, Hash, NsId, Page, Prefix, Proof, PublicKey, Seal, SealKey, Seq, Time,
+};
+use keelway_marks::rule;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,16 +57,24 @@ pub enum ToMember {
         committee: Prefix,
         ns: NsId,
     },
-    /// Pages do not reach the sender. It names the relay that it has been told of, if any.
+    /// The entry after `had` has not reached the sender. It names the relay, if it has seen one fail.
     Unrelay {
         committee: Prefix,
         ns: NsId,
         relay: Option<PublicKey>,
+        had: Seq,
     },
     /// The sender has had these namespaces up to these entries. Its next grant for each is followed by the rest.
     Resume {
         committee: Prefix,
         cursors: Vec<(NsId, Seq)>,
+    },
+    /// The sender's subscription lacks the entries after `had`, up to `until`. Answered by them and a [`ToGateway::Resent`].
+    Resend {
+        committee: Prefix,
+        ns: NsId,
+        had: Seq,
+        until: Seq,
     },
 }
 
@@ -77,21 +88,19 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// A member's word to one leaf that it may hand out these entries on these terms.
-    pub fn seal(&self, page: &Page, key: SealKey) -> Seal {
-        key.seal(&(self, page.head.item, page.first(), page.last()))
+    /// What a member seals for a leaf, as its word that the leaf may hand out this very page on these terms.
+    pub fn digest(&self, page: &Page) -> Hash {
+        let runs = rule("core.relays_are_checked").then_some(&page.runs);
+        SealKey::digest(&(self, &page.left, runs, &page.right, &page.head))
     }
 }
 
-/// A gateway's part in spreading a namespace's pages. Until the page is made, a member holds keys in place of seals.
+/// Why a member sends a gateway a page.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Part<S = Seal> {
-    /// It passes this page to these leaves, each with its seal.
-    Relay(Vec<(PublicKey, S)>),
-    /// It gets the pages after this one from this relay, sealed with this key.
-    Leaf(PublicKey, SealKey),
-    /// Its part stays as it is.
-    Same,
+pub enum Part {
+    /// It is new, and the gateway passes it to these leaves, each with its seal.
+    Live(Vec<(PublicKey, Seal)>),
+    Missed,
 }
 
 /// How a member sees its committee.
@@ -133,15 +142,20 @@ pub enum ToGateway {
 
     /// From a member: a namespace's new entries.
     Page { page: Arc<Page>, terms: Terms, part: Part, outlook: Outlook },
-    /// From a member: these readers may read no further.
-    Ended { ns: NsId, readers: Vec<Reader> },
-    /// From a member, before it grants a follow.
-    Terms(NsId, Terms),
+    /// From a member: these readers may have nothing past entry `after`.
+    Ended { ns: NsId, after: Seq, readers: Vec<Reader> },
+    /// From a member, before it grants a follow. `key` seals the pages that it has relayed. If it says that it `resumes`
+    /// after an entry, the rest follows as if the gateway had sent a [`ToMember::Resend`].
+    Terms { ns: NsId, terms: Terms, key: Option<SealKey>, resumes: Option<Seq> },
     /// From a member: a head that every relay should have passed on by now.
     Pulse(Arc<Page>),
     /// From a member that was asked to watch them: these namespaces have so many committed entries.
     Grown(Vec<(NsId, Seq)>),
 
-    /// From a relay: a namespace's new entries, which the receiver checks. `seal` is from [`Part::Relay`].
+    /// From a relay: a namespace's new entries, which the receiver checks. `seal` is from [`Part::Live`].
     Relayed { page: Arc<Page>, terms: Terms, seal: Seal },
+
+    /// From a member: it has sent all that it will of the entries after `had`. `end` is an empty page at its head, if the
+    /// gateway is still subscribed.
+    Resent { ns: NsId, had: Seq, end: Option<Arc<Page>> },
 }

@@ -68,7 +68,7 @@ pub(crate) struct Reader {
     early: BTreeMap<Seq, Opened>,
     early_bytes: usize,
     unconsumed_bytes: usize,
-    /// The entries in the last page that was asked for, and their mean size.
+    /// The entries in the last page, and their mean size.
     measured: Option<(u64, usize)>,
 }
 
@@ -267,7 +267,7 @@ impl Reader {
         }
     }
 
-    /// Learns from a page that was asked for how many entries to ask for next.
+    /// Learns from a page how many entries to ask for next.
     pub fn measure(&mut self, opened: &Opened) {
         if let Some(entry_bytes) = opened.page.payload_bytes().checked_div(opened.entries.len()) {
             self.measured = Some((opened.entries.len() as u64, entry_bytes.max(1)));
@@ -291,6 +291,17 @@ impl Reader {
 
     pub fn hold(&mut self, opened: Opened) {
         self.grow(opened.page.head.item.size);
+        self.keep(opened);
+    }
+
+    /// A live page may end before its head, and the rest then comes unasked.
+    pub fn hold_live(&mut self, opened: Opened) {
+        self.grow(opened.end.left.size());
+        self.measure(&opened);
+        self.keep(opened);
+    }
+
+    fn keep(&mut self, opened: Opened) {
         let first = opened.page.first();
         // An empty page ahead of the reader proves nothing that the pages before it won't.
         let useful = !opened.entries.is_empty() || first <= self.delivered().saturating_add(1);

@@ -619,7 +619,7 @@ impl Reads {
         reader.lively = true;
         match opened {
             Err(fork) => return self.end(link, id, Err(fork)),
-            Ok(opened) if is_granted && reader.has_started() && has_room => reader.hold(opened),
+            Ok(opened) if is_granted && reader.has_started() && has_room => reader.hold_live(opened),
             Ok(opened) => reader.grow(opened.page.head.item.size),
         }
         self.advance(link, id);

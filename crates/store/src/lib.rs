@@ -61,7 +61,7 @@ pub use migration::{migrate, skipped_0_3};
 pub use namespace::{Stored, last_old_use, list, load, read_policy, size};
 pub use note::{ClockNote, renounce_start};
 pub use old_uses::{lost_old_uses, read_old_uses, restore_old_uses};
-pub use page::{Slice, TILE_LEVEL, read, read_runs, run_end, tree_at};
+pub use page::{Slice, TILE_LEVEL, read, read_runs, read_within, run_end, tree_at};
 pub use recovery::{Ending, Opened, disk_id, init, journal_tail, open, open_with, scan_meta};
 pub use refunds::{ID_BYTES, Refund, refunds};
 pub use remains::{FirstParts, Remains, RemainsCursor, read_remains};

@@ -33,10 +33,21 @@ pub struct Slice {
 /// The entries from `from` on, with their proof under `head`, which the index must have reached.
 /// Stops at `limit` entries, at [`PAGE_BYTES`] or at the head.
 pub fn read(disk: &Disk, ns: NsId, from: Seq, limit: u32, head: &Frontier) -> Result<Slice> {
+    read_within(disk, ns, from, (limit, PAGE_BYTES), head)
+}
+
+/// As [`read`], for a page that stops at `max_bytes`.
+pub fn read_within(
+    disk: &Disk,
+    ns: NsId,
+    from: Seq,
+    (limit, max_bytes): (u32, usize),
+    head: &Frontier,
+) -> Result<Slice> {
     Reader::with(disk, ns, |reader| {
         reader.check_holds(from, head.size())?;
         let to = head.size().min(from - 1 + Seq::from(limit));
-        let runs = reader.runs(from, to, PAGE_BYTES)?;
+        let runs = reader.runs(from, to, max_bytes)?;
         let last = from - 1 + runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>();
         reader.know(head);
         let right = subtrees(last, head.size()).map(|subtree| reader.hash(subtree)).collect::<Result<_>>()?;

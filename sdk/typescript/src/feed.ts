@@ -322,7 +322,9 @@ export class Feed {
         mayWait: wait,
         givesWay: this.span.givesWay,
         answer: (page) => {
-          if (isLive) this.hold(page);
+          // A live page may end before its head, and the rest then comes unasked.
+          if (isLive) this.hold(page, page.end.size);
+          this.measure(page);
           isLive ||= page.head.size > 0;
           resolve(page);
         },
@@ -423,9 +425,9 @@ export class Feed {
       });
   }
 
-  private hold(page: OpenPage): void {
+  private hold(page: OpenPage, size = page.head.size): void {
     if (page.era < this.era) return;
-    this.grow({ era: page.era, size: page.head.size });
+    this.grow({ era: page.era, size });
     // An empty page ahead of the feed proves nothing that the pages before it won't.
     const isUseful = page.entries.length > 0 || (page.first <= this.place.seq + 1 && this.held.length === 0);
     if (isUseful) {

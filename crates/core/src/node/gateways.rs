@@ -91,9 +91,9 @@ impl Node {
                     replica.frontend.unfollow(gateway, ns, host);
                 }
             }
-            ToMember::Unrelay { committee, ns, relay } => {
+            ToMember::Unrelay { committee, ns, relay, had } => {
                 if let Some(replica) = committees.touch(&committee) {
-                    replica.frontend.feed.unrelay(gateway, ns, relay, host.tuning.fan_out);
+                    replica.frontend.feed.unrelay(gateway, ns, (relay, had), host.tuning.fan_out);
                 }
             }
             ToMember::Probe { committee, requests } => {
@@ -109,6 +109,11 @@ impl Node {
             ToMember::Resume { committee, cursors } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.frontend.feed.backlogs.resume(gateway, cursors, host.now.elapsed);
+                }
+            }
+            ToMember::Resend { committee, ns, had, until } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.resend(gateway, ns, (had, until), host);
                 }
             }
             ToMember::Unwatch { committee, ns } => {

@@ -83,9 +83,7 @@ impl Awaited {
             let may_read =
                 |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
-            let new_key = || SealKey(host.random.random());
-            let publication =
-                feed.advance(ns, tree, changed.contains(&ns), (host.tuning.fan_out, new_key), may_read);
+            let publication = feed.advance(ns, tree, changed.contains(&ns), host.tuning.fan_out, may_read);
             for (gateway, reader) in follows.iter().flatten().filter(|(_, reader)| may_read(reader)) {
                 let site = host.nodes.get(gateway).map(|info| SiteId::of(&info.site));
                 let gateway = Gateway {
@@ -94,7 +92,7 @@ impl Awaited {
                     is_own: *gateway == host.out.me,
                 };
                 for reader in [*reader].into_iter().chain(is_public.then_some(None)) {
-                    feed.subscribe(gateway, ns, reader, tree);
+                    feed.subscribe(gateway, ns, reader, tree, || SealKey(host.random.random()));
                 }
             }
             if let Some(past) = feed.past(ns) {
@@ -137,7 +135,6 @@ impl Awaited {
             self.send_receipts(group, certificate, outlook, host);
         }
         let (mut challenged, mut told) = (BTreeSet::new(), BTreeSet::new());
-        let mut grants = Vec::new();
         for Routed { gateway, session, tag, answer } in answers {
             let to = Recipient { committee: self.statement.committee, gateway, session, tag };
             match answer {
@@ -148,12 +145,14 @@ impl Awaited {
                         continue;
                     };
                     if query == Query::Follow && told.insert((gateway, section)) {
+                        let (ns, terms) = (head.item.ns, stated.terms);
+                        let end = feed.past_of_subscriber(gateway, ns).and_then(|past| past.end.clone());
+                        let grant = end.map(|(end, _)| Grant { end, terms, outlook, aged });
+                        let resumes =
+                            grant.and_then(|one| feed.backlogs.granted(gateway, one, host.now.elapsed));
+                        let key = feed.key_of(gateway, ns);
                         host.out
-                            .send(gateway, Message::Gateway(ToGateway::Terms(head.item.ns, stated.terms)));
-                        if let Some(end) = feed.past(head.item.ns).and_then(|past| past.end.clone()) {
-                            let grant = Grant { end, terms: stated.terms, outlook, aged };
-                            grants.push((gateway, grant));
-                        }
+                            .send(gateway, Message::Gateway(ToGateway::Terms { ns, terms, key, resumes }));
                     }
                     let shows_entries =
                         matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });
@@ -177,16 +176,16 @@ impl Awaited {
                 }
             }
         }
-        for (gateway, grant) in grants {
-            feed.backlogs.granted(gateway, grant, host.now.elapsed, |gateway, message| {
-                host.out.send(gateway, Message::Gateway(message));
-            });
-        }
         // A grant does not say in which period its challenge holds, and a page does.
         for (gateway, section) in challenged.into_iter().filter(|_| rule("core.grants_tell_their_period")) {
             let (head, left) = (heads[&section].clone(), self.heads[&section].tree.clone());
             let page = Arc::new(Page { left, runs: Vec::new(), right: Vec::new(), head });
-            let page = ToGateway::Page { page, terms: self.heads[&section].terms, part: Part::Same, outlook };
+            let page = ToGateway::Page {
+                page,
+                terms: self.heads[&section].terms,
+                part: Part::Live(Vec::new()),
+                outlook,
+            };
             host.out.send(gateway, Message::Gateway(page));
         }
     }
@@ -215,7 +214,7 @@ impl Awaited {
                 head: head.clone(),
             });
             if let Some(past) = feed.past(head.item.ns) {
-                past.end = Some(end.clone());
+                past.end = Some((end.clone(), *terms));
             }
             if let Some(publication) = publication.take() {
                 host.counters.pages_sent += publication.copies() as u64;
@@ -223,9 +222,10 @@ impl Awaited {
                 host.count_read(head.item.ns, || {
                     section.0.writes.len() * feed.gateways_of(head.item.ns).count()
                 });
-                feed.publish(publication, section, when, |gateway, message| {
+                let page = feed.publish(publication, section, when, |gateway, message| {
                     host.out.send(gateway, Message::Gateway(message));
                 });
+                page.inspect(|page| host.link.uplink.recent.keep(page, host.now.elapsed));
             }
             heads.insert(*at, head);
         }
@@ -279,7 +279,15 @@ fn answer_query(
             let reason = if to.session.is_own() && reader.is_some() { Reason::Arrears } else { Reason::Read };
             Reading::Page {
                 to,
-                range: Range { head, tree: tree.clone(), from: from.max(1), limit, reason, aged },
+                range: Range {
+                    head,
+                    tree: tree.clone(),
+                    from: from.max(1),
+                    limit,
+                    max_bytes: host.page_bytes_for(to.gateway),
+                    reason,
+                    aged,
+                },
             }
         }
         Query::Policy { from } => Reading::Policy { to, head, from },

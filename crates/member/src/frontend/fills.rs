@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// A token or an entry that is this near its end is left to the leader, who knows the time better.
-const TIME_MARGIN_MS: u64 = 10_000;
+pub(super) const TIME_MARGIN_MS: u64 = 10_000;
 /// A majority has this long to answer, and three round trips more.
 const ANSWER_WAIT: Duration = Duration::from_millis(50);
 const ROUND_WAIT: Duration = Duration::from_secs(1);
@@ -165,7 +165,7 @@ impl Replica {
             return None;
         };
         let past = self.frontend.feed.past_for(to.gateway, ns, token.map(|token| token.key))?;
-        let ((floor, max_age_ms), end, latest) =
+        let ((floor, max_age_ms), (end, _), latest) =
             (past.kept?, past.end.as_ref()?, latest.plus_ms(TIME_MARGIN_MS));
         let expiries = latest..=earliest.plus_ms(limits::TOKEN_AHEAD_MS);
         let is_allowed = token.is_none_or(|token| expiries.contains(&token.expires))
@@ -177,6 +177,7 @@ impl Replica {
             tree: end.left.clone(),
             from,
             limit,
+            max_bytes: host.page_bytes_for(to.gateway),
             reason: Reason::Fill,
             aged,
         })

@@ -97,7 +97,7 @@ fn a_relay_that_keeps_pages_back_is_replaced() {
 
 #[test]
 fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
-    needs_at_each_member("core.relays_are_checked", "do not match", |member| {
+    let script = |member| {
         let (mut stage, readers) = tree(member, 2)?;
         stage.hosts[D].forges = Some((b"a price", b"a fraud"));
         keep_bidding(&mut stage)?;
@@ -107,12 +107,17 @@ fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
             "D was found out",
         )?;
         stage.end()
-    });
+    };
+    for member in [A, B] {
+        needs_beside("gateway.members_pages_are_checked", "core.relays_are_checked", "do not match", || {
+            script(member)
+        });
+    }
 }
 
 #[test]
 fn a_relay_is_not_taken_for_a_forger_after_a_move() {
-    needs("gateway.relayed_pages_wait_for_charters", "no relay is replaced", || {
+    holds(|| {
         let (mut stage, readers) = tree(A, 2)?;
         stage.tell("the committee gets a new member, and the gateways keep theirs");
         stage.move_to(root(), &[A, B, D])?;
@@ -246,7 +251,7 @@ fn random_trees_bring_every_reader_every_entry() {
 
 #[test]
 fn a_reader_whose_grant_a_relay_overtakes_gets_the_page_that_it_missed() {
-    needs_at_each_member("core.grants_lower_the_mark", "a pulse brings the page", |member| {
+    needs_at_each_member("feed.relays_overtake_no_grant", "it gets the page", |member| {
         let (mut stage, _) = tree(member, 2)?;
         let far = GATEWAYS.end - 1;
         stage.tell("the member's grant is held up on its way, and a bid comes by relay");
@@ -258,7 +263,7 @@ fn a_reader_whose_grant_a_relay_overtakes_gets_the_page_that_it_missed() {
         stage.run_for(ms(20))?;
         stage.mend();
         stage.run_for(ms(2_000))?;
-        expect(stage.reading(reader).at == seq, "a pulse brings the page")?;
+        expect(stage.reading(reader).at == seq, "it gets the page")?;
         stage.end()
     });
 }

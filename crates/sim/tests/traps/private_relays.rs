@@ -115,9 +115,13 @@ fn a_relay_cannot_pass_on_a_page_that_was_not_meant_for_its_leaf() {
         stage.cut_one_way(Party::Node(B), Party::Node(D));
         revoke(&mut stage, &reader)?;
         keep_bidding(&mut stage, ms(50))?;
-        let (_, (page, era, is_public, latest, others_seal)) = last_relayed(&mut stage, F + 1);
-        for seal in [old_seal, others_seal] {
-            stage.say(relay, D, "Relayed", (&page, era, is_public, latest, seal));
+        let letters = stage.take_letters().into_iter().filter(|one| (one.to, one.kind) == (F + 1, "Relayed"));
+        for letter in letters {
+            let (page, era, is_public, latest, others_seal) =
+                decode::<Relayed>(&letter.body).expect("it is well formed");
+            for seal in [old_seal, others_seal] {
+                stage.say(relay, D, "Relayed", (&page, era, is_public, latest, seal));
+            }
         }
         stage.run_for(ms(20))?;
         expect(stage.live_pages_on_bare_connection() == 1, LEAKED)?;

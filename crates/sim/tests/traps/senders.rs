@@ -35,6 +35,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Eras", "WhichDecree", "Decree"], &["WhichDecree", "Decree"]),
     (Anybody, &["ReaskAll", "Reask", "Unfollow", "Unrelay"], &[]),
     (Anybody, &["Watch", "Unwatch", "Resume"], &[]),
+    (Anybody, &["Resend"], &["Resent"]),
     (Anybody, &["Ask", "Probe", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
     (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
@@ -49,7 +50,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Terms", "Fetched", "Listed"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
     (Chosen, &["Grown", "Present", "Kept", "ThisTicket", "VouchedFor"], &[]),
-    (Chosen, &["Relayed"], &[]),
+    (Chosen, &["Relayed", "Resent"], &[]),
 ];
 
 /// What nodes send each other whatever happens.

@@ -11,6 +11,8 @@ use std::cell::Cell;
 const KEEP_UP: &str = "readers wait at most a quarter longer than writers, and 20 ms";
 const RESUMED: &str = "gateway.streams_resume_at_their_cursor";
 const NO_GAP: &str = "no reader has a gap to fill";
+const FROM_MEMORY: &str = "core.backlogs_come_from_memory";
+const GO_ON: &str = "the other readers are soon live";
 const NODES: usize = 12;
 const SERVED: std::ops::Range<usize> = 5..IDLE;
 /// A gateway with no writers.
@@ -192,7 +194,7 @@ fn a_reader_is_not_left_waiting_for_a_backlog_that_never_comes() {
     holds(|| {
         let (mut stage, reader) = resumed_after(|stage| stage.bid(A, "the last bid").map(drop))?;
         let had = stage.reading(reader).at;
-        stage.hosts[D].withholds = vec!["Resume"];
+        stage.hosts[D].withholds = vec!["Resume", "Resend"];
         stage.mend();
         let has_it = stage.run_until(ms(3_000), |world| world.reading(reader).at > had)?;
         expect(has_it, "it learns of the bid, and asks for it")?;
@@ -220,35 +222,48 @@ fn a_member_whose_link_carries_half_of_its_readers_has_them_relay() {
 
 #[test]
 fn a_new_leaf_misses_no_page_that_overtakes_the_word_of_its_relay() {
-    needs("gateway.early_relayed_pages_wait", NO_GAP, || {
+    needs("gateway.streams_keep_their_order", NO_GAP, || {
         let (mut stage, readers) = heavy_auction()?;
         stage.slow_down(B, GATEWAYS.end - 1, ms(12));
         without_a_gap((stage, readers), |_, _| {})
     });
 }
 
+/// Bids for so long at the heavy auction's rate.
+fn bid_for(stage: &mut Stage, span_ms: u64) -> Verdict {
+    let user = stage.via(A);
+    (0..span_ms / BID_EVERY_MS).try_for_each(|_| {
+        send_bid(stage, user, vec![7; BID_BYTES]);
+        stage.run_for(ms(BID_EVERY_MS))
+    })
+}
+
+/// A relay of the heavy auction fails while the member can read nothing from its disk.
+fn relay_fails(fail: fn(&mut World, usize), within_ms: u64) -> Verdict {
+    let (mut stage, readers) = heavy_auction()?;
+    stage.take_letters();
+    bid_for(&mut stage, 1_000)?;
+    let relayed = stage.take_letters().into_iter().rfind(|letter| letter.kind == "Relayed");
+    let relay = relayed.ok_or(Failure::Unexpected("a gateway relays"))?.from;
+    stage.hold(B, Lane::Read);
+    stage.freeze(relay);
+    bid_for(&mut stage, 20)?;
+    fail(&mut stage, relay);
+    bid_for(&mut stage, within_ms - 20)?;
+    let others = GATEWAYS.zip(readers).filter(|(node, _)| *node != relay).map(|(_, reader)| reader);
+    expect(is_live(&mut stage, &Vec::from_iter(others))?, GO_ON)?;
+    expect(count_sent(&mut stage, B, "HowFar") == 0, NO_GAP)?;
+    stage.release(B);
+    stage.restart(relay);
+    stage.end()
+}
+
 #[test]
 fn the_leaves_of_a_frozen_relay_of_heavy_pages_soon_go_on() {
-    holds(|| {
-        let (mut stage, readers) = heavy_auction()?;
-        let user = stage.via(A);
-        stage.take_letters();
-        let bid_for = |stage: &mut Stage, span_ms| {
-            (0..span_ms / BID_EVERY_MS).try_for_each(|_| {
-                send_bid(stage, user, vec![7; BID_BYTES]);
-                stage.run_for(ms(BID_EVERY_MS))
-            })
-        };
-        bid_for(&mut stage, 1_000)?;
-        let relayed = stage.take_letters().into_iter().rfind(|letter| letter.kind == "Relayed");
-        let relay = relayed.ok_or(Failure::Unexpected("a gateway relays"))?.from;
-        stage.freeze(relay);
-        bid_for(&mut stage, 300)?;
-        let others = Vec::from_iter(
-            GATEWAYS.zip(readers).filter(|(node, _)| *node != relay).map(|(_, reader)| reader),
-        );
-        expect(is_live(&mut stage, &others)?, "the other readers are live within 300 ms")?;
-        stage.thaw(relay);
-        stage.end()
-    });
+    needs(FROM_MEMORY, GO_ON, || relay_fails(|_, _| {}, 300));
+}
+
+#[test]
+fn the_leaves_of_a_killed_relay_go_on_at_once() {
+    needs(FROM_MEMORY, GO_ON, || relay_fails(World::kill, 24));
 }

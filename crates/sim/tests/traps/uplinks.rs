@@ -192,9 +192,10 @@ fn start_read_with_token(stage: &mut Stage, node: usize) -> Id {
 }
 
 #[test]
-#[ignore = "fails: a page takes 250 ms on this link, and two are let out now and then"]
 fn bids_are_prompt_though_a_stall_has_met_the_first_sounding() {
-    holds(|| bids_are_prompt(&mut stalled_in_the_first_sounding(start_read_with_token)?.0, 10));
+    needs("core.pages_fit_the_window", PROMPT, || {
+        bids_are_prompt(&mut stalled_in_the_first_sounding(start_read_with_token)?.0, 10)
+    });
 }
 
 #[test]
@@ -320,7 +321,7 @@ fn a_small_range_or_policy_does_not_wait_for_the_window() {
 
 #[test]
 fn a_large_policy_does_not_wait_for_a_page_of_every_other_namespace() {
-    needs("core.policies_have_their_own_turn", IN_TURN, || {
+    needs_beside("core.pages_fit_the_window", "core.policies_have_their_own_turn", IN_TURN, || {
         let mut stage = archive(&[A, B, C], 0)?;
         stage.hosts[A].link_rate = None;
         let keys = Vec::from_iter((0..600).map(|_| stage.new_key().public()));

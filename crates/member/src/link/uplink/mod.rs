@@ -13,7 +13,7 @@ pub(crate) use crate::messages::notes::Sounding;
 
 use crate::messages::peer::Message;
 use crate::{Output, PeerMessage};
-use keelway_format::{NsId, PublicKey};
+use keelway_format::{NsId, PublicKey, limits};
 use keelway_marks::{mark, rule};
 use std::time::Duration;
 use unacked::Unacked;
@@ -40,6 +40,8 @@ pub struct Uplink {
     /// How long the last parcel that went had waited.
     waited: Duration,
     pub waits: keelway_flow::Waits,
+    /// The pages that this node has lately published, for the gateways that miss them.
+    pub(crate) recent: keelway_gateway::Recent,
 }
 
 impl Uplink {
@@ -50,6 +52,7 @@ impl Uplink {
         sent: &mut Vec<Output<J>>,
         now: Duration,
     ) {
+        self.recent.thin(now);
         if self.review_at <= now {
             (self.review_at, self.passed_bytes, self.has_news) = (now + REVIEW_EVERY, 0, true);
             self.unacked.lapse(now);
@@ -108,13 +111,25 @@ impl Uplink {
         self.waiting.since().map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// How large a page of earlier entries may be. It cannot be interrupted, so on a thin link every write waits for it.
+    pub(crate) fn page_bytes(&self) -> usize {
+        let fitting =
+            if rule("core.pages_fit_the_window") { self.unacked.window.bytes() / 2 } else { usize::MAX };
+        fitting.min(limits::PAGE_BYTES)
+    }
+
+    /// Of the pages that wait for `gateway`.
+    pub(crate) fn waiting_bytes(&self, gateway: PublicKey) -> usize {
+        self.waiting.page_bytes_for(gateway)
+    }
+
     /// About how long a page takes to reach a gateway that is well.
     pub fn lag(&self, now: Duration) -> Duration {
         self.waited + if self.is_slow(now) { self.unacked.window.queue() } else { Duration::ZERO }
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        (!self.waiting.is_empty()).then_some(self.review_at)
+        (!self.waiting.is_empty()).then_some(self.review_at).or(self.recent.deadline())
     }
 
     fn send_waiting<J>(&mut self, sent: &mut Vec<Output<J>>, now: Duration) {

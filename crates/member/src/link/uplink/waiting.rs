@@ -1,7 +1,7 @@
 //! The pages and ranges that wait for room on the link.
 //!
-//! A gateway's live pages keep their order, with each other and with the news that a reader has ended. Any other message may pass
-//! them: a gateway hands a page only to the follows that stand granted when it comes.
+//! A gateway's live pages keep their order, with each other and with all else that belongs to a stream. Any other message
+//! may pass them: a gateway hands a page only to the follows that stand granted when it comes.
 
 use super::turns::Turns;
 use crate::messages::peer::Message;
@@ -40,7 +40,9 @@ impl Parcel {
             Message::Gateway(ToGateway::Answer {
                 reply: Reply::Page { .. } | Reply::Policy { .. }, ..
             }) => message.is_bulk(),
-            Message::Gateway(ToGateway::Ended { .. }) => true,
+            Message::Gateway(ToGateway::Ended { .. } | ToGateway::Pulse(_) | ToGateway::Resent { .. }) => {
+                true
+            }
             _ => message.live().is_some(),
         };
         if !is_for_readers {
@@ -133,6 +135,10 @@ impl Waiting {
         }
     }
 
+    pub fn page_bytes_for(&self, gateway: PublicKey) -> usize {
+        self.pages.get(&gateway).into_iter().flatten().map(|parcel| parcel.bytes).sum()
+    }
+
     /// When the oldest came.
     pub fn since(&self) -> Option<Duration> {
         self.pages.values().map(|line| &line[0]).chain(self.ranges.oldest()).map(|parcel| parcel.since).min()
@@ -149,7 +155,7 @@ impl Waiting {
         }
     }
 
-    /// Drops the pages of gateways that are too far behind to be served from memory. Their readers fetch them from disk.
+    /// Drops the pages of gateways that are too far behind to be served from memory. They ask for them again.
     pub fn thin_pages(&mut self, now: Duration) {
         let mut lines = Vec::from_iter(self.pages.iter().map(|(gateway, line)| (line[0].since, *gateway)));
         lines.sort_unstable();
@@ -158,7 +164,7 @@ impl Waiting {
                 return;
             }
             mark("core.pages_dropped");
-            // The largest page of a namespace tells its readers what they lack.
+            // The largest page of a namespace tells its gateway what it lacks.
             let mut largest = BTreeMap::new();
             for (ns, size) in self.pages[&gateway].iter().filter_map(|parcel| parcel.message.live()) {
                 largest.entry(ns).and_modify(|known| *known = size.max(*known)).or_insert(size);
