@@ -40,10 +40,11 @@ def any_client(network: Network) -> Iterator[Connect]:
             *,
             language: str,
             tickets: Sequence[str] = (),
+            stay: bool = False,
         ) -> Client:
             client = Client(language)
             clients.callback(client.stop)
-            client.send(urls=urls, network=network.id, timeout_ms=timeout_ms, tickets=tickets)
+            client.send(urls=urls, network=network.id, timeout_ms=timeout_ms, tickets=tickets, stay=stay)
             return client
 
         yield connect

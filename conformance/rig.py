@@ -49,7 +49,7 @@ def crowd() -> list[str]:
 
 
 class Network:
-    """Five nodes, all members of every committee. Its command line signs as OWNER."""
+    """Five nodes, all members of every committee, unless its flags say otherwise. Its command line signs as OWNER."""
 
     def __init__(self, home: Path) -> None:
         self.home = home
@@ -57,7 +57,8 @@ class Network:
         self.claim: socket.socket | None = None
 
     def start(self, *flags: str) -> None:
-        [status] = self.cli("dev", "--detach", "--nodes", "5", "--members", "5", *flags)
+        shape = () if "--nodes" in flags else ("--nodes", "5", "--members", "5")
+        [status] = self.cli("dev", "--detach", *shape, *flags)
         (self.home / "keys/dev.key").write_text(OWNER.seed)
         self.id: str = status["network"]
         self.urls: list[str] = [node["url"] for node in status["nodes"]]

@@ -23,6 +23,7 @@ struct Connect {
     network: NsId,
     timeout_ms: u64,
     tickets: Vec<String>,
+    stay: bool,
 }
 
 #[derive(Deserialize)]
@@ -117,9 +118,9 @@ struct Adapter {
 #[tokio::main]
 async fn main() -> Result<()> {
     let mut lines = std::io::stdin().lines();
-    let Connect { urls, network, timeout_ms, tickets } =
+    let Connect { urls, network, timeout_ms, tickets, stay } =
         serde_json::from_str(&lines.next().context("no input")??)?;
-    let options = Options { timeout: Duration::from_millis(timeout_ms), ..Options::new(urls, network) };
+    let options = Options { timeout: Duration::from_millis(timeout_ms), stay, ..Options::new(urls, network) };
     let client = Client::connect_with(options).await?;
     for ticket in tickets {
         client.use_ticket(ticket.parse()?);

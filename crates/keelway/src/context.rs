@@ -196,6 +196,7 @@ impl Context {
                 .get_or_init(|| CertifiedPlaces::new(self.home.certified(network)))
                 .clone(),
             believe_founders: self.is_operating,
+            stay: self.global.node.is_some(),
             ..Options::with_trust(urls, trust)
         })?;
         ticket::kept(&self.home, network)?.into_iter().for_each(|ticket| client.use_ticket(ticket));

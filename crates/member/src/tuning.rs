@@ -103,6 +103,8 @@ pub struct Tuning {
     pub ping_timeout: Duration,
     /// In a network with more nodes than this, gateways steer a busy committee's writers to hubs.
     pub most_gateways: usize,
+    /// A hub takes no more of them than this.
+    pub most_visitors: usize,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
     /// With less disk free than this a node turns data away. With half of it, it stores no data that a
@@ -164,6 +166,7 @@ impl Default for Tuning {
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
             most_gateways: 32,
+            most_visitors: 8000,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
             policy_items: 1 << 21,

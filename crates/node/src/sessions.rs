@@ -376,6 +376,25 @@ mod tests {
     use keelway_format::{Action, Body, SecretKey, Time, WriteId};
     use tokio::time::{Duration, timeout};
 
+    #[tokio::test]
+    async fn only_visitors_are_asked_to_leave_when_memory_is_short_and_only_once() {
+        let sessions = Sessions::default();
+        let outlets = [0, 1].map(|_| Arc::new(Outlet::new(sessions.budget.open_account())));
+        sessions.outlets.lock().extend((0..).zip(outlets.clone()));
+        let told = async |session: usize, reply: Reply| {
+            _ = sessions.send(Session(session as u64), reply);
+            Vec::from_iter(outlets[session].outbox.take().await.into_iter().map(|(queued, _)| queued.reply))
+        };
+        let [welcome, full] = [Steer::Welcome, Steer::Full].map(Reply::Steer);
+        assert_eq!(told(0, welcome.clone()).await.len(), 1);
+        assert_eq!(told(0, crowded(1)).await, [crowded(1)]);
+        let _others = sessions.budget.common(200 << 20);
+        assert_eq!(told(1, crowded(2)).await, [crowded(2)]);
+        assert_eq!(told(0, crowded(3)).await, [crowded(3), full.clone()]);
+        assert_eq!(told(0, crowded(4)).await, [crowded(4)]);
+        assert_eq!(told(1, welcome.clone()).await, [welcome, full]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_writer_stalls_only_once_its_write_is_answered_or_cancelled() {
         for is_answered in [true, false] {

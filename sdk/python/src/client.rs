@@ -96,10 +96,10 @@ impl Connection {
 #[pymethods]
 impl Connection {
     #[new]
-    fn new(urls: Vec<String>, network: &str, timeout: f64) -> PyResult<Self> {
+    fn new(urls: Vec<String>, network: &str, timeout: f64, stay: bool) -> PyResult<Self> {
         let timeout = Duration::try_from_secs_f64(timeout)
             .map_err(|_| PyValueError::new_err("timeout is a number of seconds, 0 or more"))?;
-        Session::start(Options { timeout, ..Options::new(urls, parse(network)?) }).map(Self)
+        Session::start(Options { timeout, stay, ..Options::new(urls, parse(network)?) }).map(Self)
     }
 
     fn ready(&self) -> PyResult<Task> {

@@ -65,6 +65,8 @@ export interface Options {
   timeoutMs?: number;
   /** Whether to fail over also to the nodes that `locate` and handovers reveal. The default is true. */
   discover?: boolean;
+  /** Whether the client keeps to its node while a committee is busy, where it would move to a hub that the node names. */
+  stay?: boolean;
   onStatus?: (status: Status) => void;
 }
 
@@ -140,14 +142,21 @@ export class Client {
     outbox: Outbox | undefined,
   ) {
     this.network = options.network;
-    const { urls, key, discover = true } = options;
+    const { urls, key, discover = true, stay = false } = options;
     const tickets = (options.tickets ?? []).map(parseTicket);
-    this.session = new Session([urls].flat(), this.network, { outbox, key, discover, tickets, onStatus });
+    this.session = new Session([urls].flat(), this.network, {
+      outbox,
+      key,
+      discover,
+      stay,
+      tickets,
+      onStatus,
+    });
   }
 
   /** Resolves once a node of the network has answered. */
   static async connect(given: Options): Promise<Client> {
-    only(given, ...BASIC, "urls", "network", "tickets", "store", "discover", "onStatus");
+    only(given, ...BASIC, "urls", "network", "tickets", "store", "discover", "stay", "onStatus");
     const options = { ...given, network: given.network.trim().toLowerCase() };
     if (!ID.test(options.network)) throw new TypeError("a network's ID is 64 hexadecimal digits");
     const outbox = options.store && new Outbox(options.store, options.network);

@@ -19,7 +19,7 @@ export interface Reading {
 export interface Listener {
   /** The node has shown that it serves this network. */
   greeted(connection: Connection, reading: Reading, directory: Directory): void;
-  reply(reply: Reply, bytes: number): void;
+  reply(reply: Reply, bytes: number, connection: Connection): void;
   lost(connection: Connection, why: string, wasLie: boolean): void;
 }
 
@@ -27,9 +27,11 @@ export const describe = (error: unknown): string => (error instanceof Error ? er
 
 export class Connection {
   readonly dialledAt = performance.now();
+  /** The key that the node has greeted with, and its word on the time then. */
+  node: string | undefined;
+  reading: Reading | undefined;
   private socket: WebSocket | undefined;
   private readonly outgoing = new Output();
-  private reading: Reading | undefined;
   private isGreeted = false;
   private isClosed = false;
 
@@ -38,7 +40,7 @@ export class Connection {
     readonly target: Target,
     private readonly network: string,
     private readonly directory: Directory | undefined,
-    private readonly listener: Listener,
+    public listener: Listener,
   ) {
     try {
       this.open(dial(socketUrl(target.url)!, LIMITS.messageBytes, target.turns++));
@@ -87,7 +89,7 @@ export class Connection {
 
   private receive(reply: Reply, bytes: number): void {
     if (this.isGreeted) {
-      this.listener.reply(reply, bytes);
+      this.listener.reply(reply, bytes, this);
     } else if (reply.kind === "hello") {
       this.hello(reply);
     } else if (reply.kind === "founding" && this.reading) {
@@ -97,11 +99,12 @@ export class Connection {
     }
   }
 
-  private hello({ version, network, time }: ReplyOf<"hello">): void {
+  private hello({ version, network, node, time }: ReplyOf<"hello">): void {
     if (version !== VERSION) {
       return this.lose(`the node speaks version ${version} and this client ${VERSION}: upgrade the older`);
     }
     if (network !== this.network) return this.lose(`the node belongs to another network, ${network}`);
+    this.node = node;
     this.reading = { time, askedAt: this.dialledAt, heardAt: performance.now() };
     if (this.directory) this.greet(this.reading, this.directory);
     else this.send({ kind: "founding" });

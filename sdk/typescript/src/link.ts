@@ -32,7 +32,9 @@ export type Status = { connected: true; url: string } | { connected: false; url:
 export interface Party {
   status(status: Status): void;
   reading(reading: Reading): void;
-  reply(reply: Reply, bytes: number): void;
+  reply(reply: Reply, bytes: number, from: Connection): void;
+  /** Gives up a connection that is open and not in use, if there is one, after it has called `leave`. */
+  takeHome(leave: () => void): Connection | undefined;
   /** Called often, to apply time limits and to list what the node owes. */
   tick(owed: Owed): void;
   /** The program has not run since this time, by `performance.now()`. */
@@ -44,6 +46,8 @@ export class Link {
   directory!: Directory;
   /** Changes whenever a connection is lost. */
   epoch = 0;
+  /** On the connection in use. */
+  writesSent = 0;
   readonly urls: Urls;
   readonly pace = new Pace();
 
@@ -62,7 +66,7 @@ export class Link {
 
   private readonly listener: Listener = {
     greeted: (connection, reading, directory) => this.greeted(connection, reading, directory),
-    reply: (reply, bytes) => this.receive(reply, bytes),
+    reply: (reply, bytes, connection) => this.receive(reply, bytes, connection),
     lost: (connection, why, wasLie) => {
       if (connection !== this.current?.connection) this.dialFailed(connection, why);
       else if (wasLie) this.blame(why);
@@ -88,6 +92,17 @@ export class Link {
     return this.current?.connection.target.url;
   }
 
+  uses(connection: Connection): boolean {
+    return connection === this.current?.connection;
+  }
+
+  /** Goes on with a connection that has been greeted, and returns the one that was in use, which stays open. */
+  moveTo(connection: Connection): Connection {
+    const old = this.current!.connection;
+    this.use(connection);
+    return old;
+  }
+
   tag(): number {
     return ++this.lastTag;
   }
@@ -95,6 +110,7 @@ export class Link {
   /** Does nothing unless the link is up. A request `isBulk` if it is large or may have a large answer. */
   send(request: Request, isBulk = false): void {
     if (isBulk) this.current?.watch.ping(true);
+    if (request.kind === "write") this.writesSent++;
     this.current?.connection.send(request);
   }
 
@@ -130,7 +146,7 @@ export class Link {
   leave(why: string, wasAccident = false): void {
     if (wasAccident) this.urls.preferGiven();
     this.drop(why);
-    this.dial();
+    this.seek();
   }
 
   close(): void {
@@ -155,6 +171,22 @@ export class Link {
     this.party.status({ connected: false, url: connection.target.url, why });
   }
 
+  private use(connection: Connection): void {
+    this.stopDialling();
+    const ping = () => (connection.send({ kind: "ping" }), connection.flush());
+    connection.listener = this.listener;
+    this.current = { connection, watch: new Watch(connection.reading!, this.pace, ping) };
+    [this.suspicion, this.writesSent] = [undefined, 0];
+  }
+
+  /** Goes home from a hub, or else dials. */
+  private seek(): void {
+    const home = this.isClosed ? undefined : this.party.takeHome(() => this.drop(this.suspicion ?? SILENT));
+    if (!home) return this.dial();
+    this.use(home);
+    this.party.status({ connected: true, url: home.target.url });
+  }
+
   /** Starts one more dial, unless the last still has time to answer or every URL is resting. */
   private dial(): void {
     const now = performance.now();
@@ -172,7 +204,7 @@ export class Link {
     this.dialling.delete(connection);
     if (!this.current) this.party.status({ connected: false, url: connection.target.url, why });
     this.nextDialAt = 0;
-    this.dial();
+    this.seek();
   }
 
   private stopDialling(): void {
@@ -188,26 +220,24 @@ export class Link {
     // The suspect may have answered since the last tick.
     if (this.current && !this.judge(performance.now())) return;
     this.dialling.delete(connection);
-    this.stopDialling();
     connection.target.restsUntil = 0;
     this.urls.reached(connection.target);
     if (this.suspicion) this.drop(this.suspicion);
     this.directory ??= directory;
-    const ping = () => (connection.send({ kind: "ping" }), connection.flush());
-    this.current = { connection, watch: new Watch(reading, this.pace, ping) };
+    this.use(connection);
     this.party.status({ connected: true, url: connection.target.url });
     // A dial takes two round trips or more.
     this.take(reading, 2);
   }
 
-  private receive(reply: Reply, bytes: number): void {
+  private receive(reply: Reply, bytes: number, from: Connection): void {
     const { watch } = this.current!;
     const quietSince = watch.heardAt;
     watch.hear(bytes);
     if (reply.kind === "live") watch.stamped(reply.page.head.item.time);
     if (reply.kind === "page" || reply.kind === "policy")
       this.pace.down.measure(bytes, watch.heardAt - quietSince);
-    if (reply.kind !== "hello") return this.party.reply(reply, bytes);
+    if (reply.kind !== "hello") return this.party.reply(reply, bytes, from);
     const reading = watch.hello(reply.time);
     if (reading) this.take(reading, 1);
   }
@@ -239,7 +269,7 @@ export class Link {
     for (const connection of this.dialling) {
       if (now - connection.dialledAt > DIAL_WITHIN_MS) this.dialFailed(connection, SILENT);
     }
-    if (this.judge(now)) this.dial();
+    if (this.judge(now)) this.seek();
   }
 
   /** Returns whether another connection is wanted. If not, it ends the search for one. */

@@ -123,6 +123,8 @@ interface OpenQuery {
 }
 
 export class Queries {
+  /** The tags of the follows that also run at the node that the client has moved on from. */
+  readonly leftFollows = new Set<number>();
   private readonly open = new Map<number, OpenQuery>();
   private readonly follows = new Map<string, Set<OpenQuery>>();
   /** The follows that this node is being asked for, and those that wait their turn. */
@@ -245,6 +247,28 @@ export class Queries {
       clearTimeout(open.timer);
       [open.sentAt, open.declinedAt, open.floor, open.isGranted] = [undefined, undefined, undefined, false];
     }
+  }
+
+  /** Whether no answer is owed, and no more than so many queries are open. */
+  isAtRest(most: number): boolean {
+    return this.open.size <= most && [...this.open.values()].every(({ sentAt }) => sentAt === undefined);
+  }
+
+  /** Asks a new node for the follows that run at the old one. */
+  reopenFollows(): void {
+    for (const open of this.open.values()) {
+      if (!open.isGranted) continue;
+      this.leftFollows.add(open.tag);
+      [open.isGranted, open.floor] = [false, undefined];
+      this.send(open);
+    }
+  }
+
+  /** Takes out those of them that the old node need no longer feed, or `all`. */
+  takeLeftFollows(all: boolean): number[] {
+    const tags = [...this.leftFollows].filter((tag) => all || (this.open.get(tag)?.isGranted ?? true));
+    for (const tag of tags) this.leftFollows.delete(tag);
+    return tags;
   }
 
   /** A node is not to blame for time in which its answer could not have been asked for, or heard. */
@@ -389,11 +413,13 @@ export class Queries {
   }
 
   /** Takes a live page whose signatures are checked. One connection may carry several readers' keys. */
-  live(page: Page): void {
+  live(page: Page, isFromOldNode = false): void {
     const head = page.head.item;
     this.link.directory.checkEra(page.head.certificate, head.ns);
     const follows = [...(this.follows.get(head.ns) ?? [])];
-    const takers = follows.filter((open) => open.isGranted && open.question.hasRoom?.());
+    const isFed = (open: OpenQuery) => (isFromOldNode ? this.leftFollows.has(open.tag) : open.isGranted);
+    if (isFromOldNode && !follows.some(isFed)) return;
+    const takers = follows.filter((open) => isFed(open) && open.question.hasRoom?.());
     const opened = takers.length > 0 ? new OpenPage(page) : void checkHead(page.head);
     const isOneHistory = this.view.witness(page.head);
     if (this.audited?.open.question.ns === head.ns) this.audited = undefined;

@@ -7,7 +7,7 @@
 
 import { Budget } from "./budget.js";
 import { Clock } from "./clock.js";
-import type { Reading } from "./connection.js";
+import type { Connection, Reading } from "./connection.js";
 import { eraOf } from "./format/decree.js";
 import { ProofError } from "./format/tree.js";
 import type { Certificate, Query, Reply } from "./format/types.js";
@@ -17,6 +17,7 @@ import { Parts } from "./parts.js";
 import { PRESENT_ERA, Queries } from "./queries.js";
 import type { Outbox } from "./store.js";
 import { View } from "./view.js";
+import { Visits } from "./visits.js";
 import type { Owed } from "./watch.js";
 import { Writes } from "./writes.js";
 
@@ -45,6 +46,7 @@ export class Session implements Party {
   readonly budget: Budget;
   /** The last check of a doubtful time. */
   probing = Promise.resolve();
+  private readonly visits: Visits;
   private probeAt = 0;
   /** Until it has asked once, the client may know no way out of its first node's site. */
   private discoverAt = 0;
@@ -60,6 +62,7 @@ export class Session implements Party {
       outbox: Outbox | undefined;
       key: Signer | undefined;
       discover: boolean;
+      stay: boolean;
       tickets: Uint8Array[];
       onStatus(status: Status): void;
     },
@@ -71,18 +74,36 @@ export class Session implements Party {
     this.queries = new Queries(this.link, view, this.clock);
     this.writes = new Writes(this.link, this.queries, this.clock, options.outbox, options.key);
     this.parts = new Parts(this.link, this.writes, options.outbox);
+    this.visits = new Visits(this.link, this.writes, this.queries, options, {
+      late: (reply, bytes, from) => this.reply(reply, bytes, from),
+      moved: () => {
+        const status = { connected: true, url: this.link.url! } as const;
+        this.introduce();
+        queueMicrotask(() => options.onStatus(status));
+      },
+    });
   }
 
   close(): void {
     this.link.close();
+    this.visits.close();
     this.writes.close();
     this.queries.close();
   }
 
-  status(status: Status): void {
+  takeHome(leave: () => void): Connection | undefined {
+    return this.visits.takeHome(leave);
+  }
+
+  private introduce(): void {
     this.link.send(SPEAKS);
     this.link.send(STEWARDS);
     for (const ticket of this.options.tickets) this.link.send({ kind: "ticket", ticket });
+  }
+
+  status(status: Status): void {
+    this.introduce();
+    if (!status.connected) this.visits.disconnected();
     if (!status.connected) for (const { withdraw } of this.fetching.values()) withdraw();
     for (const side of [this.writes, this.queries]) {
       if (status.connected) side.connected();
@@ -95,6 +116,7 @@ export class Session implements Party {
   }
 
   tick(owed: Owed): void {
+    this.visits.tick();
     this.writes.tick(owed);
     this.queries.tick(owed);
     this.discover();
@@ -112,15 +134,20 @@ export class Session implements Party {
     }
   }
 
-  reply(reply: Reply, bytes: number): void {
+  reply(reply: Reply, bytes: number, from: Connection): void {
     const { epoch } = this.link;
     const weight = bytes + OVERHEAD_BYTES;
     if (this.waitingBytes + weight > WAITING_BYTES)
       return this.link.leave("replies came faster than they could be checked");
     this.waitingBytes += weight;
-    void this.check(reply, bytes, epoch)
-      .catch((error) => this.link.blame(error, epoch))
+    void this.check(reply, bytes, epoch, from)
+      .catch((error) => this.blame(error, epoch, from))
       .finally(() => (this.waitingBytes -= weight));
+  }
+
+  private blame(error: unknown, epoch: number, from: Connection): void {
+    if (this.link.uses(from)) this.link.blame(error, epoch);
+    else this.visits.giveUp(from);
   }
 
   /** Asks which nodes there are, if that is due. */
@@ -131,7 +158,7 @@ export class Session implements Party {
     void this.queries.inquire(this.link.network, { kind: "locate" }, LOCATE_WITHIN_MS);
   }
 
-  private async check(reply: Reply, bytes: number, epoch: number): Promise<void> {
+  private async check(reply: Reply, bytes: number, epoch: number, from: Connection): Promise<void> {
     const { directory } = this.link;
     const certificate =
       "page" in reply
@@ -139,7 +166,7 @@ export class Session implements Party {
         : reply.kind === "verdicts"
           ? reply.certificate
           : undefined;
-    if (!certificate || directory.knows(certificate)) return this.verify(reply, certificate, epoch);
+    if (!certificate || directory.knows(certificate)) return this.verify(reply, certificate, epoch, from);
     const ns = this.subject(reply);
     if (ns === undefined) return;
     if (reply.kind === "page" || reply.kind === "policy") this.queries.steppedAside(reply.tag, bytes);
@@ -154,15 +181,24 @@ export class Session implements Party {
       await this.fetchCharter(certificate, ns, { kind: "decree", era: PRESENT_ERA });
       directory.checkEra(certificate, ns);
     }
-    await this.verify(reply, certificate, epoch);
+    await this.verify(reply, certificate, epoch, from);
   }
 
-  private async verify(reply: Reply, certificate: Certificate | undefined, epoch: number): Promise<void> {
+  private async verify(
+    reply: Reply,
+    certificate: Certificate | undefined,
+    epoch: number,
+    from: Connection,
+  ): Promise<void> {
     const verified = certificate && this.link.directory.verify(certificate);
     const taken = Promise.all([verified, this.inTurn]).then(() =>
-      epoch === this.link.epoch ? this.take(reply) : undefined,
+      epoch !== this.link.epoch
+        ? undefined
+        : this.link.uses(from)
+          ? this.take(reply)
+          : this.visits.late(reply, from),
     );
-    this.inTurn = taken.catch((error) => this.link.blame(error, epoch));
+    this.inTurn = taken.catch((error) => this.blame(error, epoch, from));
     await this.inTurn;
   }
 
@@ -199,6 +235,8 @@ export class Session implements Party {
         return this.writes.declined(reply.tag, reply.why);
       case "held":
         return this.writes.held(reply.committees);
+      case "steer":
+        return this.visits.steered(reply);
       case "live":
         return this.queries.live(reply.page);
       case "located":

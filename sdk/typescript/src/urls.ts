@@ -24,6 +24,9 @@ export function socketUrl(url: string): string | undefined {
 
 const isTls = (url: string): boolean => /^(https|wss):/i.test(url);
 
+/** What is left of a URL without the parts that may differ between two for one node. */
+const placeOf = (url: string) => socketUrl(url)?.split("#")[0]?.toLowerCase();
+
 /** Puts a queue in a random order, with `last` at the back if it is there. */
 function shuffle(queue: Target[], last: Target): void {
   const lots = new Map(queue.map((target) => [target, target === last ? 1 : Math.random()]));
@@ -87,11 +90,23 @@ export class Urls {
     this.lastGood = target;
   }
 
-  /** Adds a URL that a node named. A client that was given only TLS URLs takes no others. */
-  admit(url: string): void {
+  /** The way to a hub: the user's own URL for it, or else the one named if `isTaken`. */
+  wayTo(url: string, isTaken: boolean): Target | undefined {
+    if (!this.mayDial(url)) return undefined;
+    const given = this.given.find((target) => placeOf(target.url) === placeOf(url));
+    return given ?? (isTaken ? new Target(url) : undefined);
+  }
+
+  /** Whether a URL that a node named may be dialled. A client that was given only TLS URLs takes no others. */
+  private mayDial(url: string): boolean {
     const isSafe = isTls(url) || !this.given.every((target) => isTls(target.url));
+    return isSafe && url.length <= URL_BYTES && socketUrl(url) !== undefined;
+  }
+
+  /** Adds a URL that a node named. */
+  admit(url: string): void {
     const isNew = ![...this.given, ...this.named].some((target) => target.url === url);
-    if (!isSafe || !isNew || url.length > URL_BYTES || !socketUrl(url)) return;
+    if (!isNew || !this.mayDial(url)) return;
     this.named.unshift(new Target(url));
     this.named.splice(NAMED_URLS);
   }

@@ -199,6 +199,11 @@ export class Writes {
     return this.open.get(tag)?.ns;
   }
 
+  /** The writes for which a node owes an answer. */
+  underWay(): OpenWrite[] {
+    return [...this.open.values()].filter((write) => write.sentAt !== undefined);
+  }
+
   connected(): void {
     for (const lane of this.lanes) lane.flush();
   }

@@ -63,6 +63,7 @@ const first = JSON.parse((await lines.next()).value as string) as {
   network: string;
   timeout_ms: number;
   tickets: string[];
+  stay: boolean;
 };
 const { timeout_ms: timeoutMs, ...given } = first;
 const client = await connect({ ...given, timeoutMs });

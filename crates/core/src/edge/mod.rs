@@ -87,7 +87,10 @@ impl Edge {
             }
             return;
         } else if request == Request::VISITS {
-            return cx.out.reply(session, Reply::Steer(self.steering.visits(session, cx.now)));
+            return cx.out.reply(
+                session,
+                Reply::Steer(self.steering.visits(session, cx.tuning.most_visitors, cx.now)),
+            );
         } else if let Request::Cancel { tag } = request {
             self.deferred.cancel(session, tag, cx.now);
         }

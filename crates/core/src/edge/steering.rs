@@ -55,8 +55,8 @@ impl Steering {
     }
 
     /// The client has been steered here.
-    pub fn visits(&mut self, session: Session, now: Duration) -> Steer {
-        if self.load > FULL_LOAD {
+    pub fn visits(&mut self, session: Session, most_visitors: usize, now: Duration) -> Steer {
+        if self.load > FULL_LOAD || self.visitors.len() >= most_visitors {
             return Steer::Full;
         }
         self.visitors.insert(session);

@@ -2,6 +2,8 @@
 
 use crate::audience::busy;
 use crate::stage::*;
+use keelway_core::Tuning;
+use keelway_format::wire::{Hub, Reply, Steer};
 use keelway_format::{Action, Change, Grants, Role};
 use keelway_marks::take_marks;
 use keelway_protocol::{Command, Draft, Id, Outcome, Read, ReadError, Start};
@@ -215,6 +217,48 @@ fn nobody_moves_while_the_committee_is_quiet_or_the_network_small() {
             crowd.end()
         });
     }
+}
+
+#[test]
+fn a_full_hub_passes_the_rest_on_to_the_next() {
+    holds(|| {
+        let mut plan = one_site();
+        plan.tuning.most_visitors = 4;
+        let mut crowd = Crowd::with(Stage::with(plan)?, |stage, home| stage.user(&list_from(home), false))?;
+        crowd.bid_for(2_500)?;
+        let visitors = GATEWAYS.filter_map(|node| Some(crowd.stage.status(node)?.visitors));
+        let used = BTreeSet::from_iter(crowd.places());
+        expect(visitors.max() == Some(4) && used.len() <= 3, "the first is full, and few others are used")?;
+        crowd.end()
+    });
+}
+
+#[test]
+fn a_false_hint_delays_nothing() {
+    holds(|| {
+        let mut plan = one_site();
+        plan.tuning.busy_writes = Tuning::default().busy_writes;
+        let mut crowd =
+            Crowd::with(Stage::with(plan)?, |stage, home| stage.user(&list_from(home)[..3], true))?;
+        crowd.bid_for(500)?;
+        crowd.stage.freeze(GATEWAYS.end - 1);
+        crowd.users.pop();
+        let hub = |key, at: usize, is_insider| Hub {
+            node: crowd.stage.key_of(key),
+            url: format!("n{at}"),
+            is_insider,
+        };
+        // One that has another key, an outsider that the user has not listed, and one that never answers.
+        let hubs = vec![hub(F, E, true), hub(G, G, false), hub(GATEWAYS.end - 1, GATEWAYS.end - 1, true)];
+        crowd.stage.lie_to(crowd.users[0].0, Reply::Steer(Steer::To(hubs)));
+        for _ in 0..100 {
+            crowd.bid_for(GAP_MS)?;
+            expect(crowd.is_level_within(1_000)? && crowd.places()[0] == Some(D), "it bids on at home")?;
+        }
+        expect(take_marks().contains("protocol.hub-passed-over"), "it has tried them")?;
+        expect(crowd.stage.user_state(crowd.users[0].0).connections() == 1, "and given up")?;
+        crowd.end()
+    });
 }
 
 #[test]

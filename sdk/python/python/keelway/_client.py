@@ -34,10 +34,17 @@ class _Operations:
     place of the client's own."""
 
     def __init__(
-        self, urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30
+        self,
+        urls: str | Iterable[str],
+        network: str,
+        *,
+        key: Key | None = None,
+        timeout: float = 30,
+        stay: bool = False,
     ) -> None:
-        """Connects in the background. `timeout` is the seconds that a write or one page may take."""
-        self._connection = Connection(many(urls), network, timeout)
+        """Connects in the background. `timeout` is the seconds that a write or one page may take. With
+        `stay`, the client does not move to a hub while a committee is busy."""
+        self._connection = Connection(many(urls), network, timeout, stay)
         self._resumed: tuple[bytes | str, Places] | None = None
         settle_when_worker_ends()
         self.network = network
@@ -570,10 +577,10 @@ class AsyncClient(_Operations):
 
 
 def connect(
-    urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30
+    urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30, stay: bool = False
 ) -> Client:
     """Connects to the first of `urls` that answers for the network with this ID."""
-    client = Client(urls, network, key=key, timeout=timeout)
+    client = Client(urls, network, key=key, timeout=timeout, stay=stay)
     try:
         client.ready()
     except BaseException:
@@ -588,9 +595,10 @@ async def connect_async(
     *,
     key: Key | None = None,
     timeout: float = 30,
+    stay: bool = False,
 ) -> AsyncClient:
     """`connect` for asyncio."""
-    client = AsyncClient(urls, network, key=key, timeout=timeout)
+    client = AsyncClient(urls, network, key=key, timeout=timeout, stay=stay)
     try:
         await client.ready()
     except BaseException:

@@ -369,6 +369,14 @@ export const Reply = variants({
   recovered: {},
   stewards: { rotations: list(encoded(Write)), decrees: list(hex(32, "a hash")) },
   held: { committees: list(Prefix) },
+  steer: {
+    steer: variants({
+      to: { hubs: list(struct({ node: PublicKey, url: string, isInsider: bool })) },
+      welcome: {},
+      full: {},
+      over: {},
+    }),
+  },
 });
 export type Reply = Value<typeof Reply>;
 export type ReplyOf<Kind extends Reply["kind"]> = Extract<Reply, { kind: Kind }>;
