@@ -40,7 +40,9 @@ def notice(told: keelway.Notice) -> Json:
 
 
 class Adapter:
-    def __init__(self, urls: list[str], network: str, timeout_ms: int, tickets: list[str], stay: bool) -> None:
+    def __init__(
+        self, urls: list[str], network: str, timeout_ms: int, tickets: list[str], stay: bool
+    ) -> None:
         self.client = keelway.connect(urls, network, timeout=timeout_ms / 1000, stay=stay)
         for ticket in tickets:
             self.client.use_ticket(ticket)
