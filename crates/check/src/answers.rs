@@ -22,7 +22,7 @@ pub(crate) fn judge(
             Claim::Saved(seq) => {
                 saved += 1;
                 match log.at(seq) {
-                    Some(kept) if is_same(kept, &row.write) => continue,
+                    Some(kept) if is_same(kept, &row.write) && kept.first == seq => continue,
                     Some(_) => flag(Breach::ChangedAck { seq }),
                     None if (1..=log.size).contains(&seq) => {}
                     None => flag(Breach::LostAck { seq, size: log.size }),
@@ -50,7 +50,8 @@ fn is_same(kept: &Kept, write: &WriteDigest) -> bool {
 
 /// Every entry's bytes were sent, and were neither forged nor refused.
 fn judge_entries(claims: Claims, log: &Walked, flag: &mut impl FnMut(Breach)) {
-    let mut entries: Vec<_> = log.entries.iter().map(|kept| (kept.bytes, kept.seq)).collect();
+    let mut entries: Vec<_> = log.entries.iter().map(|kept| (kept.bytes, kept.first)).collect();
+    entries.dedup();
     entries.sort_unstable();
     let mut rest = claims.rows;
     for (bytes, seq) in entries {

@@ -29,7 +29,18 @@ impl Digest {
         thread_local!(static BYTES: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         BYTES.with_borrow_mut(|bytes| {
             bytes.clear();
-            encode_into(entry, bytes);
+            let (body, signers) = (&entry.write.body, &entry.write.signers);
+            match body.action.atomic() {
+                // The later payloads are those of other entries.
+                Some(batch) => {
+                    encode_into(
+                        &(entry.seq, entry.time, body.ns, body.id, &body.order, body.expect_seq),
+                        bytes,
+                    );
+                    encode_into(&(batch.index(), batch.count(), entry.write.payload(), signers), bytes);
+                }
+                None => encode_into(entry, bytes),
+            }
             Self(xxhash_rust::xxh3::xxh3_64(bytes))
         })
     }

@@ -18,6 +18,8 @@ pub(crate) struct Kept {
     pub bytes: Digest,
     pub identity: Digest,
     pub content: Digest,
+    /// The number of its write's first entry.
+    pub first: Seq,
 }
 
 /// A log that has been walked to its end.
@@ -51,6 +53,8 @@ pub struct LogCheck<'a> {
     size: Seq,
     /// The same with redemptions.
     last_seen: Seq,
+    /// How many entries of the last one's batch are still to come.
+    owed: u32,
     time: Time,
     report: Report,
 }
@@ -69,6 +73,7 @@ impl<'a> LogCheck<'a> {
             holes: Vec::new(),
             size: 0,
             last_seen: 0,
+            owed: 0,
             time: Time(0),
             report: Report::default(),
         }
@@ -80,6 +85,17 @@ impl<'a> LogCheck<'a> {
         if seq <= self.size {
             return flag(Breach::LogGap { expected: self.size + 1, got: seq });
         }
+        let WriteDigest { bytes, identity, content, .. } = WriteDigest::of(&entry.write);
+        let first = seq.saturating_sub(body.action.index().into());
+        let is_in_place = match self.entries.last().filter(|_| self.owed > 0) {
+            Some(last) => (last.seq + 1, last.first, last.time, last.bytes) == (seq, first, time, bytes),
+            None => first > self.last_seen,
+        };
+        if !is_in_place {
+            flag(Breach::Split { seq });
+        }
+        let is_new = self.owed == 0 || !is_in_place;
+        self.owed = body.action.entries().saturating_sub(1);
         if seq > self.last_seen + 1 {
             self.policy.apply_data(time);
         }
@@ -101,16 +117,15 @@ impl<'a> LogCheck<'a> {
         if time > body.id.deadline() {
             flag(Breach::PastDeadline { seq });
         }
-        if let Some(expected) = body.expect_seq.filter(|expected| *expected != seq) {
+        if let Some(expected) = body.expect_seq.filter(|expected| *expected != first) {
             flag(Breach::UnexpectedSeq { seq, expected });
         }
         let identity_of = |id: WriteId| Digest::of_identity(id.fingerprint(entry.write.author()));
-        if let Some(Predecessor { id, signing }) = body.order.predecessor() {
-            self.afters.push((seq, identity_of(id), signing));
+        if let Some(Predecessor { id, signing }) = body.order.predecessor().filter(|_| is_new) {
+            self.afters.push((first, identity_of(id), signing));
         }
-        self.signings.extend(body.order.nonce().map(|nonce| (seq, nonce)));
-        let WriteDigest { bytes, identity, content, .. } = WriteDigest::of(&entry.write);
-        let stranger = self.claims.strangers && !self.claims.has(bytes);
+        self.signings.extend(body.order.nonce().map(|nonce| (first, nonce)));
+        let stranger = is_new && self.claims.strangers && !self.claims.has(bytes);
         if stranger && check_writes([&entry.write].into_iter())[0].is_err() {
             flag(Breach::Forged { seq });
         }
@@ -119,7 +134,7 @@ impl<'a> LogCheck<'a> {
             Err(why) => flag(Breach::Unauthorized { seq, why }),
         }
         self.readers.push(entry, &self.policy);
-        self.entries.push(Kept { seq, time, bytes, identity, content });
+        self.entries.push(Kept { seq, time, bytes, identity, content, first });
         (self.size, self.time) = (seq, time);
     }
 
@@ -135,6 +150,9 @@ impl<'a> LogCheck<'a> {
 
     /// As [`LogCheck::finish`], for a log of `size` entries whose last ones may have been trimmed.
     pub fn finish_at(mut self, size: Seq) {
+        if self.owed > 0 {
+            self.report.flag(self.ns, Breach::Split { seq: self.size + 1 });
+        }
         if size > self.size {
             self.holes.push((self.size + 1, size + 1));
             self.size = size;
@@ -147,7 +165,8 @@ impl<'a> LogCheck<'a> {
         for (expected, got) in self.holes.iter().copied().filter(|(_, got)| *got > floor) {
             flag(Breach::LogGap { expected, got });
         }
-        let mut identities: Vec<_> = log.entries.iter().map(|kept| (kept.identity, kept.seq)).collect();
+        let mut identities: Vec<_> = log.entries.iter().map(|kept| (kept.identity, kept.first)).collect();
+        identities.dedup();
         identities.sort_unstable();
         for pair in identities.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
             flag(Breach::Doubled { first: pair[0].1, second: pair[1].1 });

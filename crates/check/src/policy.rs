@@ -39,6 +39,8 @@ pub enum Forbidden {
     OverSize,
     #[error("it lets the namespace close less than its extension after its last data")]
     ClosesEarly,
+    #[error("it is a batch, and the namespace takes none")]
+    NoBatches,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +97,7 @@ pub struct Policy {
     is_group: bool,
     public: bool,
     open: bool,
+    batches: bool,
     closed: bool,
     closes_at: Option<Time>,
     extend_ms: Option<u64>,
@@ -129,6 +132,7 @@ impl Policy {
             is_group: false,
             public: false,
             open: false,
+            batches: false,
             closed: false,
             closes_at: None,
             extend_ms: None,
@@ -153,6 +157,7 @@ impl Policy {
             return Err(Forbidden::Deleted { at });
         }
         self.none_revoked(write.signatures().map(|(key, _)| key))?;
+        require(self.batches || write.body.action.atomic().is_none(), Forbidden::NoBatches)?;
         match &write.body.action {
             Action::Create(first) => self.allows_first(first, &write.signers),
             Action::Data { invitation, .. } => self.allows_data(time, &write.signers, invitation.as_deref()),
@@ -443,6 +448,7 @@ impl Policy {
             Change::Set(settings) => settings.iter().for_each(|setting| match *setting {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
+                Setting::Batches(on) => self.batches = on,
                 Setting::CloseAt(time) => self.closes_at = time,
                 Setting::CloseBy(time) => self.closes_by = time,
                 Setting::Extend(ms) => {

@@ -36,6 +36,8 @@ pub enum Breach {
     Renumbered { first: Seq, second: Seq },
     #[error("entries {first} and {second} have the same write ID")]
     Doubled { first: Seq, second: Seq },
+    #[error("a batch is split at entry {seq}")]
+    Split { seq: Seq },
     #[error("the log has entry {got} where {expected} belongs")]
     LogGap { expected: Seq, got: Seq },
     #[error("entry {seq} is stamped earlier than the one before it")]
@@ -83,6 +85,7 @@ impl Breach {
             Unauthorized { .. } | NeverSent { .. } | Forged { .. } | Leaked { .. } => Promise::Authorized,
             RefusedInLog { .. } | FalseRefusal { .. } | PastDeadline { .. } => Promise::HonestOutcomes,
             Doubled { .. }
+            | Split { .. }
             | LogGap { .. }
             | TimeBackward { .. }
             | UnexpectedSeq { .. }

@@ -146,6 +146,12 @@ pub(crate) enum Domain {
     LostLabel = 60,
     LostCheck = 61,
     LostStream = 62,
+    Link = 70,
+    Batch = 71,
+    BatchLeaf = 72,
+    Salt = 73,
+    SaltDigest = 74,
+    Span = 75,
 }
 
 impl Hash {

@@ -42,10 +42,19 @@ pub struct EntryJson<'a> {
     /// The keys that are granted, revoked or made owners.
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     pub keys: &'a [PublicKey],
+    /// The atomic batch that it is in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch: Option<BatchJson>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct BatchJson {
+    pub first: Seq,
+    pub last: Seq,
 }
 
 impl<'a> EntryJson<'a> {
-    pub fn new(Entry { seq, time, write }: &'a Entry) -> Self {
+    pub fn new(entry @ Entry { seq, time, write }: &'a Entry) -> Self {
         let action = &write.body.action;
         let (data, data_b64) = match write.payload().map(|bytes| str::from_utf8(bytes).map_err(|_| bytes)) {
             Some(Ok(text)) => (Some(text.into()), None),
@@ -80,6 +89,7 @@ impl<'a> EntryJson<'a> {
             roles,
             settings,
             keys: action.keys(),
+            batch: entry.batch().map(|all| BatchJson { first: *all.start(), last: *all.end() }),
         }
     }
 }
@@ -157,6 +167,9 @@ impl Action {
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Data { .. } if let Some(batch) = self.atomic() => {
+                write!(f, "write a batch of {} entries", batch.count())
+            }
             Self::Data { .. } => f.write_str("write data"),
             Self::Create(first) => {
                 write!(f, "create {:?}, owned by ", first.name)?;

@@ -4,6 +4,7 @@
 //! encoding, and unknown variants and trailing bytes are refused. This crate proves who said what.
 //! Whether they had the right to is `keelway-log`'s question.
 
+mod atomic;
 mod certificate;
 pub mod challenge;
 mod closing;
@@ -30,6 +31,7 @@ mod prefix;
 mod proof;
 mod rate;
 pub mod recovery;
+mod run;
 mod seal;
 mod seen;
 mod setting;
@@ -42,6 +44,7 @@ pub mod version;
 pub mod wire;
 mod write;
 
+pub use atomic::AtomicBatch;
 pub use certificate::{Certificate, Certified, Head, Item, ProofError, Receipt, Statement};
 pub use closing::Closing;
 pub use codec::{DecodeError, decode, decode_all, encode, encode_into};
@@ -53,17 +56,18 @@ pub use ids::{DiskId, Hash, NsId, ParseIdError, PublicKey, Seq, Time};
 pub use invitation::{Expiry, Invitation};
 pub use key_text::{NotPublic, Printed};
 pub use lost::LostRevocation;
-pub use merkle::{Frontier, Subtree, leaf_hash, next_policy_hash, subtrees};
+pub use merkle::{Frontier, Leaves, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
 pub use notice::StopNotice;
 pub use order::{Order, Predecessor};
 pub use outcome::{Decline, NotYet, Refusal, Verdict};
-pub use page::{Entry, Page, PolicyPage, Run};
+pub use page::{Entry, Page, PolicyPage};
 pub use plain::Plain;
 pub use policy::{Change, FirstPolicy, Grants, Network, Owners, Placement, Retention, Role};
 pub use prefix::{ParsePrefixError, Prefix, PrefixMap};
 pub use proof::{ItemTree, Proof};
 pub use rate::Rate;
+pub use run::Run;
 pub use seal::{Seal, SealKey};
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;

@@ -1,7 +1,11 @@
 //! The limits that every node and client share.
 
-/// The largest payload.
+/// The largest payload, and the most in all the payloads of an atomic batch.
 pub const PAYLOAD_BYTES: usize = 1 << 20;
+/// The most entries in an atomic batch.
+pub const BATCH_ENTRIES: u32 = 1024;
+/// Data that expects this number never lands. It is told that this is the last if its namespace takes atomic batches.
+pub const ASKS_FOR_BATCHES: u64 = 1 << 53;
 /// The most keys in one grant or revocation. Clients split longer lists.
 pub const KEYS_PER_CHANGE: usize = 16_384;
 /// The most owners of a namespace.
@@ -20,6 +24,10 @@ pub const CHAIN_BYTES: usize = 4 << 20;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// The hubs that one [`crate::wire::Steer::To`] names.
 pub const HUBS: usize = 6;
+/// What an entry counts for at least, wherever bytes are bounded. A batch's smallest take far more memory than bytes.
+pub const LEAST_ENTRY_BYTES: usize = 32;
+/// No page has more entries.
+pub const PAGE_ENTRIES: u64 = 1 << 17;
 /// The committees that one [`crate::wire::Reply::Held`] names.
 pub const HELD_COMMITTEES: usize = 256;
 /// The most voting members of a committee.

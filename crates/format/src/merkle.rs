@@ -2,12 +2,81 @@
 
 use crate::codec::invalid;
 use crate::ids::{Domain, Hash, Seq, Time};
+use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
-use std::io;
+use std::{io, ops::Range};
 
+/// The leaf of a write that is no atomic batch. [`Write::leaf`] serves for any.
 pub fn leaf_hash(seq: Seq, time: Time, write: &Hash) -> Hash {
     Hash::of(Domain::Leaf, &(seq, time, write))
+}
+
+/// All that the leaves of some consecutive writes need of them.
+#[derive(Clone, Debug, Default)]
+pub struct Leaves {
+    writes: Vec<Hash>,
+    /// Which of those are atomic batches, with the places of their entries.
+    batches: Vec<(usize, Range<u32>)>,
+    entries: usize,
+}
+
+impl Leaves {
+    pub fn with_capacity(writes: usize) -> Self {
+        Self { writes: Vec::with_capacity(writes), ..Self::default() }
+    }
+
+    /// `hash` is the write's.
+    #[inline]
+    pub fn push(&mut self, write: &Write, hash: Hash) {
+        if let Some(batch) = write.body.action.atomic() {
+            self.batches.push((self.writes.len(), batch.places()));
+        }
+        self.entries += write.body.action.entries() as usize;
+        self.writes.push(hash);
+    }
+
+    pub fn writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub fn entries(&self) -> Seq {
+        self.entries as Seq
+    }
+
+    /// Each write's hash, with the number of its first entry.
+    pub fn numbered(&self, first: Seq) -> impl ExactSizeIterator<Item = (Seq, Hash)> {
+        let (mut next, mut batches) = (first, self.batches.iter().peekable());
+        self.writes.iter().enumerate().map(move |(at, hash)| {
+            let seq = next;
+            next += batches.next_if(|(batch, _)| *batch == at).map_or(1, |(_, places)| places.len() as Seq);
+            (seq, *hash)
+        })
+    }
+
+    /// Each entry's leaf.
+    pub fn hashes(&self, first: Seq, time: Time) -> Vec<Hash> {
+        let of_singles = |first: Seq, writes: &[Hash]| {
+            Hash::of_each(
+                Domain::Leaf,
+                writes.iter().enumerate().map(|(at, one)| (first + at as Seq, time, one)),
+            )
+        };
+        if self.batches.is_empty() {
+            return of_singles(first, &self.writes);
+        }
+        let (mut leaves, mut done) = (Vec::with_capacity(self.entries + 1), 0);
+        for (at, places) in &self.batches {
+            leaves.extend(of_singles(first + leaves.len() as Seq, &self.writes[done..*at]));
+            let (first, write) = (first + leaves.len() as Seq, &self.writes[*at]);
+            let entries =
+                places.clone().map(|index| (first + Seq::from(index - places.start), time, write, index));
+            leaves.extend(Hash::of_each(Domain::BatchLeaf, entries));
+            done = at + 1;
+        }
+        leaves.extend(of_singles(first + leaves.len() as Seq, &self.writes[done..]));
+        leaves
+    }
 }
 
 /// Adds a policy entry's leaf to the running hash of policy entries, which starts at zero.
@@ -82,17 +151,14 @@ impl Frontier {
         self.hashes.push(hash);
     }
 
-    /// Appends entries with one time and these writes' hashes, a level at a time. It shows `completed` each subtree
+    /// Appends these writes' entries, which have one time, a level at a time. It shows `completed` each subtree
     /// above the leaves that this completes.
-    pub fn extend(&mut self, time: Time, writes: &[Hash], mut completed: impl FnMut(Subtree, &Hash)) {
+    pub fn extend(&mut self, time: Time, writes: &Leaves, mut completed: impl FnMut(Subtree, &Hash)) {
         let before = self.size;
-        let entries = writes.iter().enumerate().map(|(at, write)| (before + 1 + at as Seq, time, write));
-        if writes.len() < crate::hashes::FEW {
-            return entries.for_each(|(seq, time, write)| {
-                self.push_subtree(0, leaf_hash(seq, time, write), &mut completed)
-            });
+        let (mut nodes, mut level, mut edge) = (writes.hashes(before + 1, time), 0, Vec::new());
+        if nodes.len() < crate::hashes::FEW {
+            return nodes.into_iter().for_each(|leaf| self.push_subtree(0, leaf, &mut completed));
         }
-        let (mut nodes, mut level, mut edge) = (Hash::of_each(Domain::Leaf, entries), 0, Vec::new());
         while !nodes.is_empty() {
             if before >> level & 1 == 1 {
                 nodes.insert(0, self.hashes.pop().expect("one hash for each set bit"));
@@ -105,7 +171,7 @@ impl Frontier {
         }
         edge.reverse();
         self.hashes.append(&mut edge);
-        self.size += writes.len() as u64;
+        self.size += writes.entries();
     }
 
     pub fn root(&self) -> Hash {
@@ -154,7 +220,8 @@ mod tests {
         let (mut by_runs, mut singly) = (Frontier::default(), Frontier::default());
         for run in (0..90).map(|len| &writes[..len]) {
             let [mut shown, mut expected] = [(); 2].map(|()| std::collections::BTreeMap::new());
-            by_runs.extend(Time(5), run, |subtree, hash| _ = shown.insert(subtree, *hash));
+            let leaves = Leaves { writes: run.to_vec(), batches: Vec::new(), entries: run.len() };
+            by_runs.extend(Time(5), &leaves, |subtree, hash| _ = shown.insert(subtree, *hash));
             for write in run {
                 let leaf = leaf_hash(singly.size + 1, Time(5), write);
                 singly.push_subtree(0, leaf, |subtree, hash| _ = expected.insert(subtree, *hash));

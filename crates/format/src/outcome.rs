@@ -18,7 +18,7 @@ pub enum Verdict {
 pub enum Refusal {
     #[error("the write is malformed")]
     Malformed,
-    #[error("the write is over the limit of 1 MiB")]
+    #[error("the write is over the limit of 1 MiB, or of 1,024 entries")]
     TooLarge,
     #[error("a signature does not match the write")]
     BadSignature,
@@ -107,6 +107,12 @@ pub enum NotYet {
     TicketLapsed,
     #[error("this client is too old for what the namespace now uses: upgrade it")]
     Outdated,
+    #[error("the namespace takes no batches until its owners turn on its setting `batches`")]
+    NoBatches,
+    #[error("the batch is more than the key may write at once: at most {entries} entries and {bytes} bytes")]
+    OverBurst { entries: u32, bytes: u32 },
+    #[error("the network is too old for this write: its stewards must run `keelway network upgrade`")]
+    NetworkOutdated,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -177,6 +183,9 @@ impl NotYet {
             Self::Forgotten => "forgotten",
             Self::TicketLapsed => "ticket_lapsed",
             Self::Outdated => "outdated",
+            Self::NoBatches => "no_batches",
+            Self::OverBurst { .. } => "over_burst",
+            Self::NetworkOutdated => "network_outdated",
         }
     }
 }

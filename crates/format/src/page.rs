@@ -2,14 +2,16 @@
 //! check many at once.
 
 use crate::certificate::{Certified, Head, ProofError};
-use crate::codec::{DecodeError, decode_all};
 use crate::ids::{Hash, Seq, Time};
-use crate::merkle::{Frontier, leaf_hash};
+use crate::limits::PAGE_ENTRIES;
+use crate::merkle::{Frontier, Leaves};
+use crate::run::Run;
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use std::ops::RangeInclusive;
 
-/// A write that has a number.
+/// A write that has a number. In an [atomic batch](crate::AtomicBatch), the write is the batch from this entry on, so
+/// its [`Write::payload`] is this entry's own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub seq: Seq,
@@ -19,31 +21,24 @@ pub struct Entry {
 
 impl Entry {
     pub fn leaf(&self) -> Hash {
-        leaf_hash(self.seq, self.time, &self.write.hash())
+        self.write.leaf(self.seq, self.time)
+    }
+
+    /// The numbers of the atomic batch that it is in.
+    pub fn batch(&self) -> Option<RangeInclusive<Seq>> {
+        let batch = self.write.body.action.atomic()?;
+        let first = self.seq.saturating_sub(batch.index().into());
+        Some(first..=first.saturating_add(Seq::from(batch.count()).saturating_sub(1)))
+    }
+
+    /// False if the next entry is of the same atomic batch.
+    pub fn ends_write(&self) -> bool {
+        self.write.body.action.entries() == 1
     }
 }
 
-/// Consecutive entries with one time stamp. The writes stay encoded, back to back, so the same
-/// bytes go from the leader's batch to the journal and on to readers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Run {
-    pub time: Time,
-    pub count: u32,
-    pub writes: Bytes,
-}
-
-impl Run {
-    pub fn decode(&self) -> Result<Vec<Write>, DecodeError> {
-        let writes = decode_all(&self.writes)?;
-        if writes.len() == self.count as usize {
-            Ok(writes)
-        } else {
-            Err(DecodeError("a run's count does not match its writes".into()))
-        }
-    }
-}
-
-/// Consecutive entries, perhaps none, with the hashes that tie them to a certified head.
+/// Consecutive entries, perhaps none, with the hashes that tie them to a certified head. They may start inside an
+/// atomic batch, and never end inside one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page {
     /// The tree before the first entry.
@@ -61,24 +56,39 @@ impl Page {
 
     /// `first() - 1` if there are no entries.
     pub fn last(&self) -> Seq {
-        self.left.size() + self.runs.iter().map(|run| u64::from(run.count)).sum::<u64>()
+        self.left.size() + self.entries()
     }
 
+    /// How many entries it has.
+    pub fn entries(&self) -> u64 {
+        self.runs.iter().map(|run| u64::from(run.count)).sum()
+    }
+
+    /// The [`Run::weight`] of its entries.
     pub fn payload_bytes(&self) -> usize {
-        self.runs.iter().map(|run| run.writes.len()).sum()
+        self.runs.iter().map(Run::weight).sum()
     }
 
     /// The entries and the tree after them, if they are under the certificate's root and hold
     /// their payloads. The caller checks the certificate's signatures.
     pub fn open(&self) -> Result<(Vec<Entry>, Frontier), ProofError> {
         self.head.check_inclusion()?;
+        if self.entries() > PAGE_ENTRIES {
+            return Err(ProofError::BadEntries);
+        }
         let (mut entries, mut tree) = (Vec::new(), self.left.clone());
         for run in &self.runs {
-            for write in run.decode().map_err(|_| ProofError::BadEntries)? {
-                let entry = Entry { seq: tree.size() + 1, time: run.time, write };
-                tree.push(entry.leaf());
-                entries.push(entry);
+            let writes = run.decode().map_err(|_| ProofError::BadEntries)?;
+            let mut leaves = Leaves::with_capacity(writes.len());
+            let mut at = 0;
+            while let Some(write) = writes.get(at) {
+                leaves.push(write, write.hash());
+                at += write.body.action.entries() as usize;
             }
+            let first = tree.size() + 1;
+            let entry = |(at, write)| Entry { seq: first + at as Seq, time: run.time, write };
+            entries.extend(writes.into_iter().enumerate().map(entry));
+            tree.extend(run.time, &leaves, |_, _| {});
         }
         let head = &self.head.item;
         let whole = !entries.iter().any(|entry| entry.write.is_stripped());

@@ -1,7 +1,8 @@
 //! The shape that nearly every write has, read and written without the general codec.
 
 use crate::{
-    Action, Body, DecodeError, NsId, Order, PublicKey, Signature, Signers, Time, Write, WriteId, encode_into,
+    Action, Body, DecodeError, NsId, Order, Payload, PublicKey, Signature, Signers, Time, Write, WriteId,
+    encode_into,
 };
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -35,14 +36,14 @@ impl<'a> Plain<'a> {
                     id: WriteId::Auto { deadline, nonce },
                     order: Order::Free,
                     expect_seq: None,
-                    action,
+                    action: Action::Data { payload: Payload::Bytes(payload), invitation: None },
                 },
                 Signers::Key(key, signature),
-            ) if !action.is_policy() => Some(Self {
+            ) => Some(Self {
                 ns: &ns.0,
                 deadline: deadline.0,
                 nonce: *nonce,
-                payload: write.payload()?,
+                payload,
                 key: &key.0,
                 signature: &signature.0,
             }),
@@ -125,6 +126,7 @@ pub(crate) mod tests {
                 5 => Body { expect_seq: Some(0), ..body }.sign(&key),
                 6 => body.clone().with_shares(vec![body.share(&key)]),
                 7 => body.sign(&key).stripped(),
+                8 => Body { action: Action::batch(["a", "", "bc"]), ..body }.sign(&key),
                 _ => body.sign(&key),
             }
         };

@@ -1,8 +1,9 @@
 //! What a namespace remembers of each saved write, so that none lands twice.
 
-use crate::ids::{Seq, Time};
+use crate::ids::{Domain, Hash, Seq, Time};
 use crate::write::{Author, Fingerprint, Hashed, WriteId};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::ops::RangeInclusive;
 
 /// The automatic IDs whose deadlines fall in one span of 256 ms. They leave memory together.
 #[derive(
@@ -32,9 +33,36 @@ pub struct Seen {
 }
 
 impl Seen {
-    /// Whether this is filed for one signing of an ID, beside what is filed for the ID itself. It has no content.
-    pub fn is_signing(&self) -> bool {
-        self.content == [0; 24]
+    /// False for what is filed beside an ID: one signing of it, or its batch's span. Those have no content.
+    pub fn is_id(&self) -> bool {
+        self.covers().contains(&self.seq)
+    }
+
+    /// What is filed beside an atomic batch's ID, for its `later` entries. Their number stands in place of a content.
+    fn span(seq: Seq, later: u32) -> Self {
+        let mut content = [0; 24];
+        content[20..].copy_from_slice(&later.to_le_bytes());
+        Self { seq, content }
+    }
+
+    /// The entries that this stands for. Each entry has exactly one such row: its ID, or the span of its batch.
+    pub fn covers(&self) -> RangeInclusive<Seq> {
+        match self.content.split_last_chunk() {
+            Some((start, later)) if *start == [0; 20] => {
+                self.seq.saturating_add(1)..=self.seq.saturating_add(u32::from_le_bytes(*later).into())
+            }
+            _ => self.seq..=self.seq,
+        }
+    }
+
+    /// The last entry that it bears on.
+    pub fn last(&self) -> Seq {
+        *self.covers().end()
+    }
+
+    /// Whether a copy of these entries needs it.
+    pub fn bears_on(&self, seqs: &RangeInclusive<Seq>) -> bool {
+        self.seq.max(*seqs.start()) <= self.last().min(*seqs.end())
     }
 }
 
@@ -53,12 +81,19 @@ impl Hashed {
         IdKey { bucket: self.body.id.bucket(), fingerprint: self.fingerprint }
     }
 
-    /// What is filed of this write once it is entry `seq`: its ID, and its signing if a later write can name that.
+    /// What is filed of this write once it is entry `seq`: its ID, its signing if a later write can name that, and
+    /// its span if it is an atomic batch. Those of a batch go with its first entry.
     pub fn rows_at(&self, seq: Seq) -> impl Iterator<Item = (IdKey, Seen)> + use<> {
-        let key = self.id_key();
+        let (key, action) = (self.id_key(), &self.body.action);
         let signing =
             self.body.order.nonce().map(|nonce| (key.of_signing(nonce), Seen { seq, content: [0; 24] }));
-        std::iter::once((key, self.seen_at(seq))).chain(signing)
+        let span = action.atomic().map(|batch| {
+            let fingerprint = Fingerprint(Hash::of(Domain::Span, &key.fingerprint).short());
+            (IdKey { fingerprint, ..key }, Seen::span(seq, batch.count().saturating_sub(1)))
+        });
+        let rows =
+            if action.index() == 0 { [Some((key, self.seen_at(seq))), signing, span] } else { [None; 3] };
+        rows.into_iter().flatten()
     }
 
     pub fn seen_at(&self, seq: Seq) -> Seen {

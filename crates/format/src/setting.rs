@@ -43,6 +43,8 @@ pub enum Setting {
     CloseBy(Option<Time>),
     /// The catalog of the app whose invitations count here.
     App(Option<NsId>),
+    /// Whether writers may send [atomic batches](crate::AtomicBatch), which older clients cannot read.
+    Batches(bool),
 }
 
 impl Setting {
@@ -69,6 +71,7 @@ impl Setting {
             Self::Extend(_) => "extend_ms",
             Self::CloseBy(_) => "close_by",
             Self::App(_) => "app",
+            Self::Batches(_) => "batches",
         }
     }
 
@@ -89,6 +92,7 @@ impl Setting {
                 rate.is_none_or(|rate| rate.amount > 0 && rate.per_ms > 0)
             }
             Self::Extend(ms) => *ms != Some(0),
+            Self::Batches(_) => true,
             Self::Public(_) | Self::Open(_) | Self::OwnCommittee(_) | Self::CloseBy(_) | Self::App(_) => true,
             Self::CloseAt(_) | Self::Recovery(_) | Self::MaxAge(_) | Self::MaxBytes(_) => true,
         }
@@ -100,7 +104,9 @@ impl serde::Serialize for Setting {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::Serialize as Json;
         match self {
-            Self::Public(on) | Self::Open(on) | Self::OwnCommittee(on) => Json::serialize(on, serializer),
+            Self::Public(on) | Self::Open(on) | Self::OwnCommittee(on) | Self::Batches(on) => {
+                Json::serialize(on, serializer)
+            }
             Self::MaxPayload(bytes) => Json::serialize(bytes, serializer),
             Self::WritesPerKey(rate) | Self::BytesPerKey(rate) => Json::serialize(rate, serializer),
             Self::App(app) => Json::serialize(app, serializer),
@@ -159,6 +165,8 @@ impl fmt::Display for Setting {
             Self::CloseBy(None) => f.write_str("clear the latest closing time"),
             Self::App(Some(app)) => write!(f, "take the invitations of app {app}"),
             Self::App(None) => f.write_str("take no app's invitations"),
+            Self::Batches(true) => f.write_str("take batches"),
+            Self::Batches(false) => f.write_str("take no batches"),
         }
     }
 }

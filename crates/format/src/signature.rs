@@ -30,6 +30,7 @@ pub enum Purpose {
     Move,
     Stop,
     Usage,
+    Salt,
 }
 
 impl Purpose {
@@ -43,6 +44,7 @@ impl Purpose {
             Self::Move => b"keelway1 seats",
             Self::Stop => b"keelway1 stops",
             Self::Usage => b"keelway1 usage",
+            Self::Salt => b"keelway1 salts",
             Self::Ticket => b"keelway1 tickt",
             Self::Recovery => b"keelway1 recov",
         }

@@ -4,15 +4,35 @@
 //! node never sends it what it would take for a lie. Where nothing older will do, the node answers
 //! [`NotYet::Outdated`], which ends that request alone.
 
-use crate::{Decline, NotYet};
+use crate::{Action, Decline, NotYet, Page, PolicyPage};
 
 pub type Version = u8;
 
 /// That of a client which names none, as those before 0.6.0 do.
 pub const UNNAMED: Version = 1;
 pub const V0_6: Version = 2;
+/// The first that reads [atomic batches](crate::AtomicBatch), and the setting for them.
+pub const BATCHES: Version = 3;
 /// What this release's clients name.
-pub const LATEST: Version = V0_6;
+pub const LATEST: Version = BATCHES;
+
+fn version_for(action: &Action) -> Version {
+    if action.needs_batches() { BATCHES } else { UNNAMED }
+}
+
+impl Page {
+    /// Whether a client of this version can decode it. For an older one, that takes a pass over its bytes.
+    pub fn is_legible_to(&self, client: Version) -> bool {
+        client >= LATEST
+            || !self.runs.iter().any(|run| run.has(|write| client < version_for(&write.body.action)))
+    }
+}
+
+impl PolicyPage {
+    pub fn is_legible_to(&self, client: Version) -> bool {
+        self.entries.iter().all(|entry| client >= version_for(&entry.write.body.action))
+    }
+}
 
 impl Decline {
     /// The same answer in words that a client of this version can read. There is no wildcard, so a new reason must say
@@ -43,6 +63,7 @@ impl Decline {
             TicketLapsed => (V0_6, Self::NotYet(NoTicket)),
             // 0.5.0 reads this as `stale_copy`, which asks for an upgrade.
             Outdated => (V0_6, Self::NotYet(OtherEra)),
+            NoBatches | OverBurst { .. } | NetworkOutdated => (BATCHES, Self::NotYet(NotEntitled)),
         };
         if client >= since { self } else { earlier }
     }

@@ -1,9 +1,11 @@
 //! A write: what a key signs.
 
+use crate::atomic::AtomicBatch;
 use crate::decree::Era;
 use crate::ids::{Domain, Hash, NsId, PublicKey, Seq, Time};
 use crate::invitation::Invitation;
 use crate::limits;
+use crate::merkle::leaf_hash;
 use crate::network::Genesis;
 use crate::order::Order;
 use crate::outcome::Refusal;
@@ -52,6 +54,7 @@ pub enum Action {
 pub enum Payload {
     Bytes(Bytes),
     Hash(Hash),
+    Batch(Box<AtomicBatch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -110,6 +113,7 @@ impl Payload {
         match self {
             Self::Bytes(bytes) => Hash::of(Domain::Payload, bytes),
             Self::Hash(hash) => *hash,
+            Self::Batch(batch) => batch.content(),
         }
     }
 }
@@ -117,6 +121,63 @@ impl Payload {
 impl Action {
     pub fn data(payload: impl Into<Bytes>) -> Self {
         Self::Data { payload: Payload::Bytes(payload.into()), invitation: None }
+    }
+
+    /// Data that takes a number for each payload, all or none. One payload is plain data, and none is malformed.
+    pub fn batch(payloads: impl IntoIterator<Item: AsRef<[u8]>>) -> Self {
+        let batch = AtomicBatch::new(payloads);
+        match batch.payload().filter(|_| batch.count() == 1) {
+            Some(only) => Self::data(only.clone()),
+            None => Self::of_batch(batch),
+        }
+    }
+
+    fn of_batch(batch: AtomicBatch) -> Self {
+        Self::Data { payload: Payload::Batch(Box::new(batch)), invitation: None }
+    }
+
+    #[inline]
+    pub fn atomic(&self) -> Option<&AtomicBatch> {
+        if let Self::Data { payload: Payload::Batch(batch), .. } = self { Some(batch) } else { None }
+    }
+
+    /// How many numbers it takes.
+    #[inline]
+    pub fn entries(&self) -> u32 {
+        self.atomic().map_or(1, |batch| batch.count() - batch.index())
+    }
+
+    /// How many entries of its atomic batch come before it.
+    #[inline]
+    pub fn index(&self) -> u32 {
+        self.atomic().map_or(0, AtomicBatch::index)
+    }
+
+    /// The payloads that it holds.
+    pub fn payloads(&self) -> impl Iterator<Item = &[u8]> {
+        let one = if let Self::Data { payload: Payload::Bytes(bytes), .. } = self {
+            Some(&bytes[..])
+        } else {
+            None
+        };
+        one.into_iter().chain(self.atomic().into_iter().flat_map(AtomicBatch::payloads))
+    }
+
+    /// The bytes in all of them.
+    #[inline]
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Data { payload: Payload::Bytes(bytes), .. } => bytes.len(),
+            Self::Data { payload: Payload::Batch(batch), .. } => batch.payload_bytes(),
+            _ => 0,
+        }
+    }
+
+    /// Whether it is an atomic batch or has the setting for them. Older nodes and clients cannot decode those.
+    #[inline]
+    pub fn needs_batches(&self) -> bool {
+        let sets = |change: &Change| matches!(change, Change::Set(all) if all.iter().any(|one| matches!(one, Setting::Batches(_))));
+        self.atomic().is_some() || self.changes().iter().any(sets)
     }
 
     pub fn change(change: Change) -> Self {
@@ -173,7 +234,18 @@ impl Body {
     }
 
     /// The signed write and its [`Write::hash`], for the cost of hashing the payload once.
-    pub fn sign_and_hash(self, key: &SecretKey) -> (Write, Hash) {
+    ///
+    /// An atomic batch gets its salt here. Only the key can make that, and it is the same whenever the ID is, so a
+    /// batch that is signed again is a repeat and no conflict.
+    pub fn sign_and_hash(mut self, key: &SecretKey) -> (Write, Hash) {
+        if let Action::Data { payload: Payload::Batch(batch), .. } = &mut self.action
+            && batch.index() == 0
+            && !batch.is_stripped()
+        {
+            let digest =
+                Hash::of(Domain::SaltDigest, &(self.ns, self.id.fingerprint(Author::Key(key.public()))));
+            batch.set_salt(Hash::of(Domain::Salt, &key.sign(Purpose::Salt, &digest)));
+        }
         let digest = self.digest(Author::Key(key.public()));
         let signers = Signers::Key(key.public(), key.sign(Purpose::Write, &digest));
         let hash = Hash::of(Domain::Write, &(digest, &signers));
@@ -209,11 +281,49 @@ impl Write {
         one.into_iter().chain(many.iter().copied())
     }
 
-    /// The payload, if this is data and it has not been dropped.
+    /// The payload, if this is data and it has not been dropped. Of an atomic batch, it is the first that the write holds.
     pub fn payload(&self) -> Option<&Bytes> {
         match &self.body.action {
             Action::Data { payload: Payload::Bytes(bytes), .. } => Some(bytes),
+            Action::Data { payload: Payload::Batch(batch), .. } => batch.payload(),
             _ => None,
+        }
+    }
+
+    fn with_batch(&self, batch: AtomicBatch) -> Self {
+        let Body { ns, id, ref order, expect_seq, ref action } = self.body;
+        let invitation = action.invitation().cloned().map(Box::new);
+        let action = Action::Data { payload: Payload::Batch(Box::new(batch)), invitation };
+        Self {
+            body: Body { ns, id, order: order.clone(), expect_seq, action },
+            signers: self.signers.clone(),
+        }
+    }
+
+    /// Gives `take` the write of each of its entries.
+    pub fn for_each_entry(self, mut take: impl FnMut(Self)) {
+        match self.body.action.atomic().filter(|batch| !batch.is_stripped()) {
+            Some(batch) => batch.each().for_each(|batch| take(self.with_batch(batch))),
+            None => take(self),
+        }
+    }
+
+    /// The write without so many of its entries, which must leave one. It has the same hash.
+    #[must_use]
+    pub fn skip(&self, entries: u32) -> Self {
+        self.body.action.atomic().map_or_else(|| self.clone(), |batch| self.with_batch(batch.skip(entries)))
+    }
+
+    /// The leaf of its first entry.
+    pub fn leaf(&self, seq: Seq, time: Time) -> Hash {
+        self.leaf_by(&self.hash(), seq, time)
+    }
+
+    /// The same, given its hash.
+    pub fn leaf_by(&self, hash: &Hash, seq: Seq, time: Time) -> Hash {
+        match self.body.action.atomic() {
+            Some(batch) => Hash::of(Domain::BatchLeaf, &(seq, time, hash, batch.index())),
+            None => leaf_hash(seq, time, hash),
         }
     }
 
@@ -228,23 +338,30 @@ impl Write {
     }
 
     pub fn is_stripped(&self) -> bool {
-        matches!(self.body.action, Action::Data { payload: Payload::Hash(_), .. })
+        matches!(self.body.action, Action::Data { .. }) && self.payload().is_none()
+    }
+
+    /// Whether it holds all that was signed, as a write must that is to get a number.
+    pub fn is_whole(&self) -> bool {
+        !self.is_stripped() && self.body.action.index() == 0
     }
 
     /// Whether the write's hash and signatures prove what kind of write it is.
     ///
     /// They cover a hash of the content and not its kind, so any change or creation can be passed off as
-    /// stripped data. Only data has a payload or an invitation, so either of those settles it.
+    /// stripped data. Only data has a payload, an invitation or a chain of payloads, so any of those settles it.
     pub fn proves_its_kind(&self) -> bool {
-        !self.is_stripped() || self.body.action.invitation().is_some()
+        !self.is_stripped() || self.body.action.invitation().is_some() || self.body.action.atomic().is_some()
     }
 
     /// The same write, with the same hash, without its payload.
     #[must_use]
     pub fn stripped(&self) -> Self {
         let mut write = self.clone();
-        if let Action::Data { payload, .. } = &mut write.body.action {
-            *payload = Payload::Hash(payload.hash());
+        match &mut write.body.action {
+            Action::Data { payload: Payload::Batch(batch), .. } => **batch = batch.stripped(),
+            Action::Data { payload, .. } => *payload = Payload::Hash(payload.hash()),
+            _ => {}
         }
         write
     }
@@ -278,7 +395,8 @@ impl Write {
 
     /// Refuses a write that its own bytes rule out, signatures aside.
     pub fn check_form(&self) -> Result<(), Refusal> {
-        if self.payload().is_some_and(|bytes| bytes.len() > limits::PAYLOAD_BYTES)
+        if self.body.action.payload_bytes() > limits::PAYLOAD_BYTES
+            || self.body.action.entries() > limits::BATCH_ENTRIES
             || self.encoded_len() > limits::WRITE_BYTES
         {
             return Err(Refusal::TooLarge);
@@ -292,6 +410,9 @@ impl Write {
             }
         };
         let action_fits = match &self.body.action {
+            Action::Data { payload: Payload::Batch(batch), invitation } => {
+                batch.count() > 1 && invitation.is_none() && matches!(self.signers, Signers::Key(..))
+            }
             Action::Data { .. } => true,
             Action::Change(change) => change_fits(change),
             Action::Create(first) => {

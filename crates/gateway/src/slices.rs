@@ -1,14 +1,14 @@
 //! Cuts parts from a page, each of which proves itself under the page's own head.
 
 use foldhash::HashMap;
-use keelway_format::{Frontier, Hash, Page, Run, Seq, Subtree, leaf_hash, subtrees};
+use keelway_format::{Frontier, Hash, Leaves, Page, Run, Seq, Subtree, subtrees};
 
 /// About what an [`Index`] takes for each entry.
 pub(crate) const INDEX_BYTES_PER_ENTRY: usize = 192;
 
 /// What it takes to cut a page without hashing it again.
 pub(crate) struct Index {
-    /// Where each entry ends in its run.
+    /// Where each entry's write ends in its run.
     ends: Vec<usize>,
     hashes: HashMap<Subtree, Hash>,
 }
@@ -19,12 +19,14 @@ impl Index {
         let (mut ends, mut added) = (Vec::new(), Vec::new());
         for run in &page.runs {
             let mut end = 0;
-            for write in run.decode().ok()? {
-                let index = page.left.size() + ends.len() as u64;
-                added.push((Subtree { level: 0, index }, leaf_hash(index + 1, run.time, &write.hash())));
+            let (before, mut leaves) = (page.left.size() + ends.len() as u64, Leaves::default());
+            for write in run.writes().ok()? {
+                leaves.push(&write, write.hash());
                 end += write.encoded_len();
-                ends.push(end);
+                ends.resize(ends.len() + write.body.action.entries() as usize, end);
             }
+            let places = (before..).map(|index| Subtree { level: 0, index });
+            added.extend(places.zip(leaves.hashes(before + 1, run.time)));
         }
         added.extend(subtrees(page.last(), page.head.item.size).zip(page.right.iter().copied()));
         let (mut tree, mut hashes) = (page.left.clone(), HashMap::default());
@@ -37,7 +39,7 @@ impl Index {
         Some(Self { ends, hashes })
     }
 
-    /// The entries from `first` to `last`, which the page must hold.
+    /// The entries from `first` to `last`, which the page must hold, and the rest of an atomic batch that they end in.
     pub fn cut(&self, page: &Page, first: Seq, last: Seq) -> Option<Page> {
         let hashes =
             |from, to| subtrees(from, to).map(|one| self.hashes.get(&one).copied()).collect::<Option<_>>();
@@ -46,13 +48,19 @@ impl Index {
         for run in &page.runs {
             let (from, until) = (from.max(run_at), until.min(run_at + run.count as usize));
             if from < until {
-                let start = if from == run_at { 0 } else { self.ends[from - 1] };
+                let ends = &self.ends[run_at..][..run.count as usize];
+                let (first_end, end) = (self.ends[from], self.ends[until - 1]);
+                let whole =
+                    ends.partition_point(|one| *one < first_end)..ends.partition_point(|one| *one <= end);
+                let start = whole.start.checked_sub(1).map_or(0, |before| ends[before]);
                 // A copy, since a part that waits for a slow reader is charged only for its own length.
-                let writes = run.writes.get(start..self.ends[until - 1])?.to_vec().into();
-                runs.push(Run { time: run.time, count: (until - from) as u32, writes });
+                let writes = run.writes.get(start..end)?.to_vec().into();
+                let part = Run { time: run.time, count: whole.len() as u32, writes };
+                runs.push(part.skip((from - run_at - whole.start) as u64).ok()?);
             }
             run_at += run.count as usize;
         }
+        let last = first - 1 + runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>();
         let left = Frontier::new(first - 1, hashes(0, first - 1)?)?;
         Some(Page { left, runs, right: hashes(last, page.head.item.size)?, head: page.head.clone() })
     }

@@ -6,6 +6,7 @@
 
 use crate::policy::Policy;
 use crate::rights;
+use keelway_format::limits::ASKS_FOR_BATCHES;
 use keelway_format::{
     Action, Hashed, NotYet, NsId, Predecessor, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId,
     limits,
@@ -44,6 +45,11 @@ pub(crate) struct Before<'a> {
 
 impl Before<'_> {
     pub fn judge(self, write: &Hashed, time: Time, known: Known) -> Decision {
+        // What a trim has left of an atomic batch is judged where the batch began. Its ID is among the trimmed ones.
+        if let earlier @ 1.. = write.body.action.index() {
+            return Self { size: self.size.saturating_sub(earlier.into()), ..self }
+                .judge_new(write, time, true);
+        }
         let Some(seen) = known.own.filter(|_| self.repeats(write, known)) else {
             return match self.judge_new(write, time, known.predecessor) {
                 Decision::Accept if known.own.is_some() => Decision::NotYet(NotYet::NotEntitled),
@@ -124,7 +130,9 @@ impl Before<'_> {
         } else if awaited.is_some() {
             Err(NotYet::PredecessorMissing)
         } else if body.expect_seq.is_some_and(|seq| seq > last + 1) {
-            Err(NotYet::SeqAhead { last })
+            let is_told =
+                body.expect_seq == Some(ASKS_FOR_BATCHES) && self.policy.is_some_and(Policy::takes_batches);
+            Err(NotYet::SeqAhead { last: if is_told { ASKS_FOR_BATCHES } else { last } })
         } else {
             Ok(())
         })

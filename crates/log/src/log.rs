@@ -3,7 +3,7 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Closing, Entry, Frontier, Hash, Hashed, Head, NsId, Refusal, Seq, Signers, Subtree, Time,
+    Action, Closing, Entry, Frontier, Hash, Hashed, Head, Leaves, NsId, Refusal, Seq, Signers, Subtree, Time,
     Verdict, Write, leaf_hash, next_policy_hash,
 };
 use std::borrow::Cow;
@@ -130,20 +130,17 @@ impl Log {
         }
     }
 
-    /// Gives an accepted write its number, and shows `completed` each subtree that it completes.
+    /// Gives an accepted write its numbers, returns the first, and shows `completed` each subtree that it completes.
     pub fn append(&mut self, write: &Hashed, time: Time, completed: impl FnMut(Subtree, &Hash)) -> Seq {
-        let seq = self.number(write, time);
-        self.plant(time, &[write.hash], completed);
+        let (seq, mut leaves) = (self.number(write, time), Leaves::default());
+        leaves.push(write, write.hash);
+        self.plant(time, &leaves, completed);
         seq
     }
 
-    /// Adds to the tree all the writes that [`Log::number`] has taken, by their hashes. They share one time.
-    pub fn plant(&mut self, time: Time, writes: &[Hash], completed: impl FnMut(Subtree, &Hash)) {
-        assert_eq!(
-            std::mem::take(&mut self.unplanted),
-            writes.len() as Seq,
-            "each numbered write is planted"
-        );
+    /// Adds to the tree all the writes that [`Log::number`] has taken. They share one time.
+    pub fn plant(&mut self, time: Time, writes: &Leaves, completed: impl FnMut(Subtree, &Hash)) {
+        assert_eq!(std::mem::take(&mut self.unplanted), writes.entries(), "each numbered write is planted");
         self.tree.extend(time, writes, completed);
     }
 
@@ -151,7 +148,7 @@ impl Log {
     /// used until [`Log::plant`].
     pub fn number(&mut self, write: &Hashed, time: Time) -> Seq {
         let (seq, kept) = (self.size() + 1, self.entry_for(write));
-        self.unplanted += 1;
+        self.unplanted += Seq::from(write.body.action.entries());
         match kept {
             Some(Cow::Borrowed(kept)) => self.fold(kept, seq, &leaf_hash(seq, time, &write.hash)),
             Some(Cow::Owned(stand_in)) => self.fold(&stand_in, seq, &leaf_hash(seq, time, &stand_in.hash())),

@@ -22,6 +22,7 @@ pub struct Policy {
     pub(crate) size: Size,
     public: bool,
     open: bool,
+    batches: bool,
     pub(crate) eras: Eras,
     shut: bool,
     closed_at: Option<Seq>,
@@ -76,6 +77,11 @@ impl Policy {
     /// Whether anybody may read.
     pub fn is_public(&self) -> bool {
         self.public
+    }
+
+    /// Whether writers may send atomic batches.
+    pub fn takes_batches(&self) -> bool {
+        self.batches
     }
 
     /// Whether any key that isn't revoked may write data.
@@ -323,6 +329,7 @@ impl Policy {
             size: Size::default(),
             public: false,
             open: false,
+            batches: false,
             eras: Eras::default(),
             shut: false,
             closed_at: None,
@@ -404,6 +411,7 @@ impl Policy {
             match *setting {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
+                Setting::Batches(on) => self.batches = on,
                 Setting::Recovery(commitment) => self.recovery = commitment,
                 Setting::App(app) => self.app = app.filter(|app| *app != ns).map(Box::new),
                 Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => {

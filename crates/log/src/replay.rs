@@ -6,7 +6,7 @@
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Payload, Refusal, Seq, Time,
+    Action, Body, Bucket, Entry, Fingerprint, Hash, Hashed, IdKey, NotYet, NsId, Payload, Refusal, Seq, Time,
     Verdict, Write, WriteId, check_writes, leaf_hash, limits, next_policy_hash, verify_each,
 };
 use std::borrow::Cow;
@@ -40,6 +40,8 @@ pub enum Fault {
     NoPayload,
     #[error("its bytes are not a write")]
     Unreadable,
+    #[error("it breaks into a batch, or lacks the start of its own")]
+    SplitsBatch,
 }
 
 /// An entry with all the work done that needs no other entry.
@@ -52,19 +54,58 @@ pub(crate) struct Prepared {
     /// Whether it came with its payload, if it has one.
     pub is_whole: bool,
     pub leaf: Hash,
+    /// Those of the entries of its atomic batch that came right after it, for which it stands too.
+    later_leaves: Vec<Hash>,
     /// Whether it came as a redemption, which has no ID and no signature but its issuer's.
     is_redemption: bool,
     form: Result<(), Refusal>,
 }
 
+impl Prepared {
+    pub fn last(&self) -> Seq {
+        self.seq.saturating_add(self.later_leaves.len() as Seq)
+    }
+
+    pub fn leaves(&self) -> impl Iterator<Item = Hash> {
+        std::iter::once(self.leaf).chain(self.later_leaves.iter().copied())
+    }
+
+    /// Whether this is the next entry of the same atomic batch.
+    fn goes_on_with(&self, Entry { seq, time, write }: &Entry) -> bool {
+        let fields = |body: &Body| (body.ns, body.id, body.expect_seq, body.action.is_policy());
+        let own = &self.write;
+        let index = self.write.body.action.index() as usize + self.later_leaves.len() + 1;
+        write.body.action.index() as usize == index
+            && (Some(*seq), *time) == (self.last().checked_add(1), self.time)
+            && (fields(&write.body), &write.body.order, &write.signers)
+                == (fields(&own.body), &own.body.order, &own.signers)
+            && write.is_stripped() != self.is_whole
+            && write.body.action.content() == self.write.content
+    }
+}
+
 /// Hashes the entries, and checks their form and signatures as one batch.
 pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared> {
-    let hash = |Entry { seq, time, write }| {
-        let write = Hashed::new(write);
-        let (leaf, is_whole) = (leaf_hash(seq, time, &write.hash), !write.is_stripped());
-        Prepared { seq, time, is_redemption: write.is_redemption(), write, is_whole, leaf, form: Ok(()) }
-    };
-    let mut prepared: Vec<Prepared> = entries.into_iter().map(hash).collect();
+    let mut prepared = Vec::<Prepared>::new();
+    for entry in entries {
+        if let Some(batch) = prepared.last_mut().filter(|last| last.goes_on_with(&entry)) {
+            batch.later_leaves.push(entry.write.leaf_by(&batch.write.hash, entry.seq, entry.time));
+            continue;
+        }
+        let (seq, time, write) = (entry.seq, entry.time, Hashed::new(entry.write));
+        let (leaf, is_whole) = (write.leaf_by(&write.hash, seq, time), !write.is_stripped());
+        let (is_redemption, later_leaves) = (write.is_redemption(), Vec::new());
+        prepared.push(Prepared {
+            seq,
+            time,
+            is_redemption,
+            write,
+            is_whole,
+            leaf,
+            later_leaves,
+            form: Ok(()),
+        });
+    }
     let (redemptions, writes): (Vec<_>, Vec<_>) = prepared.iter_mut().partition(|entry| entry.is_redemption);
     let invitations: Vec<_> = redemptions.iter().filter_map(|entry| entry.write.claims().last()).collect();
     for (entry, holds) in redemptions.into_iter().zip(verify_each(&invitations)) {
@@ -73,7 +114,9 @@ pub(crate) fn prepare(entries: impl IntoIterator<Item = Entry>) -> Vec<Prepared>
     let forms = check_writes(writes.iter().map(|entry| &entry.write));
     for (entry, form) in writes.into_iter().zip(forms) {
         entry.form = form;
-        if let Action::Data { payload, .. } = &mut entry.write.write.body.action {
+        if entry.write.body.action.atomic().is_some() {
+            entry.write.write = entry.write.stripped();
+        } else if let Action::Data { payload, .. } = &mut entry.write.write.body.action {
             *payload = Payload::Hash(entry.write.content);
         }
     }
@@ -97,6 +140,8 @@ pub(crate) struct Replay {
     /// How many entries name a predecessor that may have been skipped or forgotten.
     pub unseen_predecessors: u64,
     time: Time,
+    /// The hash of the atomic batch that the next entry must be of, and its place in that.
+    unfinished: Option<(Hash, u32)>,
     /// No skipped entry is stamped later than this.
     skipped_until: Option<Time>,
     named: Ids,
@@ -115,6 +160,7 @@ impl Replay {
             old_through: 0,
             unseen_predecessors: 0,
             time: Time(0),
+            unfinished: None,
             skipped_until: None,
             named: Ids::default(),
             automatic: BTreeMap::new(),
@@ -142,7 +188,10 @@ impl Replay {
         if let (Action::Data { .. }, Some(policy)) = (&write.body.action, &mut self.policy) {
             policy.closing.see_data(entry.time);
         }
-        self.last = *seq;
+        let next = write.body.action.index() + entry.later_leaves.len() as u32 + 1;
+        self.unfinished =
+            write.body.action.atomic().filter(|batch| next < batch.count()).map(|_| (write.hash, next));
+        self.last = entry.last();
         Ok(())
     }
 
@@ -189,6 +238,14 @@ impl Replay {
         if write.body.ns != self.ns {
             return Err(Fault::OtherNamespace);
         }
+        let index = write.body.action.index();
+        let is_in_place = match self.unfinished {
+            Some(next) => (next, seq - self.last, time) == ((write.hash, index), 1, self.time),
+            None => Seq::from(index) < seq - self.last,
+        };
+        if !is_in_place {
+            return Err(Fault::SplitsBatch);
+        }
         if time < self.time {
             return Err(Fault::TimeGoesBack);
         }
@@ -202,10 +259,10 @@ impl Replay {
         if let Some(policy) = self.policy.as_deref().filter(|_| entry.is_redemption) {
             return policy.rule_on(write, time).map_err(Fault::Refused)?.map_err(Fault::NotAllowed);
         }
-        if let Some(of) = self.find(write.id_key()) {
+        if let Some(of) = self.find(write.id_key()).filter(|of| of + Seq::from(index) != seq) {
             return Err(Fault::Duplicate { of });
         }
-        let seen = write.after.is_none_or(|key| self.find(key).is_some());
+        let seen = self.unfinished.is_some() || write.after.is_none_or(|key| self.find(key).is_some());
         let unseen =
             !seen && write.body.order.predecessor().is_some_and(|before| self.may_have_missed(before.id));
         self.unseen_predecessors += u64::from(unseen);

@@ -53,7 +53,7 @@ pub(crate) fn rank_for(policy: &Policy, change: &Change) -> Rank {
         Setting::Extend(_) | Setting::CloseBy(_) | Setting::App(_) => Rank::Admin,
         Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => Rank::Admin,
         Setting::Public(_) | Setting::Open(_) | Setting::Recovery(_) => Rank::Owner,
-        Setting::MaxAge(_) | Setting::MaxBytes(_) => Rank::Owner,
+        Setting::MaxAge(_) | Setting::MaxBytes(_) | Setting::Batches(_) => Rank::Owner,
     };
     match change {
         Change::Grant { .. } | Change::GrantRoles { .. } | Change::Revoke { .. } => Rank::Inviter,
@@ -107,7 +107,13 @@ impl Policy {
                     Signers::Key(key, _) => self.is_writer(key, record),
                     shares => self.owners().are_signers(shares),
                 };
-                Ok(if allowed { Ok(()) } else { Err(NotYet::NotWriter) })
+                Ok(match allowed {
+                    false => Err(NotYet::NotWriter),
+                    true if write.body.action.atomic().is_some() && !self.takes_batches() => {
+                        Err(NotYet::NoBatches)
+                    }
+                    true => Ok(()),
+                })
             }
             Action::Data { invitation: Some(invitation), .. } => {
                 // Trap 9: revoking an issuer voids its invitations.

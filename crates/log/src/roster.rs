@@ -8,9 +8,9 @@ use keelway_format::{Change, Setting};
 /// A leader refuses such a change as malformed. Once it has a number it passes, because 0.2.0 accepted it.
 pub fn harms_roster(change: &Change) -> bool {
     let harms = |setting: &Setting| {
-        use Setting::{BytesPerKey, MaxAge, MaxBytes, MaxPayload, Public, WritesPerKey};
+        use Setting::{Batches, BytesPerKey, MaxAge, MaxBytes, MaxPayload, Public, WritesPerKey};
         setting.time().is_some()
-            || matches!(setting, Public(false) | MaxAge(Some(_)) | MaxBytes(Some(_)))
+            || matches!(setting, Public(false) | Batches(_) | MaxAge(Some(_)) | MaxBytes(Some(_)))
             || matches!(setting, MaxPayload(Some(_)) | WritesPerKey(Some(_)) | BytesPerKey(Some(_)))
     };
     matches!(change, Change::Delete | Change::Close | Change::Trim { .. })

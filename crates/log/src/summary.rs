@@ -16,6 +16,7 @@ pub struct Summary<'a> {
     recovery: Option<Hash>,
     public: bool,
     open: bool,
+    batches: bool,
     #[serde(flatten)]
     closing: ClosingState,
     #[serde(serialize_with = "as_text")]
@@ -58,6 +59,7 @@ impl Policy {
             recovery: self.recovery(),
             public: self.is_public(),
             open: self.is_open(),
+            batches: self.takes_batches(),
             closing,
             close_at: self.closing.close_at,
             extend_ms: self.closing.extend_ms,

@@ -6,7 +6,7 @@
 
 use crate::checks::{self, Unchecked};
 use crate::host::Host;
-use crate::messages::batch::{Batch, Section};
+use crate::messages::batch::{Batch, Section, places};
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt};
 use keelway_log::Decision;
@@ -135,10 +135,15 @@ impl Candidate {
             Stage::Invalid(why) => return Check::Invalid(why),
             Stage::Verified(writes) => writes,
         };
+        if !host.make_room_for(writes.iter().flatten().map(|write| &write.write)) {
+            return Check::Invalid("it is of a later version");
+        }
+        let are_single = writes.iter().map(Vec::len).sum::<usize>() == self.batch.write_count();
         let sections = || {
             self.batch.sections().scan(writes.iter().flatten(), |rest, (section, at)| {
-                let own = rest.clone().take(section.writes());
-                section.writes().checked_sub(1).map(|last| rest.nth(last));
+                let count = if are_single { section.writes() } else { writes_in(section, rest.clone()) };
+                let own = rest.clone().take(count);
+                count.checked_sub(1).map(|last| rest.nth(last));
                 Some((section, at, own))
             })
         };
@@ -161,8 +166,10 @@ impl Candidate {
             return Check::Waiting;
         }
         let is_old = host.spaces.skipped_0_3 && !self.is_copy;
-        let mut effects =
-            Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(self.batch.write_count() + 1)) };
+        let mut effects = Effects {
+            growths: Vec::new(),
+            leaves: Some(Vec::with_capacity(writes.iter().map(Vec::len).sum::<usize>() + 1)),
+        };
         let era = (!self.is_copy).then(|| host.directory.era_at(&committee));
         for (section, at, writes) in sections() {
             if host.is_decreed_away(section.ns, committee) {
@@ -186,6 +193,12 @@ impl Candidate {
     }
 }
 
+/// How many of these writes are the section's.
+fn writes_in<'a>(section: &Section, writes: impl Iterator<Item = &'a Hashed>) -> usize {
+    let before = writes.scan(0, |sum, write| Some(std::mem::replace(sum, *sum + places(write) as usize)));
+    before.take_while(|before| *before < section.writes()).count()
+}
+
 /// Whether the namespace's committed entries have gone past all of this section.
 fn is_behind(section: &Section, tip: &Tip) -> bool {
     tip.applied >= section.first && tip.applied + 1 >= section.end()
@@ -207,27 +220,39 @@ fn repeat<'a>(
         effects.leaves = None;
         return Ok(());
     }
-    let held = (tip.applied + 1).saturating_sub(section.first) as usize;
+    let held = (tip.applied + 1).saturating_sub(section.first) as u32;
     if held > 0 {
         mark("core.section_partly_held");
         effects.leaves = None;
     }
-    if section.first + held as u64 != tip.log.size() + 1 {
+    if section.first + u64::from(held) != tip.log.size() + 1 {
         return Err("it skips or reuses a number");
     }
-    let mut skipped = 0;
-    for write in writes.by_ref().take(held) {
-        skipped += (write.body.ns == ns).then(|| write.encoded_len()).ok_or(MISPLACED)?;
+    let (mut skipped, mut left, mut cut) = (0, held, None);
+    while left > 0 {
+        let write = writes.next().filter(|write| write.body.ns == ns).ok_or(MISPLACED)?;
+        if places(write) > left {
+            // The remains of a trim ended inside this atomic batch. The store drops what they stand for.
+            mark("core.batch_partly_held");
+            cut = Some(Hashed { write: write.skip(left), ..write.clone() });
+            break;
+        }
+        (skipped, left) = (skipped + write.encoded_len(), left - places(write));
     }
 
-    let count = section.accepted.count as usize - held;
-    let mut growing = tip.grow(committee, ns, time, count);
-    for nth in 0..count {
-        if nth % WARM_WRITES == 0 {
+    let count = section.accepted.count - held;
+    let mut growing = tip.grow(committee, ns, time, writes.size_hint().1.unwrap_or(0).min(count as usize));
+    while growing.entries() < count {
+        let nth = growing.writes() as usize;
+        if nth.is_multiple_of(WARM_WRITES) {
             growing.tip.warm(writes.clone());
         }
-        let write =
-            writes.next().filter(|write| write.body.ns == ns && !write.is_stripped()).ok_or(MISPLACED)?;
+        // Only a copy starts inside an atomic batch, and its end is held against a certified head.
+        let is_placed = |write: &&Hashed| {
+            write.body.ns == ns && (write.is_whole() || (era.is_none() && nth == 0 && !write.is_stripped()))
+        };
+        let write = cut.as_ref().filter(|_| nth == 0).or_else(|| writes.next().filter(is_placed));
+        let write = write.ok_or(MISPLACED)?;
         if !growing.tip.allows(write, time, era) && rule("core.followers_repeat_checks") {
             return Err("it accepts a write that the namespace does not");
         }
@@ -239,7 +264,7 @@ fn repeat<'a>(
     let (mut leaves, mut is_stated) = (effects.leaves.as_mut(), true);
     let mut state = |leaf: Hash| leaves.as_mut().map(|leaves| leaves.push(leaf));
     for write in writes {
-        if write.body.ns != ns {
+        if write.body.ns != ns || write.body.action.index() > 0 {
             return Err(MISPLACED);
         }
         match tip.judge(write, time, era.unwrap_or_default()) {

@@ -6,9 +6,9 @@
 
 use crate::host::Host;
 use crate::messages::record::Row;
-use keelway_format::decode;
+use keelway_format::{Write, decode};
 use keelway_marks::rule;
-use keelway_roster::version::Version;
+use keelway_roster::version::{BATCHES, Version};
 use keelway_store::StoreError;
 
 impl Host {
@@ -30,6 +30,22 @@ impl Host {
         self.storage.raise(self.view.roster.version().min(spoken));
         Ok(())
     }
+
+    /// Marks the data folder for these writes from another node, since this one's copy of the roster may be behind.
+    /// False if this release is too old for one of them.
+    pub(crate) fn make_room_for<'a>(&mut self, mut writes: impl Iterator<Item = &'a Write>) -> bool {
+        if self.storage.version() >= BATCHES || !writes.any(|write| write.body.action.needs_batches()) {
+            return true;
+        }
+        self.storage.raise(BATCHES.min(self.tuning.version));
+        self.tuning.version >= BATCHES
+    }
+}
+
+/// Whether a node of a network at this version may be unable to decode the write. No link or log may carry it then.
+#[inline]
+pub fn is_too_new(write: &Write, network: Version) -> bool {
+    network < BATCHES && write.body.action.needs_batches() && rule("core.batches_wait_for_the_version")
 }
 
 /// Fails if a release that speaks up to `spoken` is too old for data at the version `found`.

@@ -3,6 +3,7 @@
 use crate::budget::{Account, Budget, Common, Hold, LEAST_SHARE_BYTES, Waiting, keeping};
 use crate::driver::Driver;
 use crate::inbox::Source;
+use crate::legible::{Literacy, StandIn};
 use crate::outbox::{End, Message, Outbox, Writer};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -10,9 +11,9 @@ use foldhash::HashMap;
 use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Steer, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into, version};
+use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 use tokio_websockets::CloseCode;
@@ -59,10 +60,18 @@ struct Live {
     page: Arc<Page>,
     len: usize,
     encoded: OnceLock<Bytes>,
+    stand_in: StandIn,
     _charge: Common,
 }
 
 impl Live {
+    fn encoded_for(&self, client: &Literacy) -> Bytes {
+        match client.stand_in(&self.page, &self.stand_in) {
+            Some(page) => keelway_format::encode(&Reply::Live(page.clone())).into(),
+            None => self.encoded().clone(),
+        }
+    }
+
     fn encoded(&self) -> &Bytes {
         self.encoded.get_or_init(|| {
             let mut bytes = Vec::with_capacity(self.len);
@@ -200,7 +209,13 @@ impl Sessions {
         last.upgrade().filter(|live| Arc::ptr_eq(&live.page, page)).unwrap_or_else(|| {
             let len = length(&Reply::Live(page.clone()));
             let _charge = self.budget.common(2 * len);
-            let live = Arc::new(Live { page: page.clone(), len, encoded: OnceLock::new(), _charge });
+            let live = Arc::new(Live {
+                page: page.clone(),
+                len,
+                encoded: OnceLock::new(),
+                stand_in: StandIn::default(),
+                _charge,
+            });
             *last = Arc::downgrade(&live);
             live
         })
@@ -216,7 +231,7 @@ pub struct OpenSession {
     driver: Arc<Driver>,
     number: u64,
     outlet: Arc<Outlet>,
-    version: AtomicU8,
+    literacy: Literacy,
 }
 
 impl OpenSession {
@@ -237,7 +252,7 @@ impl OpenSession {
         driver.sessions.outlets.lock().insert(number, outlet.clone());
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
-        Self { driver, number, outlet, version: version::UNNAMED.into() }
+        Self { driver, number, outlet, literacy: Literacy::default() }
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
@@ -248,7 +263,7 @@ impl OpenSession {
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
                 let (before, request) = (message.len(), Request::deserialize(&mut message)?);
                 if let Some(version) = request.spoken() {
-                    self.version.store(version, Relaxed);
+                    self.literacy.set(version);
                     continue;
                 }
                 bytes += memory_bytes(&request, before - message.len());
@@ -316,7 +331,7 @@ impl OpenSession {
         while let Some((first, _)) = replies.as_slice().first() {
             let count = replies.as_slice().iter().take_while(is_joined).count();
             if let Some(live) = first.charge.1.as_ref().filter(|_| count <= 1) {
-                let encoded = live.encoded().clone();
+                let encoded = live.encoded_for(&self.literacy);
                 messages.push(keeping(encoded, replies.next().map(|(queued, _)| queued.charge)));
                 continue;
             }
@@ -324,14 +339,8 @@ impl OpenSession {
                 Vec::with_capacity(replies.as_slice()[..count].iter().map(|(_, len)| len).sum());
             for (queued, _) in &replies.as_slice()[..count] {
                 match (&queued.charge.1, &queued.reply) {
-                    (Some(live), _) => message.extend_from_slice(live.encoded()),
-                    (_, &Reply::Declined { tag, why }) => {
-                        encode_into(
-                            &Reply::Declined { tag, why: why.worded_for(self.version.load(Relaxed)) },
-                            &mut message,
-                        );
-                    }
-                    (_, reply) => encode_into(reply, &mut message),
+                    (Some(live), _) => message.extend_from_slice(&live.encoded_for(&self.literacy)),
+                    (_, reply) => self.literacy.encode_into(reply, &mut message),
                 }
             }
             messages.push(self.outlet.account.track(message.into()));

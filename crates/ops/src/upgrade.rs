@@ -13,7 +13,7 @@ const NAMES_SHOWN: usize = 20;
 pub struct Progress {
     /// The version that every node must speak.
     pub network: Version,
-    /// The version after it, if any node speaks that. Versions are raised one at a time.
+    /// The lowest version after it that is some node's highest, if there is one.
     pub next: Option<Version>,
     /// The nodes that do not speak `next`, or do not answer.
     pub lagging: Vec<Laggard>,
@@ -37,7 +37,8 @@ impl Progress {
         let sits = |node: &Node| survey.committees.values().any(|one| one.concerns(&[node.key]));
         let nodes = Vec::from_iter(survey.nodes.values().filter(|node| !node.retired || sits(node)));
         let is_ahead = |node: &Node| node.seats.as_ref().is_some_and(|seats| seats.speaks() > network);
-        let next = nodes.iter().any(|node| is_ahead(node)).then(|| network + 1);
+        let spoken = nodes.iter().filter_map(|node| node.seats.as_ref()).map(|seats| seats.speaks());
+        let next = spoken.filter(|version| *version > network).min();
         let laggard = |node: &&Node| Laggard {
             key: node.key,
             name: survey.name(&node.key),

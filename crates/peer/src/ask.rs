@@ -1,6 +1,7 @@
 //! A client's request inside the network.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::limits::LEAST_ENTRY_BYTES;
 use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Hashed, NsId, PublicKey, Signers, Token};
 use keelway_marks::rule;
@@ -101,6 +102,10 @@ pub fn request_bytes(request: &Request) -> usize {
     let Request::Write { write, .. } = request else { return OVERHEAD_BYTES };
     OVERHEAD_BYTES
         + match (&write.signers, write.payload()) {
+            (Signers::Key(..), Some(_)) if let entries @ 2.. = write.body.action.entries() as usize => {
+                (write.body.action.payload_bytes() + entries * size_of::<u32>())
+                    .max(entries * LEAST_ENTRY_BYTES)
+            }
             (Signers::Key(..), Some(payload)) => payload.len(),
             (_, Some(payload)) if !rule("core.signatures_take_room") => payload.len(),
             _ => write.memory_bytes(),

@@ -84,7 +84,7 @@ impl Local {
             let Some(held) = next.checked_sub(*first).filter(|held| *held < run.count.into()) else {
                 continue;
             };
-            let run = store::skip_entries(run.clone(), held)?;
+            let run = run.skip(held)?;
             let writes = run.decode()?;
             let old_uses = (next..=*old_through).zip(&writes).filter(|(_, write)| write.is_old_use());
             let (time, last_old_use) = (run.time, old_uses.last().map(|(seq, _)| seq));
@@ -94,7 +94,7 @@ impl Local {
                 continue;
             }
             log.set_old_through(*old_through);
-            for write in Hashed::all(writes) {
+            for write in Hashed::all(entries.runs[0].writes()?) {
                 log.append(&write, time, |_, _| ());
             }
             unfiled_head = unapplied.heads.of(ns, log.tree()).or(unfiled_head);

@@ -11,10 +11,12 @@ pub type Version = u16;
 
 /// That of every network which an earlier release has founded, until it is raised.
 pub const FIRST: Version = 9;
-/// That of release 0.6.0, whose nodes are the oldest that others can talk to.
+/// The first that is raised with the nodes running, and the oldest that others can talk to.
 pub const V0_6: Version = 10;
+/// The first with [atomic batches](keelway_format::AtomicBatch).
+pub const BATCHES: Version = 11;
 /// The highest that this release speaks.
-pub const LATEST: Version = V0_6;
+pub const LATEST: Version = BATCHES;
 
 const NAME_START: &str = "roster v";
 

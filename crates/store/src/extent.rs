@@ -1,13 +1,13 @@
 //! Where entries are in the journal, and reading them from there.
 
-use crate::rows::{self, Key, Kind, go_on_if};
+use crate::rows::{self, Key, Kind, Step, go_on_if};
 use crate::summary::Summary;
 use crate::varint::Varint;
 use crate::{Disk, Pos, Result, SEGMENT_BYTES, StoreError, View};
 use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use keelway_format::{DecodeError, Run, Seq, Time, Write, decode};
+use keelway_format::{Run, Seq, Time, decode};
 use keelway_marks::mark;
 use std::ops::ControlFlow::{self, Break};
 
@@ -55,10 +55,20 @@ impl Extent {
         self.check(self.at.read(disk, self.len)?)
     }
 
-    /// The part from entry `first` on, which is one of its own.
-    pub(crate) fn starting_at(&self, disk: &Disk, first: Seq) -> Result<Self> {
-        let run = skip(self.read(disk)?, first - self.first)?;
-        Ok(Self::of(&run, first, self.at.plus(self.len - run.writes.len() as u32)))
+    /// Lets go of the first `count` entries in `run`, which is this extent's, and returns the extents of the rest.
+    /// What is left of an atomic batch has new bytes, which go to the annex.
+    pub(crate) fn cut(&self, step: &mut Step, run: &Run, count: u64) -> Result<Vec<Self>> {
+        let (batch, rest) = run.skip_apart(count)?;
+        let len = self.len - rest.writes.len() as u32;
+        step.release(&Self { len, ..*self });
+        let rest = Self::of(&rest, self.last() + 1 - Seq::from(rest.count), self.at.plus(len));
+        let batch = batch.map(|batch| {
+            mark("store.batch_cut");
+            let mut extent = Self::of(&batch, rest.first - Seq::from(batch.count), Pos(0));
+            step.annex(&mut extent, &batch.writes);
+            extent
+        });
+        Ok(batch.into_iter().chain((rest.count > 0).then_some(rest)).collect())
     }
 }
 
@@ -82,30 +92,6 @@ impl BorshDeserialize for Extent {
         let is_possible = extent.len <= SEGMENT_BYTES && extent.end() < Pos(u64::MAX);
         if is_possible { Ok(extent) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
-}
-
-/// The run without its first `count` entries.
-pub fn skip(run: Run, count: u64) -> Result<Run> {
-    let (skipped, bytes) = measure(&run, count, usize::MAX)?;
-    Ok(Run { time: run.time, count: run.count - skipped, writes: run.writes.slice(bytes..) })
-}
-
-/// The run's first `count` entries, or fewer: it ends with the one that reaches `max_bytes`.
-pub(crate) fn take(run: Run, count: u64, max_bytes: usize) -> Result<Run> {
-    let (count, bytes) = measure(&run, count, max_bytes)?;
-    Ok(Run { time: run.time, count, writes: run.writes.slice(..bytes) })
-}
-
-fn measure(run: &Run, count: u64, max_bytes: usize) -> Result<(u32, usize), DecodeError> {
-    if count >= run.count.into() && max_bytes >= run.writes.len() {
-        return Ok((run.count, run.writes.len()));
-    }
-    let (mut taken, mut rest) = (0, &run.writes[..]);
-    while u64::from(taken) < count && !rest.is_empty() && run.writes.len() - rest.len() < max_bytes {
-        Write::deserialize(&mut rest)?;
-        taken += 1;
-    }
-    Ok((taken, run.writes.len() - rest.len()))
 }
 
 /// Visits the namespace's extents in order, from the one that holds entry `from`.

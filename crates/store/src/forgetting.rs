@@ -128,7 +128,7 @@ impl Sweep {
                 }
                 let mut kept = ids::in_row(step.disk, kind, key, row)?;
                 _ = budget.spend(kept.len() * ids::PACKED_BYTES);
-                let gone = kept.extract_if(.., |(_, seen)| seen.seq <= through);
+                let gone = kept.extract_if(.., |(_, seen)| seen.last() <= through);
                 if let Some(Bucket(latest)) = gone.filter_map(|(id, _)| id.bucket).max() {
                     mark("store.ids_forgotten");
                     Forgotten { through, before: Bucket(latest + 1) }.file(step, shelf)?;

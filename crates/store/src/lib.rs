@@ -51,7 +51,7 @@ pub use cleaner::{Cleaner, SegmentUsage, Usage, usage};
 pub use disk::{Changes, Disk, Files, Index, Uptime, View, Visit};
 pub use erasure::{Stray, Unerased};
 pub use error::StoreError;
-pub use extent::{Extent, skip as skip_entries};
+pub use extent::Extent;
 pub use forgetting::{Forgotten, LogTimes, forgotten};
 pub use heads::{End, certified_head, end_at, uncovered};
 pub use ids::find_ids;

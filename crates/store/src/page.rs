@@ -4,12 +4,12 @@
 //! entry. A page needs smaller ones only at its two ends, and computes them from the entries there.
 //! The leaves of long entries are stored too, so that this stays cheap.
 
-use crate::extent::{self, skip, take};
+use crate::extent;
 use crate::rows::{self, Key, Kind, go_on_if};
 use crate::summary::Summary;
 use crate::{Disk, Result, StoreError, View};
-use keelway_format::limits::PAGE_BYTES;
-use keelway_format::{Frontier, Hash, NsId, Run, Seq, Subtree, decode, leaf_hash, subtrees};
+use keelway_format::limits::{LEAST_ENTRY_BYTES, PAGE_BYTES};
+use keelway_format::{Frontier, Hash, NsId, Run, Seq, Subtree, decode, subtrees};
 use std::collections::BTreeMap;
 
 /// Subtrees of this level and higher are stored.
@@ -31,7 +31,7 @@ pub struct Slice {
 }
 
 /// The entries from `from` on, with their proof under `head`, which the index must have reached.
-/// Stops at `limit` entries, at [`PAGE_BYTES`] or at the head.
+/// Stops at `limit` entries, at [`PAGE_BYTES`] or at the head, but only where an atomic batch ends.
 pub fn read(disk: &Disk, ns: NsId, from: Seq, limit: u32, head: &Frontier) -> Result<Slice> {
     read_within(disk, ns, from, (limit, PAGE_BYTES), head)
 }
@@ -55,7 +55,8 @@ pub fn read_within(
     })
 }
 
-/// The entries `from..=to`, with no proof. Ends early with the entry that reaches `max_bytes`.
+/// The entries `from..=to`, with no proof. Ends early with the write that reaches `max_bytes`, and late if `to` is
+/// inside an atomic batch.
 pub fn read_runs(disk: &Disk, ns: NsId, from: Seq, to: Seq, max_bytes: usize) -> Result<Vec<Run>> {
     Reader::with(disk, ns, |reader| {
         reader.check_holds(from, to)?;
@@ -122,6 +123,7 @@ impl<'a> Reader<'a> {
         if from > to {
             return Ok(Vec::new());
         }
+        let to = to.min(from.saturating_add((max_bytes / LEAST_ENTRY_BYTES) as Seq));
         let (mut extents, mut next, mut bytes) = (Vec::new(), from, 0);
         extent::visit_from(self.view, self.summary, from, |extent| {
             if extent.first > next {
@@ -136,8 +138,8 @@ impl<'a> Reader<'a> {
         let mut before = from - extents.first().ok_or_else(|| self.lost("entries"))?.first;
         let (mut runs, mut count, mut bytes) = (Vec::with_capacity(extents.len()), to - from + 1, max_bytes);
         for run in extent::read_all(self.disk, &extents)? {
-            let run = take(skip(run, std::mem::take(&mut before))?, count, bytes)?;
-            (count, bytes) = (count - Seq::from(run.count), bytes.saturating_sub(run.writes.len()));
+            let run = run.skip(std::mem::take(&mut before))?.take(count, bytes)?;
+            (count, bytes) = (count.saturating_sub(run.count.into()), bytes.saturating_sub(run.writes.len()));
             runs.push(run);
             if bytes == 0 {
                 break;
@@ -195,11 +197,11 @@ impl<'a> Reader<'a> {
 
     /// Computes the leaves `from..=to`, or a page of them.
     fn compute_leaves(&mut self, from: Seq, to: Seq) -> Result<()> {
-        let mut seqs = from..;
+        let mut next = from;
         for run in self.runs(from, to, PAGE_BYTES)? {
-            for (write, seq) in run.decode()?.into_iter().zip(&mut seqs) {
-                self.known.insert((seq, 0), leaf_hash(seq, run.time, &write.hash()));
-            }
+            let leaves = (next..=to).map(|seq| (seq, 0)).zip(run.leaves(next)?);
+            self.known.extend(leaves);
+            next += Seq::from(run.count);
         }
         Ok(())
     }

@@ -158,7 +158,7 @@ fn read_part(
                     return Ok(go_on_if(true));
                 }
                 for id in ids::in_row(disk, kind, key, row)? {
-                    let is_wanted = seqs.contains(&id.1.seq);
+                    let is_wanted = id.1.bears_on(&seqs);
                     *bytes += SENT_ID_BYTES * if is_wanted { READ_PER_SENT } else { 1 };
                     part.ids.extend(is_wanted.then_some(id));
                 }
@@ -215,7 +215,7 @@ impl Remains {
     fn keep_from(&mut self, from: Seq) {
         let seqs = from..=self.tree.size();
         self.policy.retain(|entry| seqs.contains(&entry.seq));
-        self.ids.retain(|(_, seen)| seqs.contains(&seen.seq));
+        self.ids.retain(|(_, seen)| seen.bears_on(&seqs));
     }
 
     /// Adds what lies above `size`, and returns the new size.

@@ -292,11 +292,10 @@ fn trim_list(step: &mut Step, extents: &mut Vec<Extent>, size: Seq) -> Result<u6
         step.release(&extent);
         freed += u64::from(extent.len);
     }
-    if let Some(extent) = extents.first_mut().filter(|extent| extent.first <= size) {
-        let rest = extent.starting_at(step.disk, size + 1)?;
-        step.release(&Extent { len: extent.len - rest.len, ..*extent });
-        freed += u64::from(extent.len - rest.len);
-        *extent = rest;
+    if let Some(extent) = extents.first().copied().filter(|extent| extent.first <= size) {
+        let rest = extent.cut(step, &extent.read(step.disk)?, size + 1 - extent.first)?;
+        freed += u64::from(extent.len - rest.iter().map(|part| part.len).sum::<u32>());
+        extents.splice(..1, rest);
     }
     Ok(freed)
 }

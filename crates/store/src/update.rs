@@ -10,7 +10,7 @@ use crate::{
     Disk, Extent, Pos, Remains, Removal, Result, StoreError, Stray, TILE_LEVEL, heads, ids, removal,
 };
 use keelway_format::{
-    Certified, Entry, Frontier, Hash, Head, IdKey, NsId, Seen, Seq, Subtree, decode, leaf_hash,
+    Certified, Entry, Frontier, Hash, Head, IdKey, NsId, Run, Seen, Seq, Subtree, Write, decode, decode_all,
 };
 use keelway_marks::mark;
 use std::collections::BTreeMap;
@@ -26,6 +26,7 @@ pub struct Growth {
     pub ns: NsId,
     /// The tree after these entries. Only that of a namespace's last growth in an update is used.
     pub tree: Frontier,
+    /// Right after remains, its bytes may start with entries of an atomic batch that those stand for.
     pub extent: Extent,
     /// Those that these entries complete, from [`TILE_LEVEL`] up.
     pub subtrees: Vec<(Subtree, Hash)>,
@@ -149,8 +150,11 @@ fn grow(
     }
     step.hold(&extent);
     step.state.flushed = step.state.flushed.max(extent.end());
-    summary.bytes += u64::from(extent.len);
-    summary.extents.push(extent);
+    let recut = if size > 0 && size == summary.trimmed.size() { recut(step, extent)? } else { None };
+    for part in recut.as_deref().unwrap_or(&[extent]) {
+        summary.bytes += u64::from(part.len);
+        summary.extents.push(*part);
+    }
     summary.ids.extend(growth.ids);
     let changes = growth.policy.iter().filter(|entry| entry.write.body.action.invitation().is_none()).count();
     if extent.first == 1 || changes < extent.count as usize {
@@ -161,13 +165,24 @@ fn grow(
     }
     let completed = growth.subtrees.iter().map(|(subtree, hash)| (tile_key(*subtree), *hash));
     tiles.extend(completed.filter(|((_, level), _)| *level >= TILE_LEVEL));
-    if extent.len / extent.count >= LONG_ENTRY_BYTES {
+    if extent.len / extent.count >= LONG_ENTRY_BYTES && recut.is_none() {
         mark("store.leaves_stored");
-        let writes = (extent.first..).zip(extent.read(step.disk)?.decode()?);
-        tiles.extend(writes.map(|(seq, write)| ((seq, 0), leaf_hash(seq, extent.time, &write.hash()))));
+        let leaves = extent.read(step.disk)?.leaves(extent.first)?;
+        tiles.extend((extent.first..).map(|seq| (seq, 0)).zip(leaves));
     }
     (summary.time, summary.tree) = (extent.time, growth.tree);
     Ok(extent.last())
+}
+
+/// Remains can end inside an atomic batch. If the next extent's bytes start with more of that batch than it counts,
+/// this returns the extents that replace it.
+fn recut(step: &mut Step, extent: Extent) -> Result<Option<Vec<Extent>>> {
+    let run = extent.read(step.disk)?;
+    let writes = decode_all::<Write>(&run.writes).unwrap_or_default();
+    let count = writes.iter().fold(0u32, |count, write| count.saturating_add(write.body.action.entries()));
+    let Some(surplus @ 1..) = count.checked_sub(extent.count) else { return Ok(None) };
+    mark("store.growth_inside_a_batch");
+    extent.cut(step, &Run { count, ..run }, surplus.into()).map(Some)
 }
 
 fn shelve_tiles(step: &mut Step, shelf: Shelf, mut tiles: Vec<(TileKey, Hash)>) {

@@ -15,7 +15,9 @@ use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
 use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
+use keelway_member::versions;
 use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, request_bytes};
+use keelway_roster::version::Version;
 use std::time::Duration;
 use steering::Steering;
 
@@ -35,6 +37,7 @@ pub(crate) trait Creators {
 pub(crate) struct View<'a> {
     pub network: keelway_gateway::Context<'a>,
     pub creators: &'a dyn Creators,
+    pub version: Version,
 }
 
 /// What the edge wants of this node's member, or of its links.
@@ -75,6 +78,10 @@ impl Edge {
             if !self.gateway.admits(write, cx.now) {
                 cx.counters.busy_answers += 1;
                 let why = Decline::Busy { retry_ms: SUSPECT_RETRY_MS };
+                return cx.out.reply(session, Reply::Declined { tag: *tag, why });
+            }
+            if versions::is_too_new(write, view.version) {
+                let why = Decline::NotYet(NotYet::NetworkOutdated);
                 return cx.out.reply(session, Reply::Declined { tag: *tag, why });
             }
             if view.creators.is_blocked(write) {

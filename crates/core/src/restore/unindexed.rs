@@ -10,7 +10,7 @@ use super::backup::JournalTail;
 use super::salvage::{Batches, Salvage};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use keelway_format::{Certified, Era, Head, NsId, Prefix, Run, Seq, encode_into};
+use keelway_format::{Certified, Era, Head, NsId, Prefix, Run, Seq, Write};
 use keelway_member::messages::batch::{Batch, Op, Section};
 use keelway_member::messages::record::{BatchHeads, Record, Step};
 use keelway_raft::Index;
@@ -218,9 +218,12 @@ impl Found {
     }
 }
 
+/// The writes that lie wholly among the run's first `count` entries.
 fn first_of(run: &Run, count: usize) -> Run {
-    let (mut kept, mut writes) = (run.decode().unwrap_or_default(), Vec::new());
-    kept.truncate(count);
-    kept.iter().for_each(|write| encode_into(write, &mut writes));
-    Run { time: run.time, count: kept.len() as u32, writes: writes.into() }
+    let (writes, mut entries) = (run.writes().unwrap_or_default(), 0);
+    let fits = |write: &&Write| {
+        entries += write.body.action.entries() as usize;
+        entries <= count
+    };
+    Run::of(run.time, writes.iter().take_while(fits))
 }

@@ -1,5 +1,6 @@
 //! Real node processes, driven from outside as a user or an operator would.
 
+mod atomic;
 mod budget;
 mod client;
 mod command;

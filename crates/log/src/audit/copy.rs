@@ -69,7 +69,7 @@ impl CopyAudit {
                 return Err(BadEntry { seq: self.tree.size() + 1, fault }.into());
             }
             self.replay.step(entry)?;
-            self.tree.push(entry.leaf);
+            entry.leaves().for_each(|leaf| self.tree.push(leaf));
         }
         Ok(())
     }

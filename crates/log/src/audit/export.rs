@@ -146,7 +146,7 @@ impl<W: io::Write> ExportWriter<W> {
     pub fn page(&mut self, page: &Arc<Page>, directory: &Directory) -> io::Result<()> {
         if page.head.certificate.statement.era() != self.era {
             return Err(io::Error::other(RECOVERED_MEANWHILE));
-        } else if page.first() != self.next || page.last() > self.size {
+        } else if page.first() != self.next || self.is_passed_by(page) {
             let (first, last, next, size) = (page.first(), page.last(), self.next, self.size);
             return Err(io::Error::other(format!(
                 "the export needs entries {next} to {size}, not {first} to {last}"
@@ -156,6 +156,13 @@ impl<W: io::Write> ExportWriter<W> {
         self.file.put(&Record::Page(page.clone()))?;
         self.next = page.last() + 1;
         Ok(())
+    }
+
+    /// Whether the page has more than the range and the rest of an atomic batch that this ends in.
+    fn is_passed_by(&self, page: &Page) -> bool {
+        let last_write = || page.runs.last()?.writes().ok()?.pop();
+        page.last() > self.size
+            && last_write().is_none_or(|write| page.last() - self.size >= write.body.action.entries().into())
     }
 
     pub fn finish(mut self) -> io::Result<W> {

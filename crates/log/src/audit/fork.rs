@@ -46,6 +46,8 @@ struct Numbered {
     ns: NsId,
     id: IdKey,
     seen: Seen,
+    /// The number of its last entry.
+    last: Seq,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,7 +162,9 @@ impl Evidence {
     /// Number 1 never counts, because every repeat of a creation is answered with it.
     fn saved(&self) -> Option<Numbered> {
         let (write, seq) = match self {
-            Self::Entry { entry, .. } => (&entry.write, entry.seq),
+            Self::Entry { entry, .. } => {
+                (&entry.write, entry.seq.checked_sub(entry.write.body.action.index().into())?)
+            }
             Self::Receipt { receipt, write } => match receipt.item.verdict {
                 Verdict::Saved(seq) => (&**write, seq),
                 Verdict::Refused(_) => return None,
@@ -168,7 +172,10 @@ impl Evidence {
             _ => return None,
         };
         let (id, content) = (write.body.id.key(write.author()), write.body.action.content().short());
-        (seq > 1).then_some(Numbered { ns: write.body.ns, id, seen: Seen { seq, content } })
+        let last = seq.saturating_add(
+            write.body.action.atomic().map_or(0, |batch| batch.count().saturating_sub(1).into()),
+        );
+        (seq > 1).then_some(Numbered { ns: write.body.ns, id, seen: Seen { seq, content }, last })
     }
 
     /// A retry may be signed anew, so writes are compared by identity and content, not by hash.
@@ -176,8 +183,13 @@ impl Evidence {
         let (a, b) = (self.saved()?, other.saved()?);
         match (a.ns, [a.seen.seq, b.seen.seq]) {
             (ns, _) if ns != b.ns => None,
-            (ns, [seq, other]) if seq == other => (a != b).then_some(Conflict::Number { ns, seq }),
-            (ns, at) => (a.id == b.id).then_some(Conflict::SavedTwice { ns, at }),
+            (ns, [seq, other]) if seq == other => {
+                ((a.id, a.seen) != (b.id, b.seen)).then_some(Conflict::Number { ns, seq })
+            }
+            (ns, at) if a.id == b.id => Some(Conflict::SavedTwice { ns, at }),
+            (ns, [seq, other]) => {
+                (seq.max(other) <= a.last.min(b.last)).then_some(Conflict::Number { ns, seq: seq.max(other) })
+            }
         }
     }
 

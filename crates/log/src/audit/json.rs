@@ -40,6 +40,9 @@ impl Report {
                     let signer = signer.filter(|_| signers.is_empty());
                     json["write"] =
                         json!({"kind": kind, "signer": signer, "data": data, "data_b64": data_b64});
+                    if let Some(batch) = write.body.action.atomic() {
+                        json["write"]["entries"] = batch.count().into();
+                    }
                 }
                 json
             }

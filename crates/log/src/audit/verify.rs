@@ -10,6 +10,7 @@ use super::fork::{Conflict, check_receipt};
 use crate::policy::Policy;
 use crate::replay::{BadEntry, Fault, Prepared, Replay, prepare};
 use borsh::BorshDeserialize;
+use keelway_format::limits::PAGE_ENTRIES;
 use keelway_format::{
     Certified, Directory, Entry, Era, Frontier, Head, NotYet, NsId, Page, ProofError, Receipt, Seq, Time,
     Verdict, Write, decode,
@@ -153,16 +154,18 @@ impl OpenPage {
     fn new(page: &Page) -> Self {
         let mut entries = Vec::new();
         let is_whole = page.runs.iter().all(|run| {
-            let mut bytes = &run.writes[..];
-            let mut next = || {
-                let write = Write::deserialize(&mut bytes).ok()?;
-                entries.push(Entry { seq: page.first() + entries.len() as u64, time: run.time, write });
-                Some(())
-            };
-            (0..run.count).all(|_| next().is_some()) && bytes.is_empty()
+            let (mut bytes, end) = (&run.writes[..], entries.len() as u64 + u64::from(run.count));
+            while (entries.len() as u64) < end.min(PAGE_ENTRIES)
+                && let Ok(write) = Write::deserialize(&mut bytes)
+            {
+                write.for_each_entry(|write| {
+                    entries.push(Entry { seq: page.first() + entries.len() as u64, time: run.time, write })
+                });
+            }
+            entries.len() as u64 == end && bytes.is_empty()
         });
         let (entries, mut tree) = (prepare(entries), page.left.clone());
-        entries.iter().for_each(|entry| tree.push(entry.leaf));
+        entries.iter().flat_map(Prepared::leaves).for_each(|leaf| tree.push(leaf));
         let fits_head = tree.root_at(page.head.item.size, &page.right) == Some(page.head.item.root);
         Self { left: page.left.clone(), entries, is_whole, tree, fits_head, head: page.head.clone() }
     }
@@ -184,7 +187,8 @@ pub fn verify(
         for Checked(part) in check_all(chunks) {
             verifier.apply(part)?;
             if let Subject::Export(export) = &verifier.subject {
-                let (done, total) = (export.next - export.first, export.last - (export.first - 1));
+                let (done, total) =
+                    (export.next.min(export.last + 1) - export.first, export.last - (export.first - 1));
                 progress(Progress { done, total });
             }
         }
@@ -406,7 +410,9 @@ impl Export {
         // No root ties a range to the head, so its pages must be of the same era.
         let is_same_log = page.head.item.ns == self.head.ns
             && (!self.is_range || page.head.certificate.statement.era() == self.era);
-        if !(follows && page.fits_head && is_same_log && last <= self.last) {
+        // A range that ends inside an atomic batch has the rest of it too.
+        let reached = page.entries.last().map_or(last, |write| write.seq);
+        if !(follows && page.fits_head && is_same_log && reached <= self.last && last <= self.head.size) {
             return Err(unproved(ProofError::BadEntries));
         }
         (self.next, self.tree) = (last + 1, Some(page.tree));

@@ -435,7 +435,8 @@ impl Apps {
             return unticketed;
         }
         let kept = log.policy_entry(write, time).map_or(0, |entry| entry.write.encoded_len());
-        let named = u64::from(!matches!(write.body.id, WriteId::Auto { .. }));
+        let rows = 1 + u64::from(write.body.action.atomic().is_some());
+        let named = if matches!(write.body.id, WriteId::Auto { .. }) { 0 } else { rows };
         let bytes = (write.encoded_len() + kept) as u64 + named * ID_BYTES;
         let cost = Use { namespaces: creates.into(), bytes };
         let limit = match creates {

@@ -9,6 +9,7 @@
 use crate::Now;
 use crate::messages::notes::Spent;
 use foldhash::HashMap;
+use keelway_format::limits::{BATCH_ENTRIES, PAYLOAD_BYTES};
 use keelway_format::{Author, Era, NotYet, NsId, Rate, Seq, Time, Write};
 use keelway_log::Limits;
 use keelway_marks::{mark, rule};
@@ -111,12 +112,23 @@ impl Rates {
         now: Duration,
     ) -> Result<Option<Charge>, NotYet> {
         let Limits { max_payload, writes_per_key, bytes_per_key } = *limits;
-        let len = write.payload().map_or(0, |payload| payload.len() as u64);
+        let action = &write.body.action;
+        let (entries, len) = (u64::from(action.entries()), action.payload_bytes() as u64);
         let largest =
             max_payload.map(u64::from).into_iter().chain(bytes_per_key.map(|rate| rate.amount)).min();
-        if let Some(largest) = largest.filter(|largest| len > *largest && rule("core.payloads_are_limited")) {
+        let is_passed =
+            |largest: &u64| len > *largest && action.payloads().any(|one| one.len() as u64 > *largest);
+        if let Some(largest) =
+            largest.filter(|largest| is_passed(largest) && rule("core.payloads_are_limited"))
+        {
             mark("core.over_size");
             return Err(NotYet::OverSize { max_payload: largest as u32 });
+        }
+        let at_once = |rate: Option<Rate>, most: u64| rate.map_or(most, |rate| rate.amount.min(most));
+        let most_entries = at_once(writes_per_key, BATCH_ENTRIES.into());
+        let most_bytes = at_once(bytes_per_key, PAYLOAD_BYTES as u64);
+        if entries > 1 && (entries > most_entries || len > most_bytes) {
+            return Err(NotYet::OverBurst { entries: most_entries as u32, bytes: most_bytes as u32 });
         }
         if writes_per_key.or(bytes_per_key).is_none() || !rule("core.keys_have_rates") {
             return Ok(None);
@@ -129,7 +141,7 @@ impl Rates {
         if retry_ms > 0 {
             mark("core.over_rate");
             // Gateways pace the key by this answer, so a short wait is rounded up to the gap between such writes.
-            let gap_ms = regain_ms(writes_per_key, 1.0).max(regain_ms(bytes_per_key, len as f64));
+            let gap_ms = regain_ms(writes_per_key, entries as f64).max(regain_ms(bytes_per_key, len as f64));
             return Err(NotYet::OverRate { retry_ms: retry_ms.max(gap_ms.min(100)) });
         }
         Ok(Some(charge))
@@ -231,7 +243,7 @@ impl Rates {
         pending: &Pending,
         now: Duration,
     ) -> Charge {
-        let len = write.payload().map_or(0, |payload| payload.len() as u64);
+        let (entries, len) = (write.body.action.entries().into(), write.body.action.payload_bytes() as u64);
         let writer = (write.body.ns, write.author());
         let latest = pending.latest.get(&writer.1).map(|charge| &charge.account);
         let before = self.account(writer).into_iter().chain(latest).max_by_key(|account| account.place);
@@ -247,7 +259,7 @@ impl Rates {
             })
         };
         let (writes, bytes) =
-            (after(writes_per_key, before.writes, 1), after(bytes_per_key, before.bytes, len));
+            (after(writes_per_key, before.writes, entries), after(bytes_per_key, before.bytes, len));
         let whole_in =
             Duration::from_millis(regain_ms(writes_per_key, writes).max(regain_ms(bytes_per_key, bytes)));
         let (whole_at, has_row) = (now.saturating_add(whole_in), whole_in > FLEETING);

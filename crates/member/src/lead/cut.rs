@@ -16,6 +16,7 @@ use crate::messages::peer::MemberMessage;
 use crate::reads::arrears;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
+use crate::versions;
 use keelway_flow::{Stage, Waits};
 use keelway_format::wire::Query;
 use keelway_format::{
@@ -26,6 +27,7 @@ use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, OVERHEAD_BYTES, Question, What, is_revocation};
 use keelway_raft::Index;
+use keelway_roster::version::Version;
 use keelway_store::Growth;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +44,7 @@ const TIME_IN_DOUBT: Decline = Decline::Busy { retry_ms: 250 };
 #[derive(Default)]
 struct Draft {
     index: Index,
+    version: Version,
     stamp: Stamp,
     header: Header,
     writes: Writes,
@@ -106,7 +109,12 @@ impl Lead {
         let (now, committee, era) = (host.now.elapsed, replica.committee, replica.seat.era());
         let voters = Vec::from_iter(replica.raft.config().all_voters());
         let (bar_to_data, whereabouts) = (replica.bar_to_data(host), self.whereabouts(replica));
-        let mut draft = Draft { index: replica.raft.last_index() + 1, stamp, ..Draft::default() };
+        let mut draft = Draft {
+            index: replica.raft.last_index() + 1,
+            version: host.version(),
+            stamp,
+            ..Draft::default()
+        };
         draft.header.time = stamp.time;
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
@@ -303,6 +311,9 @@ impl Lead {
             self.pool.took(ask.asker.gateway, ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
+                _ if versions::is_too_new(write, draft.version) => {
+                    draft.decline(&ask, Decline::NotYet(NotYet::NetworkOutdated));
+                }
                 Decision::Final(verdict) if growing.tip.is_past_recall(write, verdict, time, any_floor) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
                 }
@@ -347,11 +358,7 @@ impl Lead {
                     has_invitation |= write.body.action.invitation().is_some();
                     let seq = growing.append(write);
                     // Its receipt is stated with the others, below.
-                    draft.tell(
-                        &ask,
-                        draft.leaves.len() as u32 + section.accepted.count - 1,
-                        Verdict::Saved(seq),
-                    );
+                    draft.tell(&ask, draft.leaves.len() as u32 + growing.writes() - 1, Verdict::Saved(seq));
                 }
                 // The first is free, so that one namespace's flood cannot deny the others their answers.
                 Decision::Final(verdict) if judged.is_empty() || self.affords(verdict, tuning, now) => {

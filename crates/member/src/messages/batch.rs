@@ -11,9 +11,11 @@ use keelway_format::{
 use keelway_roster::version::{FIRST, Version};
 use std::ops::Range;
 
-/// No encoded write is shorter.
-const MIN_WRITE_BYTES: u64 = 128;
-const PIECE_WRITES: u32 = 8;
+/// No encoded write is shorter,
+const MIN_WRITE_BYTES: usize = 128;
+/// and no entry of an atomic batch.
+const MIN_ENTRY_BYTES: u64 = 4;
+const PIECE_ENTRIES: u32 = 8;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Header {
@@ -40,8 +42,18 @@ pub struct Section {
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Stretch {
+    /// The sum of its writes' [`places`].
     pub count: u32,
     pub len: u32,
+}
+
+/// What a write counts for in a batch: its entries, or 1 if it is stripped.
+#[inline]
+pub(crate) fn places(write: &Write) -> u32 {
+    match write.body.action.entries() {
+        entries @ 2.. if !write.is_stripped() => entries,
+        _ => 1,
+    }
 }
 
 /// The writes of a batch in the making.
@@ -62,13 +74,13 @@ impl Writes {
 
     /// Adds a write to `stretch`, which is the last so far.
     pub fn push(&mut self, write: &Write, stretch: &mut Stretch) {
-        if stretch.count.is_multiple_of(PIECE_WRITES) {
+        if stretch.count == 0 || self.pieces.last().is_some_and(|piece| piece.count >= PIECE_ENTRIES) {
             self.pieces.push(Stretch::default());
         }
         let before = self.bytes.len();
         write.put(&mut self.bytes);
         for stretch in self.pieces.last_mut().into_iter().chain([stretch]) {
-            stretch.count += 1;
+            stretch.count += places(write);
             stretch.len += (self.bytes.len() - before) as u32;
         }
     }
@@ -86,6 +98,7 @@ impl Section {
         Self { ns, first, time, accepted: Stretch::default(), judged: Stretch::default() }
     }
 
+    /// Its writes' [`places`].
     pub fn writes(&self) -> usize {
         self.accepted.count as usize + self.judged.count as usize
     }
@@ -184,7 +197,7 @@ impl Batch {
         };
         let stretches = || header.sections.iter().flat_map(|section| [section.accepted, section.judged]);
         let fits = stretches().map(|stretch| u64::from(stretch.len)).sum::<u64>() == rest.len() as u64
-            && stretches().all(|stretch| u64::from(stretch.count) * MIN_WRITE_BYTES <= stretch.len.into())
+            && stretches().all(|stretch| u64::from(stretch.count) * MIN_ENTRY_BYTES <= stretch.len.into())
             && stretches().all(|stretch| is_whole_pieces(stretch).is_some())
             && pieces.next().is_none()
             && header.sections.iter().all(|section| section.first > 0);
@@ -234,6 +247,7 @@ impl Batch {
         sections.map(|section| u64::from(section.accepted.count)).sum()
     }
 
+    /// Its writes' [`places`].
     pub fn write_count(&self) -> usize {
         self.header.sections.iter().map(Section::writes).sum()
     }
@@ -247,20 +261,23 @@ impl Batch {
         self.decode_writes().is_ok_and(|writes| writes.iter().any(is_data))
     }
 
-    /// The writes of the pieces that start at these places, counted in writes from 0.
-    pub fn decode_pieces(&self, places: Range<usize>) -> Result<Vec<Write>, DecodeError> {
+    /// The writes of the pieces that start at these places, counted from 0.
+    pub fn decode_pieces(&self, wanted: Range<usize>) -> Result<Vec<Write>, DecodeError> {
         let (mut place, mut at) = (0, self.writes_at);
-        let mut writes =
-            Vec::with_capacity(places.len().saturating_add(PIECE_WRITES as usize).min(self.write_count()));
+        let most = self.write_count().min(self.data.len() / MIN_WRITE_BYTES);
+        let mut writes = Vec::with_capacity(wanted.len().saturating_add(PIECE_ENTRIES as usize).min(most));
         // The payloads get a count of references that no other worker shares.
         let data = Bytes::from_owner(self.data.clone());
         for piece in &self.header.pieces {
-            if places.contains(&place) {
+            if wanted.contains(&place) {
                 let mut bytes = &data[at..][..piece.len as usize];
-                for _ in 0..piece.count {
-                    writes.push(Write::take(&mut bytes, &data)?);
+                let mut left = i64::from(piece.count);
+                while left > 0 {
+                    let write = Write::take(&mut bytes, &data)?;
+                    left -= i64::from(places(&write));
+                    writes.push(write);
                 }
-                if !bytes.is_empty() {
+                if left < 0 || !bytes.is_empty() {
                     return Err(DecodeError("a batch has stray bytes".into()));
                 }
             }

@@ -20,9 +20,8 @@ impl Tail {
     /// Where the journal has these writes, the first of which is numbered `first`.
     fn find(&self, ns: NsId, first: Seq, writes: &Bytes) -> Option<Pos> {
         let ((_, from), (run, at)) = self.0.range((ns, 0)..=(ns, first)).next_back()?;
-        let held = run.decode().ok()?;
-        let before = held.get(..usize::try_from(first - from).ok()?)?;
-        let offset: usize = before.iter().map(|write| write.encoded_len()).sum();
+        let (None, rest) = run.skip_apart(first - from).ok()? else { return None };
+        let offset = run.writes.len() - rest.writes.len();
         run.writes.get(offset..)?.starts_with(writes).then_some(Pos(at.0 + offset as u64))
     }
 }
@@ -50,7 +49,7 @@ impl Replica {
             let at =
                 tail.find(growth.ns, extent.first, &writes).filter(|_| rule("core.held_data_needs_no_room"));
             let run = Run { time: extent.time, count: extent.count, writes };
-            if at.is_none() && run.decode().is_ok_and(|writes| writes.iter().any(is_data)) {
+            if at.is_none() && run.writes().map_or(true, |writes| writes.iter().any(is_data)) {
                 return false;
             }
             found.push((growth, run.writes, at));

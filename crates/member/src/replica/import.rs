@@ -683,6 +683,7 @@ impl Import {
                 .for_each(|head| host.storage.keep_head(head));
         }
         if is_news {
+            host.make_room_for(remains.policy.iter().map(|entry| &entry.write));
             host.apps.charge_remains(app, applied, &remains);
             host.storage.file(remains, host.apps.has_tickets() && rule("core.overtaken_ids_are_counted"));
         }

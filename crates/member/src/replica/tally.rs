@@ -1,9 +1,9 @@
 //! Checks that a copy of trimmed entries brings the ID of every one of them, past those that its source may have forgotten.
 //!
-//! Each entry has exactly one ID. If a source had lost one, its write would count as new on every
+//! Each entry has exactly one ID, or is in its atomic batch's span. If a source had lost one, its write would count as new on every
 //! member that copied from there, and could land twice.
 
-use keelway_format::Seq;
+use keelway_format::{Seq, limits::BATCH_ENTRIES};
 use keelway_store::Remains;
 use std::collections::BTreeMap;
 
@@ -20,8 +20,8 @@ impl Tally {
     /// Counts a part of the copy of the entries from `from` on. Returns false if it is the last, and an ID is missing.
     pub fn add(&mut self, from: Seq, part: &Remains) -> bool {
         let last = part.tree.size();
-        let ids = part.ids.iter().filter(|(_, seen)| !seen.is_signing());
-        for seq in ids.map(|(_, seen)| seen.seq).filter(|seq| (from..=last).contains(seq)) {
+        let covered = part.ids.iter().flat_map(|(_, seen)| seen.covers().take(BATCH_ENTRIES as usize));
+        for seq in covered.filter(|seq| (from..=last).contains(seq)) {
             let chunk = self.chunks.entry(seq / CHUNK_ENTRIES).or_insert_with(|| Box::new([0; CHUNK_WORDS]));
             let (word, bit) = (&mut chunk[(seq % CHUNK_ENTRIES / 64) as usize], 1 << (seq % 64));
             *word |= bit;

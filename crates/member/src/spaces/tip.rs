@@ -3,7 +3,7 @@
 use crate::admission::Pending;
 use crate::ids::Ids;
 use keelway_format::{
-    Bucket, Era, Hash, Hashed, IdKey, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
+    Bucket, Era, Hash, Hashed, IdKey, Leaves, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
 };
 use keelway_log::{Decision, Known, Log, Savepoint};
 use keelway_marks::rule;
@@ -118,13 +118,13 @@ impl Tip {
         is_done
     }
 
-    /// Starts on about `count` entries. The extent's place and checksum are filled in when it is applied.
+    /// Starts on about `count` writes. The extent's place and checksum are filled in when it is applied.
     pub(crate) fn grow(&mut self, committee: Prefix, ns: NsId, time: Time, count: usize) -> Growing<'_> {
         self.writer = committee;
         let extent = Extent { first: self.log.size() + 1, count: 0, time, at: Pos(0), len: 0, crc: 0 };
         let ((tree, subtrees, policy), ids) = (Default::default(), Vec::with_capacity(count));
         let growth = Growth { ns, tree, extent, subtrees, ids, policy };
-        Growing { tip: self, growth, hashes: Vec::with_capacity(count) }
+        Growing { tip: self, growth, leaves: Leaves::with_capacity(count) }
     }
 
     pub(super) fn weight(&self) -> usize {
@@ -138,7 +138,7 @@ pub(crate) struct Growing<'a> {
     pub tip: &'a mut Tip,
     growth: Growth,
     /// Of the appended writes, which enter the tree together.
-    hashes: Vec<Hash>,
+    leaves: Leaves,
 }
 
 impl Growing<'_> {
@@ -150,28 +150,37 @@ impl Growing<'_> {
         }
         growth.policy.extend(self.tip.log.policy_entry(write, time));
         let seq = self.tip.log.number(write, time);
-        self.hashes.push(write.hash);
+        self.leaves.push(write, write.hash);
         for (key, seen) in write.rows_at(seq) {
             self.tip.ids.insert(key, seen);
             growth.ids.push((key, seen));
         }
-        growth.extent.count += 1;
+        growth.extent.count += write.body.action.entries();
         seq
+    }
+
+    pub fn entries(&self) -> u32 {
+        self.growth.extent.count
+    }
+
+    /// How many writes it has appended.
+    pub fn writes(&self) -> u32 {
+        self.leaves.writes() as u32
     }
 
     /// `at` and `len` place the appended writes in their batch. None if there were none.
     /// The leaves of their receipts are added to `items`.
     pub fn finish(mut self, at: usize, len: usize, items: Option<&mut Vec<Hash>>) -> Option<Growth> {
         let (ns, Extent { first, time, .. }) = (self.growth.ns, self.growth.extent);
-        self.tip.log.plant(time, &self.hashes, |subtree, hash| {
+        self.tip.log.plant(time, &self.leaves, |subtree, hash| {
             if subtree.level >= TILE_LEVEL {
                 self.growth.subtrees.push((subtree, *hash));
             }
         });
         self.growth.subtrees.sort_unstable_by_key(|(one, _)| ((one.index + 1) << one.level, one.level));
         if let Some(items) = items {
-            let receipt = |(nth, &write)| Receipt { ns, write, verdict: Verdict::Saved(first + nth as Seq) };
-            items.extend(item_leaves(self.hashes.iter().enumerate().map(receipt)));
+            let receipt = |(seq, write)| Receipt { ns, write, verdict: Verdict::Saved(seq) };
+            items.extend(item_leaves(self.leaves.numbered(first).map(receipt)));
         }
         (self.growth.extent.at, self.growth.extent.len) = (Pos(at as u64), len as u32);
         (self.growth.extent.count > 0).then(|| Growth { tree: self.tip.log.tree().clone(), ..self.growth })

@@ -160,6 +160,13 @@ impl From<NotYet> for Problem {
             NotYet::Unplaceable => early("name more sites or fewer members"),
             NotYet::Forgotten => early("look for it in the log or its archive"),
             NotYet::Outdated => early("upgrade the program that serves this API"),
+            NotYet::NoBatches => forbidden("have its owners turn on `batches`, then send the same write"),
+            NotYet::OverBurst { entries, bytes } => {
+                new(StatusCode::PAYLOAD_TOO_LARGE, "send smaller batches, or have the limit raised")
+                    .with("max_entries", entries)
+                    .with("max_bytes", bytes)
+            }
+            NotYet::NetworkOutdated => early("have the stewards raise the network's version"),
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

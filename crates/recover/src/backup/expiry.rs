@@ -25,7 +25,8 @@ impl<'a> Expiry<'a> {
     pub fn take(&mut self, data: Data) {
         if let Data::Entries(entries) = &data {
             for entry in entries.open().unwrap_or_default() {
-                if matches!(entry.write.body.action, Action::Data { .. }) {
+                let starts_write = entry.write.body.action.index() == 0 || entry.seq == entries.first;
+                if matches!(entry.write.body.action, Action::Data { .. }) && starts_write {
                     self.data_bytes += entry.write.encoded_len() as u64;
                 }
                 self.floors

@@ -2,7 +2,7 @@
 
 use super::read::{BackupError, Copy, Data, Reader};
 use super::{Claim, Drops, Entries, Gap};
-use keelway_format::{Action, Entry, Frontier, Hash, Hashed, Run, Seq, Write};
+use keelway_format::{Action, Entry, Frontier, Hash, Hashed, Run, Seq};
 use keelway_log::Log;
 use std::collections::BTreeSet;
 use std::io::{Read, Seek};
@@ -56,9 +56,14 @@ impl<'a> Shortened<'a> {
             }
             Data::Remains(_) => {}
             Data::Entries(entries) => {
-                for Entry { write, time, .. } in entries.open().unwrap_or_default() {
-                    self.log().append(&Hashed::new(write), time, |_, _| ());
-                    self.compare_root();
+                let Ok(runs) = entries.runs.iter().map(Run::writes).collect::<Result<Vec<_>, _>>() else {
+                    return;
+                };
+                for (run, writes) in entries.runs.iter().zip(runs) {
+                    for write in writes {
+                        self.log().append(&Hashed::new(write), run.time, |_, _| ());
+                        self.compare_root();
+                    }
                 }
             }
         }
@@ -115,7 +120,7 @@ impl Entries {
         self.first + self.runs.iter().map(|run| Seq::from(run.count)).sum::<Seq>() - 1
     }
 
-    /// Those of them that are in `gap`, if any are.
+    /// Those of them that are in `gap`, if any are, and the rest of an atomic batch that it ends in.
     pub fn within(&self, gap: Gap) -> Option<Self> {
         let mut opened = self.open().ok()?;
         opened.retain(|entry| (gap.first..=gap.last).contains(&entry.seq));
@@ -132,10 +137,6 @@ pub(crate) fn whole_entries(mut policy: Vec<Entry>) -> Vec<Entry> {
 }
 
 pub(crate) fn runs(entries: &[Entry]) -> Vec<Run> {
-    let run = |entries: &[Entry]| {
-        let mut writes = Vec::new();
-        entries.iter().for_each(|entry| keelway_format::encode_into::<Write>(&entry.write, &mut writes));
-        Run { time: entries[0].time, count: entries.len() as u32, writes: writes.into() }
-    };
+    let run = |entries: &[Entry]| Run::of(entries[0].time, entries.iter().map(|entry| &entry.write));
     entries.chunk_by(|a, b| a.time == b.time).map(run).collect()
 }

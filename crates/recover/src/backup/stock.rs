@@ -7,6 +7,7 @@ use crate::frames::FileError;
 use crate::leave;
 use keelway_format::{Entry, Seq};
 use std::io::{Read, Seek};
+use std::ops::RangeInclusive;
 
 #[derive(Default)]
 pub(crate) struct Stock {
@@ -14,6 +15,8 @@ pub(crate) struct Stock {
     pub trimmed: Seq,
     /// In order.
     stretches: Vec<Stretch>,
+    /// The numbers of its atomic batches, in order.
+    batches: Vec<RangeInclusive<Seq>>,
     /// What its entries on either side of any gap add up to, with the leave that it claims.
     pub leave: Vec<Entry>,
 }
@@ -33,12 +36,19 @@ impl Stock {
         Some(next)
     }
 
+    /// The last entry of the write that has entry `seq`.
+    pub fn end_of_write(&self, seq: Seq) -> Seq {
+        let batch = self.batches.get(self.batches.partition_point(|batch| *batch.end() < seq));
+        batch.filter(|batch| batch.contains(&seq)).map_or(seq, |batch| *batch.end())
+    }
+
     fn add(&mut self, entry: Entry, frame: u64) {
         match self.stretches.last_mut() {
             Some(last) if entry.seq <= last.seqs.last => return,
             Some(last) if (last.frame, last.seqs.last + 1) == (frame, entry.seq) => last.seqs.last += 1,
             _ => self.stretches.push(Stretch { seqs: Gap { first: entry.seq, last: entry.seq }, frame }),
         }
+        self.batches.extend(entry.batch().filter(|_| entry.ends_write()));
         leave::keep(&mut self.leave, entry);
     }
 }

@@ -5,7 +5,7 @@
 
 use super::place;
 use super::read::{BackupError, Copy, Data, Reader};
-use keelway_format::{Frontier, Hashed, IdKey, NsId, Seen, Seq};
+use keelway_format::{Entry, Frontier, Hashed, IdKey, NsId, Seen, Seq};
 use std::collections::BTreeMap;
 use std::io::{Read, Seek};
 
@@ -61,8 +61,7 @@ fn extends(
         |data| {
             match data {
                 Data::Remains(part) => {
-                    let ids =
-                        part.ids.iter().filter(|(_, seen)| kept.contains(&seen.seq) && !seen.is_signing());
+                    let ids = part.ids.iter().filter(|(_, seen)| kept.contains(&seen.seq) && seen.is_id());
                     for id in ids {
                         trimmed.add(*id);
                         last_trimmed = Some(*id).filter(|(_, seen)| seen.seq == size).or(last_trimmed);
@@ -90,9 +89,8 @@ fn extends(
         |error| error,
         |data| {
             if let Data::Entries(entries) = data {
-                for entry in
-                    entries.open().unwrap_or_default().into_iter().filter(|one| kept.contains(&one.seq))
-                {
+                let has_id = |one: &Entry| kept.contains(&one.seq) && one.write.body.action.index() == 0;
+                for entry in entries.open().unwrap_or_default().into_iter().filter(has_id) {
                     let write = Hashed::new(entry.write);
                     owed.add(*last_owed.insert((write.id_key(), write.seen_at(entry.seq))));
                 }

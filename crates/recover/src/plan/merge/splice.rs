@@ -137,6 +137,7 @@ impl<'c> Giver<'c> {
             let Some((rank, mut next)) = givers.iter().enumerate().find_map(has_next) else { break };
             let better = givers[..rank].iter().filter_map(|giver| giver.stock.after(size));
             size = better.map(|better| better.seqs.first - 1).fold(next.seqs.last.min(last), Seq::min);
+            size = givers[rank].stock.end_of_write(size);
             next.seqs.last = size;
             splice.stretches.push((givers[rank].at, next));
             let trusted = self.trusts(givers[rank]);

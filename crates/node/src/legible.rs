@@ -1,0 +1,69 @@
+//! Sends a client only what its [version](keelway_format::version) can decode.
+
+use keelway_format::version::{LATEST, UNNAMED, Version};
+use keelway_format::wire::{Reply, VERSION};
+use keelway_format::{Decline, NotYet, Page, encode_into};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+/// What one connection's client can read.
+pub struct Literacy {
+    version: AtomicU8,
+    /// The node's first words, with a version of the protocol that no client knows.
+    farewell: OnceLock<Reply>,
+}
+
+/// What a client that is too old for a live page gets in its place, which is made once for them all.
+#[derive(Default)]
+pub struct StandIn(OnceLock<Option<Arc<Page>>>);
+
+impl Default for Literacy {
+    fn default() -> Self {
+        Self { version: UNNAMED.into(), farewell: OnceLock::new() }
+    }
+}
+
+impl Literacy {
+    pub fn set(&self, version: Version) {
+        self.version.store(version, Relaxed);
+    }
+
+    /// An empty page at the same head, if the client cannot read this one. It then asks for the entries, and is told why
+    /// it cannot have them.
+    pub fn stand_in<'a>(&self, page: &Page, made: &'a StandIn) -> Option<&'a Arc<Page>> {
+        let make = || {
+            let (_, left) = (!page.is_legible_to(UNNAMED)).then(|| page.open().ok())??;
+            Some(Arc::new(Page {
+                left,
+                runs: Vec::new(),
+                right: page.right.clone(),
+                head: page.head.clone(),
+            }))
+        };
+        (self.version.load(Relaxed) < LATEST).then(|| made.0.get_or_init(make).as_ref())?
+    }
+
+    /// Encodes any reply but a live page.
+    pub fn encode_into(&self, reply: &Reply, message: &mut Vec<u8>) {
+        let version = self.version.load(Relaxed);
+        let (tag, why) = match reply {
+            Reply::Declined { tag, why } => (*tag, *why),
+            Reply::Page { tag, page } if !page.is_legible_to(version) => {
+                (*tag, Decline::NotYet(NotYet::Outdated))
+            }
+            Reply::Policy { tag, page } if !page.is_legible_to(version) => {
+                (*tag, Decline::NotYet(NotYet::Outdated))
+            }
+            &Reply::Hello { network, node, time, .. } => {
+                self.farewell.get_or_init(|| Reply::Hello { version: VERSION + 1, network, node, time });
+                return encode_into(reply, message);
+            }
+            _ => return encode_into(reply, message),
+        };
+        // A client that names no version has no word for it, but asks for an upgrade at such a greeting.
+        match self.farewell.get().filter(|_| version == UNNAMED && why == Decline::NotYet(NotYet::Outdated)) {
+            Some(farewell) => encode_into(farewell, message),
+            None => encode_into(&Reply::Declined { tag, why: why.worded_for(version) }, message),
+        }
+    }
+}
