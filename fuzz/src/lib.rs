@@ -14,7 +14,7 @@ mod verifiers;
 pub use backups::backup;
 pub use cluster::node;
 pub use disks::{disk, records};
-pub use messages::{decree, file, peer, reply, request, roster, text};
+pub use messages::{decree, file, peer, reply, request, roster, run, text};
 pub use verifiers::verifiers;
 
 use cluster::Step;

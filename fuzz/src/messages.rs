@@ -79,6 +79,25 @@ pub fn reply(bytes: &[u8]) {
     }
 }
 
+/// A run's writes, which may hold atomic batches. However it is cut, its entries and their leaves stay the same.
+pub fn run(bytes: &[u8]) {
+    let writes = canonical::<Write>(bytes);
+    let count = writes.iter().map(|write| write.body.action.entries()).sum();
+    let run = Run { time: Time(1), count, writes: Bytes::copy_from_slice(bytes) };
+    let cuts = [0, 1, count / 2, count.saturating_sub(1), count].map(|cut| cut.min(count));
+    let Ok(entries) = run.decode() else {
+        return cuts.into_iter().for_each(|cut| drop((run.skip(cut.into()), run.take(cut.into(), 200))));
+    };
+    let leaves = run.leaves(1).unwrap();
+    assert!((1..).zip(&entries).map(|(seq, write)| write.leaf(seq, run.time)).eq(leaves.iter().copied()));
+    for cut in cuts {
+        let (rest, start) = (run.skip(cut.into()).unwrap(), run.take(cut.into(), usize::MAX).unwrap());
+        assert_eq!(rest.decode().unwrap(), entries[cut as usize..]);
+        assert_eq!(rest.leaves(1 + Seq::from(cut)).unwrap(), leaves[cut as usize..]);
+        assert!(start.count >= cut && leaves.starts_with(&start.leaves(1).unwrap()));
+    }
+}
+
 /// Decrees, each signed here by the steward, so that the fuzzer reaches what a directory does with them.
 pub fn decree(bytes: &[u8]) {
     let (mut directory, mut learned) = (DIRECTORY.clone(), Vec::new());
@@ -160,6 +179,14 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
 
     seeds.push(("reply", vectors("eras", "replies", "/bytes").concat()));
     seeds.extend(vectors("eras", "files", "/bytes").into_iter().map(|file| ("file", file)));
+    let batches = vectors("batches", "entries", "/write/bytes");
+    seeds.push(("run", batches.concat()));
+    seeds.push((
+        "request",
+        batches.iter().flat_map(|write| [&encode(&(0u8, 1u64))[..], write].concat()).collect(),
+    ));
+    let pages = vectors("batches", "pages", "/bytes").into_iter();
+    seeds.extend(pages.map(|page| ("reply", [&[5][..], &page].concat())));
     let proofs =
         vectors("eras", "steps", "/bytes").into_iter().filter_map(|bytes| decode::<DecreeProof>(&bytes).ok());
     seeds.push((

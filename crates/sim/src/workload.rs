@@ -8,6 +8,7 @@ use keelway_format::{
     Retention, Role, SecretKey, Setting, Write, WriteId,
 };
 use keelway_protocol::{Access, Command, Cursor, Draft, Id, Question, Read, Start};
+use keelway_roster::version;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,9 +50,10 @@ enum Step {
     SoftClose,
     Limits,
     App,
+    Batches,
 }
 
-const MIX: [(Step, u32); 24] = [
+const MIX: [(Step, u32); 25] = [
     (Step::Data, 24),
     (Step::Create, 2),
     (Step::Named, 6),
@@ -76,6 +78,7 @@ const MIX: [(Step, u32); 24] = [
     (Step::SoftClose, 3),
     (Step::Limits, 1),
     (Step::App, 1),
+    (Step::Batches, 2),
 ];
 
 struct Tenant {
@@ -95,6 +98,8 @@ pub struct Workload {
     /// Ordered writers, with their users.
     writers: Vec<(usize, Id)>,
     has_crowd: bool,
+    /// The chance that data is an atomic batch.
+    batch_share: f64,
 }
 
 impl Workload {
@@ -106,12 +111,16 @@ impl Workload {
             world.user(&dice.shuffled(world.nodes()), dice.chance(0.5));
             world.users[user].clock_ms = dice.pick(&[0, 0, 0, 0, 0, 700, -4_000, 86_400_000, -86_400_000]);
         }
-        let tenants: Vec<Tenant> =
-            (0..dice.pick(&[1, 2, 3, 6])).map(|number| tenant(world, &mut dice, number)).collect();
+        let batch_share = dice.pick(&[0.0, 0.0, 0.2, 0.7]);
+        // On an older network, such a creation would have to wait for a raise that may never come.
+        let is_new = version::founded_at(&world.founding) >= version::BATCHES;
+        let tenants = 0..dice.pick(&[1, 2, 3, 6]);
+        let tenants =
+            Vec::from_iter(tenants.map(|at| tenant(world, &mut dice, at, is_new && batch_share > 0.0)));
         for Tenant { app, .. } in &tenants {
             world.issue_ticket(app, 1, dice.pick(&[1_000, 8_000, u64::MAX]));
         }
-        Self { dice, mix, tenants, users, payloads: 0, writers: Vec::new(), has_crowd: false }
+        Self { dice, mix, tenants, users, payloads: 0, writers: Vec::new(), has_crowd: false, batch_share }
     }
 
     pub fn apps(&self) -> Vec<App> {
@@ -154,12 +163,8 @@ impl Workload {
             }
             Step::Named => {
                 let name = format!("order {}", self.dice.below(NAMES));
-                Draft::new(
-                    ns,
-                    &owner,
-                    if self.dice.chance(0.7) { Action::data(name.clone()) } else { self.data() },
-                )
-                .id(name)
+                let same = Action::batch(vec![&name; if self.batch_share > 0.5 { 4 } else { 1 }]);
+                Draft::new(ns, &owner, if self.dice.chance(0.7) { same } else { self.data() }).id(name)
             }
             Step::ExpectSeq => Draft::new(ns, &writer, self.data()).expect_seq(self.dice.within(1..=30)),
             Step::Invite => {
@@ -169,7 +174,7 @@ impl Workload {
                     true => Invitation::sign_for_app(&inviter, CATALOG, guest, may_read, expires),
                     false => Invitation::sign(&inviter, ns, guest, may_read, expires),
                 };
-                Draft::new(ns, &key, self.data()).invitation(invitation)
+                Draft::new(ns, &key, Action::data(self.payload())).invitation(invitation)
             }
             Step::Grant => {
                 let crowd = if self.dice.chance(0.01) { CROWD } else { 0 };
@@ -220,6 +225,7 @@ impl Workload {
             Step::App => {
                 change(&owner, Change::set([Setting::App(self.dice.chance(0.8).then_some(CATALOG))]))
             }
+            Step::Batches => change(&owner, Change::set([Setting::Batches(self.dice.chance(0.8))])),
             Step::End => {
                 let soon = Some(world.time().plus_ms(self.dice.pick(&[500, 3_000, 120_000])));
                 change(&owner, self.dice.pick(&[Change::Close, Change::CloseAt(soon), Change::Delete]))
@@ -237,11 +243,20 @@ impl Workload {
         self.dice.pick(&[ms(30), ms(400), ms(3_000), ms(30_000), ms(30_000)])
     }
 
-    /// A payload that no other write has.
     fn data(&mut self) -> Action {
+        if !self.dice.chance(self.batch_share) {
+            return Action::data(self.payload());
+        }
+        let count = self.dice.weighted(&[(2, 300), (3, 300), (9, 300), (70, 50), (1_024, 1)]);
+        let (first, len) = (self.payload(), self.dice.pick(&[0, 1, 64]));
+        Action::batch([first].into_iter().chain((1..count).map(|at: u16| vec![at as u8; len])))
+    }
+
+    /// A payload that no other write has.
+    fn payload(&mut self) -> Vec<u8> {
         self.payloads += 1;
         let len = self.dice.weighted(&[(8, 2_000), (200, 500), (5_000, 100), (600_000, 1)]);
-        Action::data(self.payloads.to_le_bytes().repeat(len / 8))
+        self.payloads.to_le_bytes().repeat(len / 8)
     }
 
     fn signed(&mut self, world: &mut World, at: usize, key: &SecretKey) -> Write {
@@ -391,14 +406,17 @@ fn first_grants(inviter: &SecretKey, keys: &[SecretKey]) -> Vec<Change> {
     ]
 }
 
-fn tenant(world: &mut World, dice: &mut Dice, number: usize) -> Tenant {
+fn tenant(world: &mut World, dice: &mut Dice, number: usize, has_batches: bool) -> Tenant {
     let [owner, second, third, inviter] = std::array::from_fn(|_| world.new_key());
     let keys: Vec<SecretKey> = (0..KEYS).map(|_| world.new_key()).collect();
-    let first = FirstPolicy {
+    let mut first = FirstPolicy {
         network: Network::Id(world.network()),
         name: format!("app {number}"),
         owners: Owners::new(1, vec![owner.public(), second.public(), third.public()]),
         changes: if dice.chance(0.7) { first_grants(&inviter, &keys) } else { Vec::new() },
     };
+    if has_batches && !first.changes.is_empty() {
+        first.changes.push(Change::set([Setting::Batches(true)]));
+    }
     Tenant { app: App::new(owner, first), co_owners: [second, third], inviter, keys, is_begun: false }
 }

@@ -1,3 +1,4 @@
+mod atomic;
 mod audit;
 mod cost;
 mod eras;

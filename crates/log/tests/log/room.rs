@@ -159,7 +159,9 @@ impl Room {
         self.policy_entries.extend(self.log.policy_entry(write, self.time));
         let seq = self.log.append(&hashed, self.time, |_, _| {});
         self.ids.extend(hashed.rows_at(seq));
-        self.entries.push(Entry { seq, time: self.time, write: hashed.write });
+        let (entries, time) = (&mut self.entries, self.time);
+        let mut seqs = seq..;
+        hashed.write.for_each_entry(|write| entries.push(Entry { seq: seqs.next().unwrap(), time, write }));
         seq
     }
 
@@ -191,11 +193,9 @@ impl Room {
     }
 
     pub fn page(&self, first: Seq, last: Seq) -> Arc<Page> {
-        let run = |entries: &[Entry]| Run {
-            time: entries[0].time,
-            count: entries.len() as u32,
-            writes: entries.iter().flat_map(|entry| encode(&entry.write)).collect(),
-        };
+        let run = |entries: &[Entry]| Run::of(entries[0].time, entries.iter().map(|entry| &entry.write));
+        let batch = self.entries[..last as usize].last().filter(|_| first <= last).and_then(Entry::batch);
+        let last = batch.map_or(last, |batch| *batch.end());
         let hash = |Subtree { level, index }| self.tree(index << level, (index + 1) << level).root();
         let entries = &self.entries[first as usize - 1..last as usize];
         Arc::new(Page {

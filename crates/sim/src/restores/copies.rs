@@ -69,7 +69,8 @@ impl Copy {
                 runs => runs.map_err(|why| unreadable(format!("entry {seq}: {why}")))?,
             };
             let read = Vec::from_iter(runs.iter().flat_map(|run| run.decode().unwrap_or_default()));
-            let [write] = &read[..] else {
+            let Some(write) = read.first().filter(|first| first.body.action.entries() as usize == read.len())
+            else {
                 return Err(unreadable(format!("entry {seq} decodes to {} writes", read.len())));
             };
             writes.insert(seq, write.hash());

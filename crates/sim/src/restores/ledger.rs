@@ -136,7 +136,9 @@ impl Ledger {
             keys.iter().for_each(|key| _ = self.revoked.entry(*key).or_insert(era));
         }
         self.receipts += 1;
-        self.enter(ns, era, seq, write.hash())
+        (seq..)
+            .take(write.body.action.entries() as usize)
+            .try_for_each(|seq| self.enter(ns, era, seq, write.hash()))
     }
 
     pub fn undo(&mut self, ns: NsId, era: Era, seq: Seq, write: Hash) -> Verdict {

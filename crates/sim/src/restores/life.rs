@@ -6,7 +6,7 @@ use crate::dice::{Dice, ms};
 use crate::trace::say;
 use crate::world::{Failure, World};
 use keelway_core::{Command, Lane};
-use keelway_format::{Action, Change, NsId, Prefix, Retention};
+use keelway_format::{Action, Change, NsId, Prefix, Retention, Setting};
 use keelway_marks::mark;
 use keelway_protocol::Draft;
 
@@ -37,6 +37,8 @@ pub enum Step {
     /// An installation of either release, or a raise of the version.
     Upgrade,
     Rotate,
+    /// Turns atomic batches on, and sends some.
+    Batch,
 }
 
 /// How often one seed takes each step.
@@ -57,6 +59,7 @@ pub fn mix(dice: &mut Dice) -> Vec<(Step, u32)> {
         (Reapply, 1),
         (Upgrade, 2),
         (Rotate, 2),
+        (Batch, 6),
     ];
     let rare = [(Retain, 1), (Flood, 1)].into_iter().zip([0.2, 0.02]);
     let chances = others.into_iter().map(|step| (step, 0.6)).chain(rare);
@@ -92,6 +95,14 @@ impl Run {
             Step::Write => {
                 let (via, count) = (self.dice.chance(0.7).then_some(node), self.dice.pick(&[1, 1, 3, 25]));
                 self.write(at, via, count);
+            }
+            Step::Batch => {
+                let owner = &self.owners[at];
+                let allow = Action::change(Change::set([Setting::Batches(true)]));
+                let batch = Action::batch(vec!["a bid"; self.dice.pick(&[2, 5, 70])]);
+                let (owners, bidders) = (&owner.app.owner, &owner.bidder);
+                let writes = [(owners, allow), (owners, batch.clone()), (bidders, batch)];
+                self.send_via(node, writes.map(|(key, action)| Draft::new(owner.app.ns, key, action)));
             }
             Step::Cheat => self.cheat(at),
             Step::Revoke => self.replace_bidder(at),

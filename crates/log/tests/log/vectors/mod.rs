@@ -1,5 +1,6 @@
 //! The files in `vectors/` are what this code makes. `UPDATE_EXPECT=1` rewrites them.
 
+mod atomic;
 mod closing;
 mod eras;
 mod json;
