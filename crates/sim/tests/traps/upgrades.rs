@@ -5,7 +5,7 @@ use crate::stage::*;
 use keelway_core::Command;
 use keelway_protocol::{Draft, Outcome};
 use keelway_roster::Record;
-use keelway_roster::version::{LATEST as NEW, Version};
+use keelway_roster::version::{FIRST, LATEST as NEW, Version};
 use keelway_sim::{Failure, Plan, World, ms};
 
 pub const OLD: Version = NEW - 1;
@@ -15,7 +15,7 @@ fn speaks(world: &World, node: usize) -> Option<Version> {
 }
 
 pub fn knows_raise(world: &World, node: usize) -> bool {
-    world.status(node).is_some_and(|status| status.network_version == NEW)
+    world.status(node).is_some_and(|status| status.network_version == world.plan.tuning.version)
 }
 
 impl Stage {
@@ -109,7 +109,9 @@ fn a_node_that_is_left_behind_stops_and_keeps_its_seats_once_it_is_upgraded() {
 fn a_node_whose_former_release_skipped_the_raise_reads_the_roster_again() {
     const KNOWS: &str = "C comes to know of the raise";
     needs("core.misread_rosters_are_read_again", KNOWS, || {
-        let mut stage = rolled()?;
+        let mut from_the_first = Plan { old_nodes: vec![G], ..plan() };
+        from_the_first.tuning.version = FIRST + 1;
+        let mut stage = stage(from_the_first)?;
         stage.tell("C runs a release before 0.6.0, which skips the records that it does not know");
         stage.hosts[C].lacks = Some("roster.raises_are_read");
         stage.raise(A)?;
