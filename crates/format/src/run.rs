@@ -51,6 +51,14 @@ impl Run {
         self.writes.len().max(self.count as usize * LEAST_ENTRY_BYTES)
     }
 
+    pub fn write_count(&self) -> Result<u32, DecodeError> {
+        let (mut count, mut rest) = (0, &self.writes[..]);
+        while !rest.is_empty() {
+            count += pass(&mut rest).map(|_| 1)?;
+        }
+        Ok(count)
+    }
+
     /// Its writes, of which an atomic batch is one.
     pub fn writes(&self) -> Result<Vec<Write>, DecodeError> {
         let (mut writes, mut rest, mut left) = (Vec::new(), &self.writes[..], self.count);

@@ -61,8 +61,8 @@ impl Decline {
             // Its outcome stays unknown, which is the truth.
             Forgotten => (V0_6, Self::Unavailable),
             TicketLapsed => (V0_6, Self::NotYet(NoTicket)),
-            // 0.5.0 reads this as `stale_copy`, which asks for an upgrade.
-            Outdated => (V0_6, Self::NotYet(OtherEra)),
+            // No truer answer ends a read of 0.5.0, which would otherwise ask again for ever.
+            Outdated => (V0_6, Self::NotReader),
             NoBatches | OverBurst { .. } | NetworkOutdated => (BATCHES, Self::NotYet(NotEntitled)),
         };
         if client >= since { self } else { earlier }
@@ -84,6 +84,7 @@ mod tests {
             assert_eq!([LATEST, LATEST + 1].map(|client| why.worded_for(client)), [why; 2]);
             match why.worded_for(UNNAMED) {
                 Decline::NotYet(told) => assert!(encode(&told)[0] < REASONS_OF_0_5, "{why:?}"),
+                Decline::NotReader => assert_eq!(why, Decline::NotYet(NotYet::Outdated)),
                 told => assert_eq!(told, Decline::Unavailable),
             }
         }

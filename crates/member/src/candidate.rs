@@ -6,7 +6,7 @@
 
 use crate::checks::{self, Unchecked};
 use crate::host::Host;
-use crate::messages::batch::{Batch, Section, places};
+use crate::messages::batch::{Batch, Section};
 use crate::spaces::{Tip, WARM_WRITES};
 use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt};
 use keelway_log::Decision;
@@ -85,7 +85,7 @@ impl Candidate {
     /// The checks are split at most `ways` ways, since a signature costs less in a larger job.
     pub fn start(&mut self, committee: Prefix, ways: usize, host: &mut Host) -> usize {
         if matches!(self.stage, Stage::Fresh) {
-            let of = host.tuning.jobs_for(self.batch.write_count()).min(ways);
+            let of = host.tuning.jobs_for(self.batch.work()).min(ways).min(self.batch.write_count());
             let token = host.out.token();
             for number in 0..of {
                 let (batch, part) = (self.batch.clone(), Part { token, number, of });
@@ -138,12 +138,10 @@ impl Candidate {
         if !host.make_room_for(writes.iter().flatten().map(|write| &write.write)) {
             return Check::Invalid("it is of a later version");
         }
-        let are_single = writes.iter().map(Vec::len).sum::<usize>() == self.batch.write_count();
         let sections = || {
             self.batch.sections().scan(writes.iter().flatten(), |rest, (section, at)| {
-                let count = if are_single { section.writes() } else { writes_in(section, rest.clone()) };
-                let own = rest.clone().take(count);
-                count.checked_sub(1).map(|last| rest.nth(last));
+                let own = rest.clone().take(section.writes());
+                section.writes().checked_sub(1).map(|last| rest.nth(last));
                 Some((section, at, own))
             })
         };
@@ -166,10 +164,8 @@ impl Candidate {
             return Check::Waiting;
         }
         let is_old = host.spaces.skipped_0_3 && !self.is_copy;
-        let mut effects = Effects {
-            growths: Vec::new(),
-            leaves: Some(Vec::with_capacity(writes.iter().map(Vec::len).sum::<usize>() + 1)),
-        };
+        let mut effects =
+            Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(self.batch.write_count() + 1)) };
         let era = (!self.is_copy).then(|| host.directory.era_at(&committee));
         for (section, at, writes) in sections() {
             if host.is_decreed_away(section.ns, committee) {
@@ -191,12 +187,6 @@ impl Candidate {
         self.stage = Stage::Fresh;
         Check::Valid(effects)
     }
-}
-
-/// How many of these writes are the section's.
-fn writes_in<'a>(section: &Section, writes: impl Iterator<Item = &'a Hashed>) -> usize {
-    let before = writes.scan(0, |sum, write| Some(std::mem::replace(sum, *sum + places(write) as usize)));
-    before.take_while(|before| *before < section.writes()).count()
 }
 
 /// Whether the namespace's committed entries have gone past all of this section.
@@ -230,18 +220,20 @@ fn repeat<'a>(
     }
     let (mut skipped, mut left, mut cut) = (0, held, None);
     while left > 0 {
-        let write = writes.next().filter(|write| write.body.ns == ns).ok_or(MISPLACED)?;
-        if places(write) > left {
+        let write =
+            writes.next().filter(|write| write.body.ns == ns && !write.is_stripped()).ok_or(MISPLACED)?;
+        let entries = write.body.action.entries();
+        if entries > left {
             // The remains of a trim ended inside this atomic batch. The store drops what they stand for.
             mark("core.batch_partly_held");
             cut = Some(Hashed { write: write.skip(left), ..write.clone() });
             break;
         }
-        (skipped, left) = (skipped + write.encoded_len(), left - places(write));
+        (skipped, left) = (skipped + write.encoded_len(), left - entries);
     }
 
     let count = section.accepted.count - held;
-    let mut growing = tip.grow(committee, ns, time, writes.size_hint().1.unwrap_or(0).min(count as usize));
+    let mut growing = tip.grow(committee, ns, time, count.min(section.accepted.writes) as usize);
     while growing.entries() < count {
         let nth = growing.writes() as usize;
         if nth.is_multiple_of(WARM_WRITES) {

@@ -33,7 +33,7 @@ pub struct Checked {
 /// How many writes and bytes these hold.
 pub(crate) fn size<'a>(parts: impl IntoIterator<Item = &'a Unchecked>) -> (usize, usize) {
     parts.into_iter().fold((0, 0), |(writes, bytes), Unchecked { batch, part, .. }| {
-        (writes + batch.write_count().div_ceil(part.of), bytes + batch.data.len())
+        (writes + batch.work().div_ceil(part.of), bytes + batch.data.len())
     })
 }
 

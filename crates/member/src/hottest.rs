@@ -208,7 +208,7 @@ mod tests {
     fn only_whole_seconds_are_reported_by_the_logs_time() {
         let (mut hottest, spaces, at) = (Hottest::default(), Spaces::default(), Duration::from_millis);
         let mut section = Section::new(ns(7), 1, Time(105_500));
-        section.accepted.count = 3;
+        (section.accepted.count, section.accepted.writes) = (3, 3);
         hottest.committed(&[section], at(0), at(5_500), &spaces);
         let report = |ms| hottest.report(Now { elapsed: at(ms), wall: Time(ms) });
         assert_eq!([5_900, 6_300, 7_300].map(|now| report(now).writes_per_s), [0, 3, 0]);

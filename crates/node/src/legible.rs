@@ -1,7 +1,7 @@
 //! Sends a client only what its [version](keelway_format::version) can decode.
 
 use keelway_format::version::{LATEST, UNNAMED, Version};
-use keelway_format::wire::{Reply, VERSION};
+use keelway_format::wire::Reply;
 use keelway_format::{Decline, NotYet, Page, encode_into};
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -9,8 +9,6 @@ use std::sync::{Arc, OnceLock};
 /// What one connection's client can read.
 pub struct Literacy {
     version: AtomicU8,
-    /// The node's first words, with a version of the protocol that no client knows.
-    farewell: OnceLock<Reply>,
 }
 
 /// What a client that is too old for a live page gets in its place, which is made once for them all.
@@ -19,7 +17,7 @@ pub struct StandIn(OnceLock<Option<Arc<Page>>>);
 
 impl Default for Literacy {
     fn default() -> Self {
-        Self { version: UNNAMED.into(), farewell: OnceLock::new() }
+        Self { version: UNNAMED.into() }
     }
 }
 
@@ -54,16 +52,8 @@ impl Literacy {
             Reply::Policy { tag, page } if !page.is_legible_to(version) => {
                 (*tag, Decline::NotYet(NotYet::Outdated))
             }
-            &Reply::Hello { network, node, time, .. } => {
-                self.farewell.get_or_init(|| Reply::Hello { version: VERSION + 1, network, node, time });
-                return encode_into(reply, message);
-            }
             _ => return encode_into(reply, message),
         };
-        // A client that names no version has no word for it, but asks for an upgrade at such a greeting.
-        match self.farewell.get().filter(|_| version == UNNAMED && why == Decline::NotYet(NotYet::Outdated)) {
-            Some(farewell) => encode_into(farewell, message),
-            None => encode_into(&Reply::Declined { tag, why: why.worded_for(version) }, message),
-        }
+        encode_into(&Reply::Declined { tag, why: why.worded_for(version) }, message);
     }
 }

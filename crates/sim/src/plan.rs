@@ -78,7 +78,7 @@ impl Plan {
         let nodes = members + dice.weighted(&[(0, 6), (1, 6), (2, 6), (3, 6), (6, 1)]);
         let operators = dice.pick(&[nodes, nodes, nodes, 2, 3]);
         let committees = 0..dice.weighted(&[(1, 3), (2, 2), (4, 1)]);
-        Self {
+        let mut plan = Self {
             nodes,
             committees: committees.map(|_| dice.shuffled(0..nodes)[..members].to_vec()).collect(),
             sites: dice.pick(&[usize::MAX, usize::MAX, 1, 3]),
@@ -99,7 +99,10 @@ impl Plan {
             cpu: dice.scale(us(10), ms(1)),
             busy: dice.pick(&[us(0), us(50), ms(1)]),
             stray: dice.pick(&[0.0, 0.002, 0.02]),
-        }
+        };
+        // Half the upgrades are the one before, so that the features of each version have something to wait for.
+        plan.tuning.version -= u16::from(!plan.old_nodes.is_empty() && dice.chance(0.5));
+        plan
     }
 
     /// Puts `gateways` in the site of `member`, which they then prefer to any other.

@@ -70,6 +70,7 @@ async fn a_trim_inside_a_batch_erases_just_the_entries_below_its_floor() {
     let is_kept = |seq| is_on_disk(net.folder.path(), &line(seq));
     eventually("the trimmed lines are gone", || !is_kept(49));
     assert!(!is_kept(3) && is_kept(50));
+    assert!((0..3).all(|at| net.devnet.status(at).is_ok()), "no node has stopped");
     (0..3).for_each(|at| net.devnet.restart(at).unwrap());
     assert_lines(&read(&net, 1, Read::new(ns).from(50).to(102)).await, 50..=102);
     assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?from=49&timeout=60s")).0, 410);

@@ -9,13 +9,15 @@ use keelway_format::{
     Action, Charter, DecodeError, Handover, Member, NsId, Prefix, Retention, Run, Seq, Time, Write, encode,
 };
 use keelway_roster::version::{FIRST, Version};
-use std::ops::Range;
+use std::{io, ops::Range};
 
 /// No encoded write is shorter,
-const MIN_WRITE_BYTES: usize = 128;
+const MIN_WRITE_BYTES: u64 = 128;
 /// and no entry of an atomic batch.
 const MIN_ENTRY_BYTES: u64 = 4;
 const PIECE_ENTRIES: u32 = 8;
+/// So many entries of an atomic batch take about as long to hash as a signature does to check.
+const ENTRIES_PER_SIGNATURE: usize = 32;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Header {
@@ -40,19 +42,55 @@ pub struct Section {
     pub judged: Stretch,
 }
 
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stretch {
-    /// The sum of its writes' [`places`].
+    /// Its entries. A stripped write counts as one.
     pub count: u32,
+    /// These are fewer if some are atomic batches.
+    pub writes: u32,
     pub len: u32,
 }
 
-/// What a write counts for in a batch: its entries, or 1 if it is stripped.
-#[inline]
-pub(crate) fn places(write: &Write) -> u32 {
-    match write.body.action.entries() {
-        entries @ 2.. if !write.is_stripped() => entries,
-        _ => 1,
+impl Stretch {
+    /// Set in an encoded count that is followed by the number of writes, which only atomic batches need.
+    const HAS_FEWER_WRITES: u32 = 1 << 31;
+
+    #[inline]
+    fn add(&mut self, write: &Write, len: usize) {
+        let entries = write.body.action.entries();
+        self.count += if entries > 1 && write.is_stripped() { 1 } else { entries };
+        (self.writes, self.len) = (self.writes + 1, self.len + len as u32);
+    }
+
+    fn less(self, part: Self) -> Option<Self> {
+        let (count, writes) = (self.count.checked_sub(part.count)?, self.writes.checked_sub(part.writes)?);
+        Some(Self { count, writes, len: self.len.checked_sub(part.len)? })
+    }
+
+    fn is_possible(self) -> bool {
+        (u64::from(self.writes) * MIN_WRITE_BYTES).max(u64::from(self.count) * MIN_ENTRY_BYTES)
+            <= self.len.into()
+    }
+}
+
+impl BorshSerialize for Stretch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.writes == self.count {
+            true => (self.count, self.len).serialize(writer),
+            false => (self.count | Self::HAS_FEWER_WRITES, self.writes, self.len).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Stretch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let first = u32::deserialize_reader(reader)?;
+        let count = first & !Self::HAS_FEWER_WRITES;
+        let writes = if first == count { count } else { u32::deserialize_reader(reader)? };
+        if first != count && !(1..count).contains(&writes) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(Self { count, writes, len: u32::deserialize_reader(reader)? })
     }
 }
 
@@ -80,13 +118,13 @@ impl Writes {
         let before = self.bytes.len();
         write.put(&mut self.bytes);
         for stretch in self.pieces.last_mut().into_iter().chain([stretch]) {
-            stretch.count += places(write);
-            stretch.len += (self.bytes.len() - before) as u32;
+            stretch.add(write, self.bytes.len() - before);
         }
     }
 
     pub fn push_run(&mut self, run: &Run) -> Stretch {
-        let stretch = Stretch { count: run.count, len: run.writes.len() as u32 };
+        let writes = run.write_count().unwrap_or(run.count);
+        let stretch = Stretch { count: run.count, writes, len: run.writes.len() as u32 };
         self.bytes.extend_from_slice(&run.writes);
         self.pieces.push(stretch);
         stretch
@@ -98,9 +136,8 @@ impl Section {
         Self { ns, first, time, accepted: Stretch::default(), judged: Stretch::default() }
     }
 
-    /// Its writes' [`places`].
     pub fn writes(&self) -> usize {
-        self.accepted.count as usize + self.judged.count as usize
+        self.accepted.writes as usize + self.judged.writes as usize
     }
 
     /// The number after its last entry.
@@ -187,17 +224,13 @@ impl Batch {
         let mut pieces = header.pieces.iter();
         let mut is_whole_pieces = |mut stretch: Stretch| {
             while stretch.count > 0 {
-                let piece = pieces.next().filter(|piece| piece.count > 0)?;
-                stretch = Stretch {
-                    count: stretch.count.checked_sub(piece.count)?,
-                    len: stretch.len.checked_sub(piece.len)?,
-                };
+                stretch = stretch.less(*pieces.next().filter(|piece| piece.count > 0)?)?;
             }
-            (stretch.len == 0).then_some(())
+            (stretch == Stretch::default()).then_some(())
         };
         let stretches = || header.sections.iter().flat_map(|section| [section.accepted, section.judged]);
         let fits = stretches().map(|stretch| u64::from(stretch.len)).sum::<u64>() == rest.len() as u64
-            && stretches().all(|stretch| u64::from(stretch.count) * MIN_ENTRY_BYTES <= stretch.len.into())
+            && stretches().all(Stretch::is_possible)
             && stretches().all(|stretch| is_whole_pieces(stretch).is_some())
             && pieces.next().is_none()
             && header.sections.iter().all(|section| section.first > 0);
@@ -227,7 +260,7 @@ impl Batch {
 
     /// The entries of a section that [`Batch::sections`] gave.
     pub fn entries(&self, (section, at): (&Section, usize)) -> Run {
-        let Stretch { count, len } = section.accepted;
+        let Stretch { count, len, .. } = section.accepted;
         Run { time: section.time, count, writes: self.data.slice(at..at + len as usize) }
     }
 
@@ -247,7 +280,12 @@ impl Batch {
         sections.map(|section| u64::from(section.accepted.count)).sum()
     }
 
-    /// Its writes' [`places`].
+    /// What checking its writes costs, counted in signatures.
+    pub fn work(&self) -> usize {
+        let beyond = |stretch: Stretch| (stretch.count - stretch.writes) as usize / ENTRIES_PER_SIGNATURE;
+        self.header.sections.iter().map(|section| section.writes() + beyond(section.accepted)).sum()
+    }
+
     pub fn write_count(&self) -> usize {
         self.header.sections.iter().map(Section::writes).sum()
     }
@@ -261,27 +299,27 @@ impl Batch {
         self.decode_writes().is_ok_and(|writes| writes.iter().any(is_data))
     }
 
-    /// The writes of the pieces that start at these places, counted from 0.
+    /// The writes of the pieces that start at these places, counted in writes from 0.
     pub fn decode_pieces(&self, wanted: Range<usize>) -> Result<Vec<Write>, DecodeError> {
         let (mut place, mut at) = (0, self.writes_at);
-        let most = self.write_count().min(self.data.len() / MIN_WRITE_BYTES);
+        let most = self.write_count();
         let mut writes = Vec::with_capacity(wanted.len().saturating_add(PIECE_ENTRIES as usize).min(most));
         // The payloads get a count of references that no other worker shares.
         let data = Bytes::from_owner(self.data.clone());
         for piece in &self.header.pieces {
             if wanted.contains(&place) {
                 let mut bytes = &data[at..][..piece.len as usize];
-                let mut left = i64::from(piece.count);
-                while left > 0 {
+                let mut found = Stretch { len: piece.len, ..Stretch::default() };
+                for _ in 0..piece.writes {
                     let write = Write::take(&mut bytes, &data)?;
-                    left -= i64::from(places(&write));
+                    found.add(&write, 0);
                     writes.push(write);
                 }
-                if left < 0 || !bytes.is_empty() {
+                if found != *piece || !bytes.is_empty() {
                     return Err(DecodeError("a batch has stray bytes".into()));
                 }
             }
-            (place, at) = (place + piece.count as usize, at + piece.len as usize);
+            (place, at) = (place + piece.writes as usize, at + piece.len as usize);
         }
         Ok(writes)
     }
