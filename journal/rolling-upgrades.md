@@ -10,7 +10,7 @@ The next release can be written to suit this one, but this one cannot be changed
 
 ## The design
 
-One number, the version, covers the messages between nodes, the entries of committees' logs, the roster's records and a node's own records. It continues the numbers of the protocol between nodes, and 0.6.0 is version 10.
+One number, the version, covers the messages between nodes, the entries of committees' logs, the roster's records and a node's own records. It continues the numbers of the protocol between nodes, and 0.6.0 speaks version 10 and, with [atomic batches](batches.md), 11.
 
 | What has a version | It rises | A release that is too old for it |
 |---|---|---|
@@ -39,7 +39,7 @@ An earlier attempt, `786e8e4e`, gave each committee a version too. The roster ha
 | How do messages change? | Tagged fields | A rewrite of every message, and an old node would silently skip fields that may matter. It is still open to a later version, whose links can use any encoding |
 | | **Borsh, converted at the link by the newer release** | The older release needs nothing but the handshake |
 | What stands in for the other release in tests? | A cargo feature that adds a made-up version, as in that attempt | It put wrong algorithms in five files of the product, and a build of the whole workspace turned it on |
-| | **The same code, held to another number** | In the simulator it is version 9, so the features of version 10 are the real thing that must wait. On real nodes it is version 11, in the test's own executable |
+| | **The same code, held to another number** | In the simulator it is version 9 or 10, so the features of the next are the real thing that must wait. On real nodes it is version 12, in the test's own executable |
 
 The roster's version needs no row. Entries that raise it are kept with those that bear on admissions, and are replayed at a start.
 
@@ -67,7 +67,7 @@ A client of 0.4.0 that met a later kind of entry [took the node for a liar](bugs
 The earlier attempt put the version in the socket's URL, and took a client that named none for 0.4.0. That would have cut off every client of 0.5.0 at its first setting or era.
 The version is now a `Cancel` of a reserved tag, which earlier nodes pass over. A client that names none gets all that 0.5.0 can read, and older words for the five later reasons.
 
-No node of this release has cause to say `Outdated`. The release that adds a kind of write must say it in place of a page that holds one. A client that names no version cannot read that answer, and is told by a second `Hello` with another version.
+A node says `Outdated` in place of a page that holds a later kind of write (`node/legible.rs`). A client that names no version cannot read that answer, and gets `NotReader`.
 
 ## Tests
 

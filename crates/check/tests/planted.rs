@@ -44,7 +44,10 @@ impl History {
 
     fn land(&mut self, write: &Write) -> Seq {
         let seq = self.log.len() as Seq + 1;
-        self.log.push(Entry { seq, time: Time(10), write: write.clone() });
+        let log = &mut self.log;
+        write
+            .clone()
+            .for_each_entry(|write| log.push(Entry { seq: log.len() as Seq + 1, time: Time(10), write }));
         seq
     }
 
@@ -118,6 +121,39 @@ fn a_write_numbered_below_an_entry_that_was_known_before_it_was_sent() {
         assert_eq!(history(20, is_read), []);
         assert_eq!(history(21, is_read), [Breach::NumberedInThePast { seq: 4, known: 5 }]);
     }
+}
+
+#[test]
+fn a_batch_that_is_split_doubled_or_not_allowed() {
+    let breaches = |plant: fn(&mut History, Write)| {
+        let mut h = History::new();
+        h.save(0, Action::change(Change::set([Setting::Batches(true)])));
+        let batch = h.save(1, Action::batch(["a", "b", "c"]));
+        plant(&mut h, batch);
+        h.breaches()
+    };
+    assert_eq!(breaches(|h, _| h.read(2, &[8, 9])), []);
+    assert_eq!(breaches(|h, _| _ = h.log.pop()), [Breach::Split { seq: 9 }]);
+    assert_eq!(breaches(|h, batch| _ = h.land(&batch)), [Breach::Doubled { first: 7, second: 10 }]);
+    let answered_inside = |h: &mut History, batch| h.record.answered(CLIENT, &batch, Outcome::Saved(8));
+    assert!(breaches(answered_inside).contains(&Breach::ChangedAck { seq: 8 }));
+    let revoked_inside = |h: &mut History, _| {
+        let last = h.log.pop().unwrap();
+        h.revoke(1);
+        h.land(&last.write);
+    };
+    let unauthorized = Breach::Unauthorized { seq: 10, why: Forbidden::Revoked { at: 9 } };
+    assert!(
+        [Breach::Split { seq: 9 }, unauthorized].iter().all(|one| breaches(revoked_inside).contains(one))
+    );
+    let turned_off = |h: &mut History, _| {
+        h.save(0, Action::change(Change::set([Setting::Batches(false)])));
+        h.save(1, Action::batch(["d", "e"]));
+    };
+    assert_eq!(
+        breaches(turned_off),
+        [11, 12].map(|seq| Breach::Unauthorized { seq, why: Forbidden::NoBatches })
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod absence;
 mod admissions;
 mod assemblers;
+mod atomic;
 mod audience;
 mod backlogs;
 mod bare;

@@ -1,5 +1,6 @@
 //! The store on a disk in memory.
 
+mod atomic;
 mod cleaning;
 mod crashes;
 mod false_rows;

@@ -1,0 +1,87 @@
+//! Atomic batches: when they may be used, and what a member that catches up makes of them.
+
+use crate::catching_up::floor;
+use crate::stage::*;
+use crate::upgrades::{OLD, knows_raise, rolled};
+use keelway_format::{Action, Change, NotYet, Rate, Setting, Write};
+use keelway_protocol::Outcome;
+use keelway_sim::ms;
+
+fn allow() -> Change {
+    Change::set([Setting::Batches(true)])
+}
+
+impl Stage {
+    fn signed_batch(&mut self, count: usize, len: usize) -> Write {
+        let deadline = self.time().plus_ms(200_000);
+        self.world.sign(self.app.ns, &self.bidder, Action::batch(vec![vec![7; len]; count]), deadline)
+    }
+}
+
+#[test]
+fn batches_and_their_setting_wait_for_the_version() {
+    const WAITS: &str = "neither is sent on while an older release may run";
+    needs("core.batches_wait_for_the_version", WAITS, || {
+        let mut stage = rolled()?;
+        stage.install(C, OLD);
+        let (batch, deadline) = (stage.signed_batch(3, 5), stage.time().plus_ms(200_000));
+        let setting = stage.world.sign(stage.app.ns, &stage.app.owner, Action::change(allow()), deadline);
+        for write in [&batch, &setting] {
+            expect(stage.offer(D, write)? == Outcome::NotYet(NotYet::NetworkOutdated), WAITS)?;
+        }
+        stage.raise(A)?;
+        stage.demand("all hear of it", |world| [A, D].iter().all(|node| knows_raise(world, *node)))?;
+        let outcomes = [stage.offer(D, &setting)?, stage.offer(D, &batch)?];
+        expect(outcomes == [3, 4].map(Outcome::Saved), "both are saved after the raise")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_that_catches_up_from_inside_a_batch_knows_it_and_serves_the_rest() {
+    holds(|| {
+        let mut plan = plan();
+        plan.tuning.log_window_bytes = 1;
+        let mut stage = Stage::with(plan)?;
+        stage.change(allow())?;
+        stage.kill(C);
+        let batches = [100, 100].map(|count| stage.signed_batch(count, 20));
+        for (batch, first) in batches.iter().zip([4, 104]) {
+            expect(stage.offer(A, batch)? == Outcome::Saved(first), "each takes a hundred numbers")?;
+        }
+        stage.change(Change::Trim { floor: 150 })?;
+        stage.run_for(ms(20_000))?;
+        expect([A, B].map(|node| floor(&stage, node)) == [150; 2], "the others trim exactly")?;
+        stage.start(C);
+        stage.run_for(ms(10_000))?;
+        expect(floor(&stage, C) == 150, "C starts inside the batch")?;
+        stage.make_leader(root(), C)?;
+        for (batch, first) in batches.iter().zip([4, 104]) {
+            expect(stage.offer(C, batch)? == Outcome::Saved(first), "a retry learns its first number")?;
+        }
+        stage.end()
+    });
+}
+
+#[test]
+fn limits_count_each_entry_of_a_batch() {
+    holds(|| {
+        let (mut stage, per_ms) = (Stage::new()?, 86_400_000);
+        let [writes, bytes] = [10, 100].map(|amount| Some(Rate { amount, per_ms }));
+        let limits =
+            [Setting::MaxPayload(Some(20)), Setting::WritesPerKey(writes), Setting::BytesPerKey(bytes)];
+        stage.change(Change::set(limits.into_iter().chain([Setting::Batches(true)])))?;
+        let too_much = Outcome::NotYet(NotYet::OverBurst { entries: 10, bytes: 100 });
+        let too_long = Outcome::NotYet(NotYet::OverSize { max_payload: 20 });
+        for (count, len, outcome) in
+            [(11, 1, too_much), (6, 20, too_much), (2, 21, too_long), (8, 10, Outcome::Saved(4))]
+        {
+            let batch = stage.signed_batch(count, len);
+            expect(stage.offer(A, &batch)? == outcome, "each limit applies")?;
+        }
+        let [over, within] = [3, 2].map(|count| stage.signed_batch(count, 1));
+        let is_over = matches!(stage.offer(A, &over)?, Outcome::NotYet(NotYet::OverRate { .. }));
+        expect(is_over && stage.offer(A, &within)? == Outcome::Saved(12), "the key has two entries left")?;
+        stage.end()
+    });
+}
