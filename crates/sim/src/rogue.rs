@@ -194,6 +194,9 @@ impl World {
         let number = rogue.dice.pick(&[0, 1, 2, u64::MAX - 1, u64::MAX]);
         let request = match (rogue.dice.below(3), request) {
             (0, request) => Ok(request),
+            (1, Request::Write { tag, write }) if write.body.action.entries() > 1 && number > 1 => {
+                Ok(Request::Write { tag, write: write.skip(1) })
+            }
             (1, Request::Write { tag, write }) => Ok(Request::Write { tag, write: write.stripped() }),
             (1, Request::Query { tag, ns, token, .. }) => {
                 let queries =
