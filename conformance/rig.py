@@ -132,7 +132,8 @@ class Network:
             return base64.b64decode(entry["data_b64"]) if "data_b64" in entry else str(entry["data"]).encode()
 
         return [
-            {name: entry[name] for name in ("seq", "time", "kind", "signer")} | {"data": payload(entry).hex()}
+            {name: entry[name] for name in ("seq", "time", "kind", "signer", "batch") if name in entry}
+            | {"data": payload(entry).hex()}
             for entry in self.cli("read", ns)
         ]
 

@@ -411,3 +411,24 @@ def test_a_ban_without_a_majority_is_unknown(network: Network) -> None:
             ban = {"keys": [ALICE.public], "ungranted": ungranted}
             answer = proxy.http.post("/v1/apps/house/revocations", json=ban, timeout=60)
             assert (answer.status_code, answer.json()["outcome"]) == (504, "unknown")
+
+
+def test_an_atomic_batch_is_ordered_and_safe_to_repeat(network: Network) -> None:
+    with running(network, "--admin") as proxy:
+
+        def atomic(count: int, **query: Any) -> int | str:
+            entries = [{"data": str(n)} for n in range(count - 1)] + [{"data_b64": "/w=="}]
+            return proxy.fate("write_atomic", "orders", body={"entries": entries}, **query)
+
+        assert proxy.fate("create", body={"name": "orders"}) == 1
+        assert atomic(3) == "not_yet: no_batches"
+        assert proxy.fate("set_", "orders", body={"batches": True}) == 2
+        assert [atomic(3, id="order 1", expect_seq=3) for _ in range(2)] == [3, 3]
+        assert atomic(2, expect_seq=3) == "refused: seq_passed"
+        assert atomic(1025) == "refused: too_large"
+        assert proxy.http.post("/v1/ns/orders/atomic", json={"entries": []}).status_code == 400
+        entries = proxy("read", "orders", from_="4")["entries"]
+        assert [(entry["seq"], entry["batch"]) for entry in entries] == [
+            (seq, {"first": 3, "last": 5}) for seq in (4, 5)
+        ]
+    assert network.payloads("orders") == [b"0", b"1", b"\xff"]

@@ -20,10 +20,32 @@ HELD_P99_MS = 50
 GIVE_UP_P99_MS = 1000
 
 
+def auction(args: argparse.Namespace, rate: int) -> list[str]:
+    flags = ["auction", "--gateways=0", "--nodes=3", "--members=3"]
+    flags += ["--readers=0", "--quiet-namespaces=0", f"--connections={args.connections}"]
+    return [*flags, f"--rate={rate}", f"--seconds={args.seconds}", f"--payload={args.payload}"]
+
+
+def batches(args: argparse.Namespace, rate: int) -> list[str]:
+    workload = args.out / "batches.toml"
+    workload.write_text(f"""
+        seconds = {args.seconds}
+        network = {{ nodes = 3, members = 3 }}
+        namespaces = [{{ name = "log", batches = true }}]
+        [[writes]]
+        name = "batches"
+        to = "log"
+        gateways = 0
+        connections = {args.connections}
+        payload = {args.payload}
+        batch = {args.batch}
+        rate = {rate / args.batch}
+    """)
+    return [str(workload)]
+
+
 def run_keelway(args: argparse.Namespace, rate: int) -> Json:
-    command = [args.keelway, "bench", "auction", "--json", "--gateways=0", "--nodes=3", "--members=3"]
-    command += ["--readers=0", "--quiet-namespaces=0", f"--connections={args.connections}"]
-    command += [f"--rate={rate}", f"--seconds={args.seconds}", f"--payload={args.payload}"]
+    command = [args.keelway, "bench", *(batches if args.batch > 1 else auction)(args, rate), "--json"]
     done = subprocess.run([*command, f"--data={args.out}"], stdout=subprocess.PIPE, timeout=RUN_LIMIT_S)
     if not done.stdout:
         sys.exit(f"`{' '.join(command)}` exited with {done.returncode} and no report")
@@ -31,7 +53,7 @@ def run_keelway(args: argparse.Namespace, rate: int) -> Json:
     if run["violations"]:
         sys.exit(f"Keelway broke a promise, so it has no speed: {run}")
     waits = {f"{name}_ms": run["ack_ms"][name] for name in ("p50", "p99", "p999", "max")}
-    return {"sent": run["sent"], "acked": run["saved"], **waits}
+    return {"sent": run["sent"] * args.batch, "acked": run["saved"] * args.batch, **waits}
 
 
 def run_peer(args: argparse.Namespace, name: str, rate: int) -> Json:
@@ -56,6 +78,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=10, help="measured, after a warm-up")
     parser.add_argument("--payload", type=int, default=256, help="bytes")
     parser.add_argument("--connections", type=int, default=4)
+    parser.add_argument("--batch", type=int, default=1, help="messages under one of Keelway's signatures")
     parser.add_argument("--keelway", default="keelway", help="a release build")
     parser.add_argument("--pin", action="store_true", help="a quarter of the cores for each peer process")
     parser.add_argument("--base-port", type=int, default=24200)
@@ -64,7 +87,7 @@ def main() -> None:
     args.out.mkdir(parents=True, exist_ok=True)
 
     runs: list[Json] = []
-    setting = {name: getattr(args, name) for name in ("seconds", "payload", "connections", "pin")}
+    setting = {name: getattr(args, name) for name in ("seconds", "payload", "connections", "batch", "pin")}
     report = {**setting, "cores": len(os.sched_getaffinity(0)), "runs": runs}
     names = args.only
     for rate in sorted(args.rates):

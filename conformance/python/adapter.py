@@ -25,7 +25,8 @@ READ_ERRORS = {
 
 
 def outcome(saved: keelway.Saved) -> Json:
-    return {"outcome": "saved", "seq": saved.seq, "id": saved.id, "receipt": saved.receipt().hex()}
+    last = {"last_seq": saved.last_seq} if saved.last_seq > saved.seq else {}
+    return {"outcome": "saved", "seq": saved.seq, "id": saved.id, "receipt": saved.receipt().hex(), **last}
 
 
 def seq(pending: keelway.Pending | None) -> int | None:
@@ -37,6 +38,13 @@ def seq(pending: keelway.Pending | None) -> int | None:
 def notice(told: keelway.Notice) -> Json:
     fields = told._asdict() | {"time": told.time and round(told.time * 1000)}
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def printed_id(pending: keelway.Pending | None) -> str | None:
+    try:
+        return pending.result().id if pending else None
+    except keelway.WriteError as error:
+        return error.id
 
 
 class Adapter:
@@ -68,6 +76,9 @@ class Adapter:
     def write(self, ns: str, data: str, **options: Any) -> Json:
         return outcome(self.client.write(ns, bytes.fromhex(data), **options))
 
+    def batch(self, ns: str, data: list[str], **options: Any) -> Json:
+        return outcome(self.client.write_batch(ns, map(bytes.fromhex, data), **options))
+
     def grant(self, ns: str, keys: list[str], roles: Any = "writer", **options: Any) -> Json:
         return outcome(self.client.grant(ns, keys, roles, **options))
 
@@ -92,8 +103,8 @@ class Adapter:
         return outcome(self.client.close_namespace(ns, key=key))
 
     def keep(self, key: keelway.Key, ns: str, what: str) -> Json:
-        saved = self.client.write(ns, "kept", key=key)
-        self.kept = saved if what == "receipt" else self.client.head(ns, key=key)
+        saved = self.client.write_batch(ns, ["kept", "too"] if what == "batch" else ["kept"], key=key)
+        self.kept = saved if what != "head" else self.client.head(ns, key=key)
         return {}
 
     def at(self, key: keelway.Key, ns: str, what: str, keys: list[str], point: Any, era: Any) -> Json:
@@ -128,8 +139,9 @@ class Adapter:
 
     def flush(self) -> Json:
         seqs = [seq(pending) for pending in self.pending]
+        ids = [printed_id(pending) for pending in self.pending]
         self.writer, self.pending = None, []
-        return {"seqs": seqs}
+        return {"seqs": seqs, "ids": ids}
 
     def open(self, ns: str, **options: Any) -> Json:
         self.readers[ns] = self.client.read(ns, **options)
@@ -228,6 +240,7 @@ class Adapter:
                 "signer": e.signer,
                 "data": e.data.hex(),
             }
+            | ({"batch": {"first": e.batch[0], "last": e.batch[1]}} if e.batch else {})
             for e in islice(self.readers[ns], count)
         ]
         return {"entries": entries, "cursor": self.readers[ns].cursor}

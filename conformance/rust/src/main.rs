@@ -53,6 +53,11 @@ enum Op {
         era: Option<u32>,
         invitation: Option<String>,
     },
+    Batch {
+        data: Vec<String>,
+        id: Option<String>,
+        expect_seq: Option<u64>,
+    },
     Set {
         settings: serde_json::Map<String, Value>,
         id: Option<String>,
@@ -183,6 +188,12 @@ impl Adapter {
                 (draft.id, draft.expect_seq, draft.era) = (id, expect_seq, era);
                 self.outcome(&client.send(draft).await)
             }
+            Op::Batch { data, id, expect_seq } => {
+                let payloads = data.iter().map(hex::decode).collect::<Result<Vec<_>, _>>()?;
+                self.outcome(
+                    &client.send(Draft { id, expect_seq, ..Draft::batch(ns, key()?, payloads) }).await,
+                )
+            }
             Op::Set { settings, id } => {
                 let settings = settings.into_iter().map(setting).collect::<Result<Vec<_>>>()?;
                 self.change(ns, key()?, Changes::new(vec![Change::set(settings)]).named(id)).await
@@ -201,9 +212,10 @@ impl Adapter {
             }
             Op::Close => self.outcome(&client.change(ns, key()?, Change::Close).await),
             Op::Keep { what } => {
-                let receipt = client.write(ns, key()?, "kept").await.point();
+                let payloads = if what == "batch" { &["kept", "too"][..] } else { &["kept"] };
+                let receipt = client.write_batch(ns, key()?, payloads).await.point();
                 let head = client.head(ns, key()?.into()).await?;
-                self.kept = if what == "receipt" { receipt } else { Some((&head).into()) };
+                self.kept = if what == "head" { Some((&head).into()) } else { receipt };
                 json!({})
             }
             Op::At(at) => match at.draft(ns, key()?, self.kept) {
@@ -226,7 +238,7 @@ impl Adapter {
             Op::Flush => {
                 let (_writer, pending) = self.writer.take().context("nothing was appended")?;
                 let all = futures::future::join_all(pending).await;
-                json!({"seqs": all.iter().map(|written| written.saved().ok()).collect::<Vec<_>>()})
+                json!({"seqs": all.iter().map(|written| written.saved().ok()).collect::<Vec<_>>(), "ids": all.iter().map(Written::printed_id).collect::<Vec<_>>()})
             }
             Op::Watch => {
                 match self.watches.get_mut(&ns) {
@@ -271,11 +283,15 @@ impl Adapter {
     }
 
     fn outcome(&self, written: &Written) -> Value {
-        let id = written.id().map(|id| id.to_string());
+        let id = written.printed_id();
         let (outcome, reason) = match written.outcome {
             Outcome::Saved(seq) => {
                 let receipt = self.client.receipt_file(written).map(hex::encode);
-                return json!({"outcome": "saved", "seq": seq, "id": id, "receipt": receipt});
+                let mut answer = json!({"outcome": "saved", "seq": seq, "id": id, "receipt": receipt});
+                if let Some(all) = written.seqs().ok().filter(|all| *all.end() > seq) {
+                    answer["last_seq"] = json!(all.end());
+                }
+                return answer;
             }
             Outcome::Refused(why) => ("refused", why.code()),
             Outcome::NotYet(why) => ("not_yet", why.code()),
@@ -298,14 +314,22 @@ fn setting((name, value): (String, Value)) -> Result<Setting> {
         "own_committee" => Setting::OwnCommittee(from_value(value)?),
         "members" => Setting::Members(from_value(value)?),
         "sites" => Setting::Sites(from_value(value)?),
+        "max_payload" => Setting::MaxPayload(from_value(value)?),
+        "batches" => Setting::Batches(from_value(value)?),
         _ => anyhow::bail!("there is no setting {name}"),
     })
 }
 
-fn entry(Entry { seq, time, write }: Entry) -> Value {
+fn entry(entry: Entry) -> Value {
+    let (batch, Entry { seq, time, write }) = (entry.batch(), entry);
     let signer = write.signatures().next().map(|(key, _)| key);
     let data = write.payload().map(hex::encode).unwrap_or_default();
-    json!({"seq": seq, "time": time.0, "kind": write.body.action.kind(), "signer": signer, "data": data})
+    let mut told =
+        json!({"seq": seq, "time": time.0, "kind": write.body.action.kind(), "signer": signer, "data": data});
+    if let Some(all) = batch {
+        told["batch"] = json!({"first": all.start(), "last": all.end()});
+    }
+    told
 }
 
 fn failure(error: &ReadError) -> Value {

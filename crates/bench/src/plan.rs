@@ -21,6 +21,8 @@ use std::sync::Arc;
 
 const REPLAY_AFTER_S: f64 = 2.0;
 const SIGN_TOGETHER: usize = 1024;
+/// A stream's batches share so many lists of payloads. Each has a salt of its own, and so its own hashes.
+const BATCH_LISTS: usize = 61;
 
 /// A write's stream in 8 bits, its intended send time in 36, and a counter in 20.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,9 +55,13 @@ impl Payloads {
     }
 
     pub fn cut(&self, nonce: Nonce, bytes: usize) -> Payload {
+        Payload::Bytes(self.bytes(nonce, bytes))
+    }
+
+    fn bytes(&self, nonce: Nonce, bytes: usize) -> Bytes {
         // Mostly from the block's start, which stays in the processor's cache.
         let start = nonce.0 as usize % (1 << 16);
-        Payload::Bytes(self.0.slice(start..start + bytes))
+        self.0.slice(start..start + bytes)
     }
 }
 
@@ -67,6 +73,11 @@ enum Form {
         payload_bytes: u32,
         signature: Signature,
         invitation: Option<Box<Invitation>>,
+    },
+    /// It is kept whole once it is signed, so that sending it hashes nothing.
+    Batch {
+        key: u32,
+        signed: Option<Box<Write>>,
     },
     Create(Signature),
     Change(Box<(Change, Signature)>),
@@ -106,6 +117,9 @@ pub struct Stream {
     pub due: Vec<(Moment, u32)>,
     /// For each namespace of the group, whether any process writes to it.
     pub is_written: Vec<bool>,
+    /// The entries in each write.
+    pub batch: usize,
+    batches: Vec<Action>,
     keys: Option<usize>,
     cast: Arc<Cast>,
     payloads: Payloads,
@@ -125,6 +139,8 @@ pub fn streams(workload: &Workload, cast: &Arc<Cast>, part: Part) -> Vec<Stream>
         planned: Vec::new(),
         due: Vec::new(),
         is_written: vec![false; cast.groups[workload.group(group)].ids.len()],
+        batch: 1,
+        batches: Vec::new(),
         keys: None,
         cast: cast.clone(),
         payloads: payloads.clone(),
@@ -134,7 +150,7 @@ pub fn streams(workload: &Workload, cast: &Arc<Cast>, part: Part) -> Vec<Stream>
     for writes in &workload.writes {
         let keys = writes.keys.as_ref().map(|name| workload.key_group(name));
         let (conduct, expect) = (writes.conduct, workload.expects(writes));
-        let mut stream = Stream { keys, conduct, expect, ..empty(&writes.to) };
+        let mut stream = Stream { keys, conduct, expect, batch: writes.batch, ..empty(&writes.to) };
         let invited = keys.is_some_and(|keys| workload.keys[keys].admitted == Admitted::ByInvitation);
         stream.plan_writes(streams.len() as u8, writes, invited, window, part);
         streams.push(stream);
@@ -166,6 +182,12 @@ impl Stream {
         let keys = self.keys.map_or(1, |keys| self.cast.keys[keys].len());
         let mut rng = self.cast.seed.rng("writes", &writes.name);
         let intents = intents(writes, window, self.namespaces().ids.len(), keys, &mut rng);
+        if writes.batch > 1 {
+            let sizes = writes.payload..=writes.payload_up_to.unwrap_or(writes.payload);
+            let mut payload = |_| self.payloads.bytes(Nonce(rng.random()), rng.random_range(sizes.clone()));
+            self.batches =
+                (0..BATCH_LISTS).map(|_| Action::batch((0..writes.batch).map(&mut payload))).collect();
+        }
         // A bidder keeps to one connection. Where keys are few, each uses them all.
         let by_key = keys >= writes.connection_count() && writes.pick_keys != Pick::InTurn;
         let unmade = self.namespaces().spec.made == Made::AtFirstWrite;
@@ -187,6 +209,10 @@ impl Stream {
             };
             if creates {
                 self.planned.push(planned(Nonce::SETUP, Form::Create(UNSIGNED)));
+            }
+            if writes.batch > 1 {
+                self.planned.push(planned(stream, Form::Batch { key, signed: None }));
+                continue;
             }
             let blank = || Invitation {
                 app: None,
@@ -254,12 +280,14 @@ impl Stream {
             let (group, expires) = (self.namespaces(), self.deadline(planned.nonce));
             **invitation = Invitation::sign(group.owner(ns), group.ids[ns], signer.public(), false, expires);
         }
-        let (_, mut made) = self.body(planned).sign(signer).signatures().next().expect("one key signed");
+        let write = self.body(planned).sign(signer);
+        let (_, mut made) = write.signatures().next().expect("one key signed");
         match &mut planned.form {
             Form::Data { signature, .. } => {
                 made.0[40] ^= u8::from(self.conduct == Conduct::Forged);
                 *signature = made;
             }
+            Form::Batch { signed, .. } => *signed = Some(write.into()),
             Form::Create(signature) => *signature = made,
             Form::Change(change) => change.1 = made,
         }
@@ -271,6 +299,7 @@ impl Stream {
         let signature = match &planned.form {
             Form::Data { signature, .. } | Form::Create(signature) => *signature,
             Form::Change(change) => change.1,
+            Form::Batch { signed, .. } => return *signed.clone().expect("it has been signed"),
         };
         Write { body: self.body(planned), signers: Signers::Key(self.signer(planned).public(), signature) }
     }
@@ -282,6 +311,7 @@ impl Stream {
                 payload: self.payloads.cut(nonce, *payload_bytes as usize),
                 invitation: invitation.clone(),
             },
+            Form::Batch { .. } => self.batches[nonce.0 as usize % BATCH_LISTS].clone(),
             Form::Create(_) => group.creation(ns),
             Form::Change(change) => Action::change(change.0.clone()),
         };
@@ -290,7 +320,9 @@ impl Stream {
 
     fn signer(&self, planned: &Planned) -> &SecretKey {
         match (&planned.form, self.keys) {
-            (Form::Data { key, .. }, Some(keys)) => &self.cast.keys[keys][*key as usize],
+            (Form::Data { key, .. } | Form::Batch { key, .. }, Some(keys)) => {
+                &self.cast.keys[keys][*key as usize]
+            }
             _ => self.namespaces().owner(planned.ns as usize),
         }
     }

@@ -261,10 +261,13 @@ impl Task {
                 self.audit(policy, &entries);
             }
             if last >= backlog {
-                let nonces = entries.iter().filter_map(|entry| match entry.write.body.id {
-                    WriteId::Auto { nonce, .. } => Some(Nonce(nonce)),
-                    _ => None,
-                });
+                let nonces =
+                    entries.iter().filter(|entry| entry.ends_write()).filter_map(|entry| {
+                        match entry.write.body.id {
+                            WriteId::Auto { nonce, .. } => Some(Nonce(nonce)),
+                            _ => None,
+                        }
+                    });
                 let mut waits = shared.waits[self.nth % SHARDS].lock().expect("no reader panicked");
                 self.tally.early += shared.timing.record(nonces, clock.now(), &mut waits);
             }
@@ -291,6 +294,8 @@ impl Task {
     }
 
     fn audit(&self, policy: &mut Policy, entries: &[Entry]) {
+        // A batch is signed and judged once.
+        let entries = Vec::from_iter(entries.iter().filter(|entry| entry.write.body.action.index() == 0));
         let writes: Vec<Hashed> = entries.iter().map(|entry| Hashed::new(entry.write.clone())).collect();
         for (entry, signed) in entries.iter().zip(check_writes(writes.iter())) {
             let allowed = policy.allows(entry.seq, entry.time, &entry.write).map_err(|why| why.to_string());

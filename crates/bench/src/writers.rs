@@ -21,6 +21,8 @@ use tokio::runtime::Handle;
 
 /// A stream gets one more pacer, and one more thread for its clients, for each this many writes in its busiest second.
 const WRITES_PER_THREAD: usize = 10_000;
+/// So many entries of a batch cost a client about what one write does.
+const ENTRIES_PER_WRITE: usize = 32;
 const MOST_PACERS: usize = 8;
 /// How soon an application tries again after `not_yet`, or after it has given up a call.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
@@ -45,7 +47,8 @@ pub struct Sending {
 impl Stream {
     pub fn threads(&self) -> usize {
         let seconds = self.planned.chunk_by(|a, b| a.at.0 / 1_000_000 == b.at.0 / 1_000_000);
-        seconds.map(<[_]>::len).max().unwrap_or(0).div_ceil(WRITES_PER_THREAD)
+        (seconds.map(<[_]>::len).max().unwrap_or(0) * self.batch.div_ceil(ENTRIES_PER_WRITE))
+            .div_ceil(WRITES_PER_THREAD)
     }
 }
 

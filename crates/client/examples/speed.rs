@@ -1,7 +1,7 @@
-//! Measures one client against a running network: `speed URL [WRITES] [PAYLOAD_BYTES]`.
+//! Measures one client against a running network: `speed URL [WRITES] [PAYLOAD_BYTES] [batches]`.
 
 use futures::TryStreamExt;
-use keelway_client::format::{Action, Body, Write, WriteId};
+use keelway_client::format::{Action, Body, Setting, Write, WriteId};
 use keelway_client::{Client, Options, Read, Written, network_of, new_key};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -18,7 +18,7 @@ fn cpu() -> Duration {
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut args = std::env::args().skip(1);
-    let url = args.next().ok_or("usage: speed URL [WRITES] [PAYLOAD_BYTES]")?;
+    let url = args.next().ok_or("usage: speed URL [WRITES] [PAYLOAD_BYTES] [batches]")?;
     let count: u64 = args.next().map_or(Ok(500_000), |text| text.parse())?;
     let payload = bytes::Bytes::from(vec![b'x'; args.next().map_or(Ok(256), |text| text.parse())?]);
     let report = |what: &str, count: u64, (start, cpu_before): (Instant, Duration)| {
@@ -34,6 +34,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (client, key) = (Client::connect_with(options.clone()).await?, new_key());
     let (ns, created) = client.create(&key, "speed");
     created.await.saved()?;
+    let before = match args.next() {
+        Some(_) => client.set(ns, &key, [Setting::Batches(true)]).await.saved()?,
+        None => 1,
+    };
 
     let (start, writer) = ((Instant::now(), cpu()), client.writer(ns, &key));
     for _ in 0..count {
@@ -68,7 +72,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         read += 1;
         assert_eq!(entry.seq, read);
     }
-    assert_eq!(read, 2 * count + 1);
+    assert_eq!(read, 2 * count + before);
     report("entries read", read, start);
     Ok(())
 }

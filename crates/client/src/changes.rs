@@ -138,7 +138,7 @@ impl Sending {
                 Outcome::Refused(Refusal::SeqPassed { .. }) => Outcome::Refused(Refusal::Conflict { at }),
                 other => other,
             };
-            (self.done)(Written { outcome, write: whole.write, receipt: None });
+            (self.done)(Written { outcome, receipt: None, ..whole });
         });
     }
 
@@ -150,7 +150,7 @@ impl Sending {
                 self.send(part + 1);
             } else {
                 // An earlier entry's bytes and ID would pass for those of the whole.
-                (self.done)(Written { outcome: written.outcome, write: self.question, receipt: None });
+                (self.done)(Written { write: self.question, ..Written::bare(written.outcome) });
             }
         });
     }

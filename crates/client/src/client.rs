@@ -16,8 +16,8 @@ use keelway_format::{
 };
 use keelway_log::{PolicyTrail, audit};
 use keelway_protocol::{
-    Access, Answer, Command, Doubt, Draft, Fault, Id, Outcome, Question, Read, ReadError, Trust, Tuning,
-    Written,
+    Access, Answer, Command, Doubt, Draft, Fault, GatheredId, Id, Outcome, Question, Read, ReadError, Trust,
+    Tuning, Written,
 };
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -262,6 +262,17 @@ impl Client {
         self.send(Draft::data(ns, key, payload))
     }
 
+    /// Up to 1,024 entries, of 1 MiB in all, that take consecutive numbers or are not saved at all. The namespace's
+    /// owners must have set [`Setting::Batches`]. [`Draft::batch`] can also have an ID and an expected number.
+    pub fn write_batch(
+        &self,
+        ns: NsId,
+        key: &SecretKey,
+        payloads: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Pending {
+        self.send(Draft::batch(ns, key, payloads))
+    }
+
     pub fn change(&self, ns: NsId, key: &SecretKey, change: Change) -> Pending {
         self.send(Draft::new(ns, key, Action::change(change)))
     }
@@ -286,6 +297,8 @@ impl Client {
             return self.create_and_resume(draft, done);
         } else if crate::early_close::sets_closing(&draft.action) {
             return self.set_closing(draft, done);
+        } else if let Some(id) = draft.id.as_deref().and_then(GatheredId::from_text) {
+            return self.retry_gathered(draft, id, Box::new(done));
         }
         self.start_write(Command::Write { draft, timeout: self.timeout }, done);
     }

@@ -33,6 +33,7 @@ pub mod dial;
 mod driver;
 mod early_close;
 mod eras;
+mod gathered;
 mod give_up;
 mod group;
 mod identity;
@@ -69,8 +70,8 @@ pub use identity::PUBLIC_KEY_DER;
 pub use keelway_format as format;
 pub use keelway_log::{ClosingState, MayWrite, PolicyTrail, audit};
 pub use keelway_protocol::{
-    Access, Batch, Cursor, Doubt, Draft, Fault, HeldReceipt, Lineage, Outcome, ParseCursorError, Point,
-    PointError, Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
+    Access, Batch, Cursor, Doubt, Draft, Fault, GatheredId, HeldReceipt, Lineage, Outcome, ParseCursorError,
+    Point, PointError, Read, ReadError, Recovery, Start, Trust, TrustError, Tuning, Written,
 };
 pub use line::Line;
 pub use names::{NameError, check_name};

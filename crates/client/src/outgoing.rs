@@ -31,7 +31,8 @@ impl Outgoing {
             // The connection's first message is never passed, since it says what the client can decode.
             if self.taken > 0
                 && !self.full.is_empty()
-                && write.payload().is_some_and(|data| self.passing.len() + data.len() <= PASSING_BYTES)
+                && write.payload().is_some()
+                && self.passing.len() + write.body.action.payload_bytes() <= PASSING_BYTES
                 && self.last_writes.get(&ns).is_none_or(|last| *last < self.taken)
             {
                 return encode_into(request, &mut self.passing);

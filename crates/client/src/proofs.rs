@@ -1,8 +1,9 @@
 //! Files for a dispute: receipts that show their time, and exports. [`audit::verify`] checks them offline.
 
 use crate::{client::Client, reader::Reader};
+use futures::future::OptionFuture;
 use keelway_format::{
-    Certified, Directory, Era, Hash, Head, NsId, Page, PolicyPage, Retention, Seq, next_policy_hash,
+    Certified, Directory, Era, Hash, Head, NsId, Page, PolicyPage, Retention, Seq, Verdict, next_policy_hash,
 };
 use keelway_log::Log;
 use keelway_log::audit::{self, Dating, ExportWriter};
@@ -64,7 +65,8 @@ impl Client {
     /// only that the entry is no later than this call. If no node answers, it proves no time.
     pub async fn dated_receipt(&self, written: &Written, access: Access) -> Option<Vec<u8>> {
         let receipt = written.receipt.as_ref()?.certified();
-        if let Ok(seq) = written.saved()
+        // A gathered write's own number may be later than its batch's.
+        if let (Ok(_), Verdict::Saved(seq)) = (written.saved(), receipt.item.verdict)
             && let Some(dating) = self.dating(receipt.item.ns, seq, access).await
             && dating.head().item.size >= seq
             && dating.head().certificate.statement.era() == receipt.certificate.statement.era()
@@ -98,7 +100,7 @@ impl Client {
     }
 
     /// Exports the entries from `from` to `to`, with their proofs and every policy entry. Without either, the file
-    /// also proves that it leaves out only what was trimmed.
+    /// also proves that it leaves out only what was trimmed. A range that ends inside an atomic batch runs to its end.
     pub async fn export(
         &self,
         ns: NsId,
@@ -106,6 +108,8 @@ impl Client {
         from: Option<Seq>,
         to: Option<Seq>,
     ) -> Result<Export, ExportError> {
+        let to =
+            OptionFuture::from(to.map(|to| self.end_of_write(ns, access.clone(), to))).await.transpose()?;
         // The read is opened first. Its head then has every trim that moved its start, however long the policy takes.
         let read = Read { access: access.clone(), to, ..Read::new(ns) };
         let mut reader = match from {
@@ -142,6 +146,16 @@ impl Client {
             reader,
             writer: Some(writer),
         })
+    }
+
+    /// `seq`, or the last number of the atomic batch that this entry is in.
+    async fn end_of_write(&self, ns: NsId, access: Access, seq: Seq) -> Result<Seq, ReadError> {
+        let read = Read { access, ..Read::new(ns).from(seq).to(seq) };
+        match async { self.read(read).await?.next_batch().await.transpose() }.await {
+            Ok(found) => Ok(found.and_then(|found| found.entries[0].batch()).map_or(seq, |all| *all.end())),
+            Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => Ok(seq),
+            Err(error) => Err(error),
+        }
     }
 
     /// Exports consecutive pages that reads have yielded. Returns the file, and how many of its bytes are policy.

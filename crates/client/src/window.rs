@@ -3,7 +3,7 @@
 //! A write's time-out and lifetime run while it is open, so the window holds what the link and the committee
 //! can save in a few seconds. It doubles with each round trip until writes take that long.
 
-use keelway_format::{Action, Payload, limits};
+use keelway_format::{Action, limits};
 use std::time::Duration;
 
 /// A link of 512 kbit/s carries this in 4 s.
@@ -57,7 +57,7 @@ impl Window {
 
 fn weight(action: &Action) -> usize {
     let bytes = match action {
-        Action::Data { payload: Payload::Bytes(bytes), .. } => bytes.len(),
+        Action::Data { .. } => action.payload_bytes(),
         Action::Change(change) => size_of_val(change.listed_keys()),
         _ => 0,
     };

@@ -21,6 +21,9 @@ const POISONED: &str = "no holder of this lock panics";
 /// The log gets a prefix of what is written here, with others' entries between. Once one write is not
 /// saved, every later one fails too; open a new writer to go on.
 ///
+/// Where the owners have set `batches`, writes that wait together are gathered into atomic batches. Each still has
+/// its own outcome, number and [`Written::printed_id`], and shares its bytes and receipt with the others of its batch.
+///
 /// A call takes its write at once. The future that it returns only waits for room, so that the caller
 /// does not run ahead of the link. Dropping that future, or the writer, cancels nothing.
 pub struct Writer(Arc<Shared>);
@@ -67,7 +70,7 @@ impl Writer {
         self.append(Action::data(payload))
     }
 
-    /// As [`Writer::write`], for data with an invitation or a change of policy. A namespace is
+    /// As [`Writer::write`], for a batch, data with an invitation or a change of policy. A namespace is
     /// created with [`Client::create`], before its writer starts.
     pub fn append(&self, action: Action) -> impl Future<Output = Pending> + Send + use<> {
         let (pending, done) = Pending::new();

@@ -18,6 +18,9 @@ pub struct Report {
     /// `saved`, `refused`, `not_yet` or `unknown`.
     outcome: &'static str,
     pub seq: Option<u64>,
+    /// An atomic batch's last number. `seq` is its first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_seq: Option<u64>,
     /// The era of `seq`, if the namespace has been recovered.
     #[serde(skip_serializing_if = "Option::is_none")]
     era: Option<u32>,
@@ -62,13 +65,14 @@ impl Report {
             name: None,
             outcome,
             seq: written.saved().ok(),
+            last_seq: written.seqs().ok().filter(|all| all.end() > all.start()).map(|all| *all.end()),
             era: written.saved().ok().map(|_| written.era()).filter(|era| *era > 0),
             reason,
             message: explain(written.outcome, signer),
             id: automatic
-                .map(|id| id.to_string())
+                .and_then(|_| written.printed_id())
                 .or(name.map(Into::into))
-                .or(written.id().map(|id| id.to_string())),
+                .or_else(|| written.printed_id()),
             takes_id: true,
             keys: None,
             receipt: None,
@@ -173,6 +177,9 @@ impl fmt::Display for Report {
             (Some(seq), _) => write!(f, "saved at {}", Point::printed(seq, self.era.unwrap_or(0)))?,
             (None, why) => write!(f, "{}: {}", self.outcome.replace('_', " "), why.as_deref().unwrap_or(""))?,
         }
+        if let Some(last) = self.last_seq {
+            write!(f, " to {}", Point::printed(last, self.era.unwrap_or(0)))?;
+        }
         match &self.id {
             Some(id) if matches!(self.exit, Exit::Unknown | Exit::NotYet) => {
                 if self.takes_id {
@@ -204,6 +211,9 @@ fn explain(outcome: Outcome, signer: Option<&Label>) -> Option<String> {
         }
         (Outcome::NotYet(NotYet::OverQuota), _) => {
             "the app is over its quota: get a larger ticket, and run `keelway ticket use`".into()
+        }
+        (Outcome::NotYet(NotYet::NoBatches), _) => {
+            "the namespace takes no batches: its owners allow them with `keelway ns set --batches`".into()
         }
         (Outcome::NotYet(NotYet::NoNamespace), _) => {
             "there is no such namespace; `keelway ns create` makes one".into()

@@ -72,6 +72,8 @@ pub struct Tuning {
     pub all_read_ahead_bytes: usize,
     /// The most entries asked for in one page.
     pub page_entries: u32,
+    /// With so many writes open, an ordered writer asks whether it may gather them into batches.
+    pub gather_from: usize,
 }
 
 impl Default for Tuning {
@@ -87,6 +89,7 @@ impl Default for Tuning {
             read_ahead_bytes: 24 << 20,
             all_read_ahead_bytes: 64 << 20,
             page_entries: 8192,
+            gather_from: 32,
         }
     }
 }
@@ -130,6 +133,11 @@ impl Draft {
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {
         Self::new(ns, key, Action::data(payload))
+    }
+
+    /// Entries that take consecutive numbers, all or none. The outcome has the first, and so does `expect_seq`.
+    pub fn batch(ns: NsId, key: &SecretKey, payloads: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        Self::new(ns, key, Action::batch(payloads))
     }
 
     /// Drops the data before `point`.

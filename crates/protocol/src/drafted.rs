@@ -2,7 +2,7 @@
 
 use crate::api::{Draft, NO_ENTRY};
 use crate::link::Link;
-use keelway_format::{Action, Body, Era, Order, Refusal, Time, WriteId};
+use keelway_format::{Action, Body, Era, Order, Predecessor, Refusal, Time, WriteId};
 use std::time::Duration;
 
 /// How often a draft is signed again for a wrong clock.
@@ -16,6 +16,9 @@ pub(crate) struct Drafted {
     pub only_asks: bool,
     /// The era that it is signed for. None while a takeover waits to hear the present one. No later signing changes it.
     pub era: Option<Era>,
+    /// Whether a writer made it of several writes. The next one then waits for its very signing, by this nonce.
+    pub is_gathered: bool,
+    signing: Option<u64>,
     /// The ID that it was last given, and up to what age the client expects that to be good.
     given: Option<(WriteId, Duration)>,
     resignings: u8,
@@ -30,16 +33,30 @@ impl Drafted {
             (true, 0) => draft.era,
             (true, _) => Some(draft.era.unwrap_or(0)),
         };
-        Self { draft, called_at, only_asks: false, era, given: None, resignings: 0 }
+        Self {
+            draft,
+            called_at,
+            only_asks: false,
+            era,
+            is_gathered: false,
+            signing: None,
+            given: None,
+            resignings: 0,
+        }
     }
 
-    pub fn id(&self) -> Option<WriteId> {
-        self.given.map(|(id, _)| id)
+    /// Another action of the same call.
+    pub fn with(&self, action: Action) -> Self {
+        Self::new(Draft::shared(self.draft.ns, self.draft.key.clone(), action), self.called_at)
+    }
+
+    pub fn as_predecessor(&self) -> Option<Predecessor> {
+        self.given.map(|(id, _)| Predecessor { id, signing: self.signing })
     }
 
     /// What to sign now. The lifetime runs from the call, however long the draft has waited since. If it is
     /// over, the write still goes out, because only the committee knows whether its ID was saved before.
-    pub fn body(&mut self, link: &mut Link, after: Option<WriteId>) -> Result<Body, Refusal> {
+    pub fn body(&mut self, link: &mut Link, after: Option<Predecessor>) -> Result<Body, Refusal> {
         let Draft { ns, ref action, ref id, expect_seq, lifetime, .. } = self.draft;
         if action.changes().iter().any(keelway_format::Change::keeps_nothing) {
             return Err(Refusal::Malformed);
@@ -60,7 +77,13 @@ impl Drafted {
         // A printed automatic ID brings its own deadline, which signing again cannot move.
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
         self.given = Some((id, good_for));
-        let order = Order::in_era(self.era.unwrap_or_default(), after.or(self.draft.after));
+        self.signing = self.is_gathered.then(|| link.random());
+        let mut order =
+            Order::in_era(self.era.unwrap_or_default(), after.map(|one| one.id).or(self.draft.after));
+        if self.is_gathered || after.is_some_and(|one| one.signing.is_some()) {
+            let nonce = self.signing.or(order.nonce()).unwrap_or_default();
+            order = Order::Signing { nonce, after: after.map(Box::new) };
+        }
         Ok(Body { ns, id, order, expect_seq, action: action.clone() })
     }
 

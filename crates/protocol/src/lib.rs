@@ -20,6 +20,7 @@ mod clock;
 mod cursor;
 mod drafted;
 mod eras;
+mod gathering;
 mod groups;
 mod held;
 mod job;
@@ -49,6 +50,7 @@ pub use api::{Answer, Command, Config, Conn, Draft, Event, Id, Input, Now, Outpu
 pub use client::Client;
 pub use cursor::{Cursor, ParseCursorError, Place};
 pub use eras::{Recovery, resumption};
+pub use gathering::GatheredId;
 pub use job::{Done, Job};
 pub use lineage::Lineage;
 pub use link::Fault;

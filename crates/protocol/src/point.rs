@@ -14,6 +14,8 @@ pub enum Point {
     Number { seq: Seq, era: Option<Era> },
     /// The entry that a receipt is for.
     Entry { ns: NsId, seq: Seq, era: Era },
+    /// The entries that a batch's receipt is for.
+    Batch { ns: NsId, first: Seq, last: Seq, era: Era },
     /// The place after an entry, as a cursor or a head names it.
     After { ns: NsId, seq: Seq, era: Era },
 }
@@ -49,15 +51,22 @@ impl Point {
         }
     }
 
-    /// Its own number, which for a cursor or a head is that of the entry before it.
+    /// Its own number, which for a cursor or a head is that of the entry before it. A batch's is its last.
     pub fn seq(self) -> Seq {
-        let (Self::Number { seq, .. } | Self::Entry { seq, .. } | Self::After { seq, .. }) = self;
+        let (Self::Number { seq, .. }
+        | Self::Entry { seq, .. }
+        | Self::Batch { last: seq, .. }
+        | Self::After { seq, .. }) = self;
         seq
     }
 
     /// The lowest number that a trim to this point keeps.
     pub fn floor(self) -> Seq {
-        self.seq().saturating_add(matches!(self, Self::After { .. }).into())
+        match self {
+            Self::Batch { first, .. } => first,
+            Self::After { seq, .. } => seq.saturating_add(1),
+            _ => self.seq(),
+        }
     }
 
     /// The number that a write takes if it is expected at this point.
@@ -69,10 +78,12 @@ impl Point {
     pub fn era_in(self, wanted: NsId) -> Result<Option<Era>, PointError> {
         match self {
             Self::Number { era, .. } => era.map(|era| checked_era(era.into())).transpose(),
-            Self::Entry { ns, .. } | Self::After { ns, .. } if ns != wanted => {
+            Self::Entry { ns, .. } | Self::Batch { ns, .. } | Self::After { ns, .. } if ns != wanted => {
                 Err(PointError::OtherNamespace(ns))
             }
-            Self::Entry { era, .. } | Self::After { era, .. } => checked_era(era.into()).map(Some),
+            Self::Entry { era, .. } | Self::Batch { era, .. } | Self::After { era, .. } => {
+                checked_era(era.into()).map(Some)
+            }
         }
     }
 
@@ -123,6 +134,7 @@ impl fmt::Display for Point {
             Self::Number { seq, era: None } => write!(f, "{seq}"),
             Self::Number { seq, era: Some(era) }
             | Self::Entry { seq, era, .. }
+            | Self::Batch { last: seq, era, .. }
             | Self::After { seq, era, .. } => write!(f, "{seq}@{era}"),
         }
     }

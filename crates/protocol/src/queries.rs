@@ -164,7 +164,10 @@ impl Open {
         let (size, count) = (page.head.item.size, page.last() - page.left.size());
         let fits = match self.query.plain() {
             Query::Read { from, limit } if limit > 0 && from <= size => {
-                page.first() == from && (1..=limit.into()).contains(&count)
+                // A page runs to the end of a batch.
+                page.first() == from
+                    && (1..u64::from(limit) + u64::from(keelway_format::limits::BATCH_ENTRIES))
+                        .contains(&count)
             }
             Query::Read { .. } | Query::Follow => page.left.size() == size && page.runs.is_empty(),
             _ => false,

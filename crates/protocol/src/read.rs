@@ -4,7 +4,7 @@ use crate::cursor::Cursor;
 use crate::eras::Recovery;
 use crate::lineage::Lineage;
 use crate::outcome::Doubt;
-use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, SecretKey, Seq, Token};
+use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, Run, SecretKey, Seq, Token, limits};
 use keelway_log::{
     TrailError,
     audit::{Evidence, Fork},
@@ -131,7 +131,8 @@ impl Read {
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub entries: Vec<Entry>,
-    /// The page that proves them. In a follow it may hold more entries, on either side.
+    /// The page that proves them. It holds all of the last one's atomic batch. In a follow it may hold more entries, on
+    /// either side.
     pub page: Arc<Page>,
     /// That of the log up to the last of them.
     pub lineage: Lineage,
@@ -146,7 +147,13 @@ impl Batch {
 
 /// About the memory that a page takes once it is opened.
 pub(crate) fn weight(page: &Page) -> usize {
-    weight_of(page.payload_bytes())
+    weight_of(counted_bytes(page))
+}
+
+/// The bytes of a page's writes. Once it is opened, each entry of an atomic batch takes as much as a small write.
+pub(crate) fn counted_bytes(page: &Page) -> usize {
+    const SMALL_WRITE_BYTES: usize = 150;
+    page.payload_bytes().max(SMALL_WRITE_BYTES * page.entries().min(limits::PAGE_ENTRIES) as usize)
 }
 
 /// The same, for a page whose writes take this many bytes.
@@ -160,6 +167,22 @@ pub(crate) fn tree_after(page: &Page, entries: &[Entry], seq: Seq) -> Frontier {
     let mut tree = page.left.clone();
     entries.iter().take_while(|entry| entry.seq <= seq).for_each(|entry| tree.push(entry.leaf()));
     tree
+}
+
+/// The entries of an opened page that come after the tree `left`.
+pub(crate) fn rest_of(page: &Page, left: Frontier) -> Page {
+    let mut passed = left.size() - page.left.size();
+    let rest = |run: &Run| {
+        let skipped = passed.min(run.count.into());
+        passed -= skipped;
+        (skipped < run.count.into()).then(|| run.skip(skipped).expect("the page was opened"))
+    };
+    Page {
+        runs: page.runs.iter().filter_map(rest).collect(),
+        left,
+        right: page.right.clone(),
+        head: page.head.clone(),
+    }
 }
 
 /// Why a read ended early. `NotReader`, `TokenExpired`, `Trimmed`, `Deleted`, `Frozen` and `Outdated` are a node's word.

@@ -12,7 +12,7 @@ use crate::eras::Height;
 use crate::job::Opened;
 use crate::lineage::Lineage;
 use crate::link::Link;
-use crate::read::{Batch, Read, ReadError, Start, tree_after, weight, weight_of};
+use crate::read::{Batch, Read, ReadError, Start, counted_bytes, rest_of, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
 use crate::window::Window;
 use keelway_format::wire::Tag;
@@ -269,7 +269,7 @@ impl Reader {
 
     /// Learns from a page how many entries to ask for next.
     pub fn measure(&mut self, opened: &Opened) {
-        if let Some(entry_bytes) = opened.page.payload_bytes().checked_div(opened.entries.len()) {
+        if let Some(entry_bytes) = counted_bytes(&opened.page).checked_div(opened.entries.len()) {
             self.measured = Some((opened.entries.len() as u64, entry_bytes.max(1)));
         }
     }
@@ -342,7 +342,10 @@ impl Reader {
             if end.left.size() < position {
                 continue;
             }
-            self.check_history(&page, &tree_after(&page, &entries, position))?;
+            let left = tree_after(&page, &entries, position);
+            self.check_history(&page, &left)?;
+            // The page before ran on to the end of a batch. An export takes each entry once.
+            let page = if self.read.follow || left == page.left { page } else { rest_of(&page, left).into() };
             entries.retain(|entry| position < entry.seq && entry.seq <= self.last());
             self.position = Some(end.left.size());
             self.has_moved &= end.left.size() < self.size;

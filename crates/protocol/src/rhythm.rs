@@ -31,7 +31,9 @@ impl Rhythm {
 
     pub fn sent(&mut self, request: &Request, now: Duration) {
         let is_bulk = match request {
-            Request::Write { write, .. } => write.payload().is_none_or(|data| data.len() >= LARGE_BYTES),
+            Request::Write { write, .. } => {
+                write.payload().is_none() || write.body.action.payload_bytes() >= LARGE_BYTES
+            }
             Request::Query { query, .. } => {
                 matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. })
             }

@@ -4,8 +4,8 @@
 //! does. Sending in order only saves time: once one write is turned away, so are all those behind
 //! it, and the writer lets those answers drain before it goes back and sends them again.
 
-use crate::api::{Event, Id};
 use crate::calls::NEVER;
+use crate::gathering::{Callers, Gathered};
 use crate::link::Link;
 use crate::outcome::{Outcome, Written};
 use keelway_format::wire::Tag;
@@ -23,7 +23,9 @@ pub(crate) struct Writer {
     pub open: BTreeSet<Tag>,
     pub unsent: BTreeSet<Tag>,
     /// Saved writes that are reported only after the open ones before them, which may yet end `Unknown`.
-    pub saved: BTreeMap<Tag, (Id, Written)>,
+    pub saved: BTreeMap<Tag, (Callers, Written)>,
+    /// What comes behind the open writes.
+    pub gathered: Gathered,
     /// The last write that was reported saved. A recovery may yet lose it, so the next one names it all the same.
     pub last_saved: Option<WriteId>,
     /// What becomes of every write from now on, since one has failed.
@@ -44,6 +46,7 @@ impl Writer {
             unsent,
             saved,
             last_saved,
+            gathered: Gathered::default(),
             broken: None,
             closed: false,
             tries: 0,
@@ -51,16 +54,16 @@ impl Writer {
         }
     }
 
-    pub fn report_saved(&mut self, link: &mut Link, tag: Tag, id: Id, written: Written) {
+    pub fn report_saved(&mut self, link: &mut Link, tag: Tag, callers: Callers, written: Written) {
         self.open.remove(&tag);
         self.unsent.remove(&tag);
         self.tries = 0;
-        self.saved.insert(tag, (id, written));
+        self.saved.insert(tag, (callers, written));
         let first_open = self.open.first().copied().unwrap_or(Tag::MAX);
         while let Some(next) = self.saved.first_entry().filter(|next| *next.key() < first_open) {
-            let (id, written) = next.remove();
+            let (callers, written) = next.remove();
             self.last_saved = written.id();
-            link.emit(Event::Written(id, written));
+            callers.tell(link, written);
         }
     }
 

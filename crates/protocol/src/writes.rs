@@ -3,11 +3,14 @@
 //! A write is only ever sent again as the same bytes, so it lands at most once. The one exception
 //! is a draft whose bytes a committee has certified dead.
 
+mod batches;
+
 use crate::api::{Draft, Event, Id};
 use crate::brakes::{Brakes, FULL_HINTS_MS};
 use crate::calls::{Calls, NEVER, Stage};
 use crate::drafted::Drafted;
 use crate::eras::Height;
+use crate::gathering::{Allowed, Callers, Rival, is_only_for_batches};
 use crate::held::Held;
 use crate::job::Work;
 use crate::link::{Fault, Link};
@@ -18,8 +21,8 @@ use crate::writer::{Writer, sent_successors_outcome, unsent_successors_outcome};
 use keelway_flow::{Room, Size};
 use keelway_format::wire::{Request, Tag, Verdicts};
 use keelway_format::{
-    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Prefix, Receipt, Refusal, Time, Verdict, Write,
-    WriteId, check_writes, limits,
+    Action, Decline, Hash, Hashed, Network, NotYet, NsId, Order, Predecessor, Prefix, Receipt, Refusal, Time,
+    Verdict, Write, WriteId, check_writes, limits,
 };
 use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,7 +38,7 @@ const MOST_GIVEN_UP: usize = 1024;
 const ERA_WITHIN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Open {
-    id: Id,
+    callers: Callers,
     writer: Option<Id>,
     bytes: usize,
     draft: Option<Box<Drafted>>,
@@ -56,6 +59,9 @@ pub(crate) struct Writes {
     writers: BTreeMap<Id, Writer>,
     /// The writers that may have something to send.
     stirred: BTreeSet<Id>,
+    /// Those that may have gathered something.
+    gathering: BTreeSet<Id>,
+    allowed: Allowed,
     unsigned: Vec<Tag>,
     /// The takeovers that wait to hear which era their namespace is in, and the ordered writes behind them.
     awaiting_era: BTreeMap<NsId, Vec<Tag>>,
@@ -75,25 +81,24 @@ impl Writes {
     pub fn submit(&mut self, link: &mut Link, id: Id, write: Write, timeout: Duration) {
         let bytes = write.encoded_len() + OVERHEAD_BYTES;
         if let Err(why) = check_form(link, &write) {
-            let written = Written { outcome: Outcome::Refused(why), write: Some(write), receipt: None };
+            let written = Written { write: Some(write), ..Written::bare(Outcome::Refused(why)) };
             return link.emit(Event::Written(id, written));
         }
         let (tag, hash) = (link.tag(), write.hash());
-        let open = Open { id, writer: None, bytes, draft: None, signed: Some((write, hash)) };
+        let open =
+            Open { callers: Callers::One(id), writer: None, bytes, draft: None, signed: Some((write, hash)) };
         self.calls.insert(tag, open, link.after(timeout), Stage::Held);
         self.find_room(link, tag);
         self.calls.set(tag, Stage::Queued);
     }
 
     pub fn draft(&mut self, link: &mut Link, id: Id, draft: Draft, writer: Option<Id>, timeout: Duration) {
-        let bytes = borsh::object_length(&draft.action).unwrap_or_default() + OVERHEAD_BYTES;
         let (ns, drafted) = (draft.ns, Drafted::new(draft, link.lived()));
         if drafted.era.is_none() {
             self.ask_for_era(link, ns, timeout / 2);
         }
-        let draft = Some(Box::new(drafted));
         let give_up = link.after(timeout);
-        let tag = self.enlist(link, Open { id, writer, bytes, draft, signed: None }, give_up);
+        let tag = self.enlist(link, Open::drafted(Callers::One(id), writer, drafted), give_up);
         self.find_room(link, tag);
     }
 
@@ -127,8 +132,8 @@ impl Writes {
 
     pub fn append(&mut self, link: &mut Link, id: Id, writer: Id, action: Action, timeout: Duration) {
         let outcome = match self.writers.get(&writer) {
-            Some(Writer { broken: None, closed: false, ns, key, .. }) => {
-                return self.draft(link, id, Draft::shared(*ns, key.clone(), action), Some(writer), timeout);
+            Some(Writer { broken: None, closed: false, .. }) => {
+                return self.gather(link, id, writer, action, timeout);
             }
             Some(Writer { broken: Some(outcome), .. }) => *outcome,
             _ => Outcome::Unknown(Doubt::Stopped),
@@ -188,8 +193,21 @@ impl Writes {
         let era = certificate.statement.era();
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
+            let is_rival = matches!(self.rival(judged.tag), Some(Rival::Sent(_)));
             match judged.verdict {
-                Verdict::Saved(size) => view.raise(batch.receipts[at].1.ns, Height { era, size }),
+                Verdict::Saved(first) => {
+                    let signed = self.calls.get(judged.tag).and_then(|call| call.what.signed.as_ref());
+                    let size =
+                        first + signed.map_or(1, |(write, _)| u64::from(write.body.action.entries())) - 1;
+                    view.raise(batch.receipts[at].1.ns, Height { era, size });
+                    if is_rival {
+                        self.scatter(link, judged.tag);
+                    }
+                }
+                Verdict::Refused(Refusal::Conflict { .. }) if is_rival => {
+                    self.restore_batch(link, judged.tag);
+                    continue;
+                }
                 Verdict::Refused(Refusal::Expired { now }) => {
                     link.clock.certify(link.now, batch.certificate.statement.committee, now);
                     if self.sign_again(link, judged.tag) {
@@ -226,6 +244,11 @@ impl Writes {
             Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
             // A later write of its writer is saved, and could only land after it.
             Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(why)
+                if is_only_for_batches(why) && matches!(self.rival(tag), Some(Rival::Unsent)) =>
+            {
+                self.send_rival(link, tag)
+            }
             Decline::NotYet(why @ NotYet::Forgotten) => {
                 let ns = write.body.ns;
                 if !self.drop_predecessor(link, tag) {
@@ -269,15 +292,19 @@ impl Writes {
 
     /// Gives every open write the outcome `Unknown`, with its bytes if it was signed.
     pub fn stop(&mut self, link: &mut Link) {
+        self.draft_due(link, NEVER);
         for tag in self.calls.tags() {
             self.finish(link, tag, Outcome::Unknown(Doubt::Stopped), None);
         }
     }
 
     pub fn give_up(&mut self, link: &mut Link, ids: &BTreeSet<Id>) {
+        self.draft_due(link, NEVER);
         for tag in self.calls.tags() {
-            let Some(Open { id, writer, .. }) = self.calls.get(tag).map(|call| &call.what) else { continue };
-            if ids.contains(id) || writer.is_some_and(|writer| ids.contains(&writer)) {
+            let Some(Open { callers, writer, .. }) = self.calls.get(tag).map(|call| &call.what) else {
+                continue;
+            };
+            if callers.any(|id| ids.contains(id)) || writer.is_some_and(|writer| ids.contains(&writer)) {
                 self.finish(link, tag, Outcome::Unknown(Doubt::Busy), None);
             }
         }
@@ -285,7 +312,14 @@ impl Writes {
 
     /// Counts a write that has just been opened. If there is no room, it or others are given up.
     fn find_room(&mut self, link: &mut Link, tag: Tag) {
-        let Some(open) = self.calls.get(tag).map(|call| &call.what) else { return };
+        let (leaving, doubt) =
+            self.enter_room(link, tag).map_or((vec![tag], Doubt::Overloaded), |others| (others, Doubt::Busy));
+        leaving.into_iter().for_each(|tag| self.finish(link, tag, Outcome::Unknown(doubt), None));
+    }
+
+    /// Returns the writes that should leave for this one, or None if it should itself.
+    fn enter_room(&mut self, link: &Link, tag: Tag) -> Option<Vec<Tag>> {
+        let open = &self.calls.get(tag)?.what;
         let (ns, action) = match (&open.draft, &open.signed) {
             (Some(drafted), _) => (drafted.draft.ns, &drafted.draft.action),
             (None, Some((write, _))) => (write.body.ns, &write.body.action),
@@ -295,8 +329,7 @@ impl Writes {
         let size = Size { bytes, spare_bytes: bytes / 4 };
         let leaving = self.room.make_way(&flow, open.bytes, size);
         self.room.enter(tag, flow, open.bytes, size);
-        let (leaving, doubt) = leaving.map_or((vec![tag], Doubt::Overloaded), |others| (others, Doubt::Busy));
-        leaving.into_iter().for_each(|tag| self.finish(link, tag, Outcome::Unknown(doubt), None));
+        leaving
     }
 
     /// The connection is gone.
@@ -313,6 +346,7 @@ impl Writes {
 
     pub fn poll(&mut self, link: &mut Link) {
         let now = link.now.elapsed;
+        self.draft_due(link, now);
         while let Some((tag, doubt)) = self.calls.next_expired(now) {
             self.finish(link, tag, Outcome::Unknown(doubt), None);
         }
@@ -337,7 +371,7 @@ impl Writes {
             while writer.unsent.first().is_some_and(|tag| send(&mut self.calls, link, *tag)) {
                 writer.unsent.pop_first();
             }
-            if writer.closed && writer.open.is_empty() {
+            if writer.closed && writer.open.is_empty() && writer.gathered.ids.is_empty() {
                 self.writers.remove(id);
             }
             false
@@ -347,7 +381,9 @@ impl Writes {
 
     pub fn deadline(&self) -> Duration {
         let pauses = self.stirred.iter().filter_map(|id| self.writers.get(id)).map(Writer::deadline);
+        let lingers = self.gathering.iter().filter_map(|id| Some(self.writers.get(id)?.gathered.due_at));
         pauses
+            .chain(lingers)
             .min()
             .unwrap_or(NEVER)
             .min(self.calls.deadline())
@@ -362,6 +398,7 @@ impl Writes {
     fn is_proved_saved(&self, tag: Tag) -> bool {
         let writer = self.calls.get(tag).and_then(|call| self.writers.get(&call.what.writer?));
         writer.is_some_and(|writer| writer.saved.range(tag..).next().is_some())
+            || matches!(self.rival(tag), Some(Rival::Lost))
     }
 
     /// Gives a draft a tag, at the end of its writer's order.
@@ -404,12 +441,14 @@ impl Writes {
         }
     }
 
-    /// The ID of the write before this one in its writer.
-    fn predecessor(&self, tag: Tag) -> Option<WriteId> {
+    /// The write before this one in its writer.
+    fn predecessor(&self, tag: Tag) -> Option<Predecessor> {
         let writer = self.writers.get(&self.calls.get(tag)?.what.writer?)?;
-        let Some(before) = writer.open.range(..tag).next_back() else { return writer.last_saved };
+        let Some(before) = writer.open.range(..tag).next_back() else {
+            return writer.last_saved.map(|id| Predecessor { id, signing: None });
+        };
         let before = self.calls.get(*before)?;
-        before.what.draft.as_ref()?.id()
+        before.what.draft.as_ref()?.as_predecessor()
     }
 
     /// Signs a write again without its predecessor, if that was reported saved so long ago that it may be forgotten.
@@ -428,7 +467,8 @@ impl Writes {
         {
             return false;
         }
-        let order = keelway_format::Order::in_era(drafted.era.unwrap_or_default(), None);
+        let order =
+            write.body.order.nonce().map_or(Order::Free, |nonce| Order::Signing { nonce, after: None });
         let again = (tag, drafted.draft.key.clone(), keelway_format::Body { order, ..write.body.clone() });
         self.wait_turn(link, tag, Doubt::NoAnswer, 0);
         self.calls.get_mut(tag).into_iter().for_each(|call| call.what.signed = None);
@@ -445,7 +485,10 @@ impl Writes {
         mark("protocol.signed-again");
         let writer = open.writer;
         for tag in std::iter::once(tag).chain(self.cut(writer, tag)) {
-            let Some(call) = self.calls.remove(tag) else { continue };
+            let Some(mut call) = self.calls.remove(tag) else { continue };
+            if let Callers::Gathered(_, rival) = &mut call.what.callers {
+                *rival = Rival::Unsent;
+            }
             link.send(Request::Cancel { tag });
             self.room.leave(tag, call.what.bytes);
             let give_up = call.give_up();
@@ -489,23 +532,27 @@ impl Writes {
     }
 
     fn finish(&mut self, link: &mut Link, tag: Tag, outcome: Outcome, receipt: Option<HeldReceipt>) {
-        let Some((id, written, writer)) = self.close(link, tag, outcome, receipt) else { return };
+        let Some((callers, written, writer)) = self.close(link, tag, outcome, receipt) else { return };
+        if let Callers::Asking(ns) = callers {
+            return self.allowed.hear(link, ns, outcome);
+        }
         let Some((writer_id, writer)) = writer.and_then(|id| Some((id, self.writers.get_mut(&id)?))) else {
-            return link.emit(Event::Written(id, written));
+            return callers.tell(link, written);
         };
         self.stirred.insert(writer_id);
         if let Outcome::Saved(_) = outcome {
-            return writer.report_saved(link, tag, id, written);
+            return writer.report_saved(link, tag, callers, written);
         }
-        link.emit(Event::Written(id, written));
-        for (id, written) in writer.saved.split_off(&tag).into_values() {
+        callers.tell(link, written);
+        for (callers, written) in writer.saved.split_off(&tag).into_values() {
             // Only a doubt can come before a saved write. The caller goes back to the first doubt.
             let outcome = if let Outcome::Unknown(_) = outcome { outcome } else { written.outcome };
             let receipt = written.receipt.filter(|_| outcome == written.outcome);
-            link.emit(Event::Written(id, Written { outcome, write: written.write, receipt }));
+            callers.tell(link, Written { outcome, receipt, ..written });
         }
         mark("protocol.writer-broken");
         writer.broken = Some(unsent_successors_outcome(outcome));
+        let gathered = writer.gathered.take(link);
         for tag in self.cut(Some(writer_id), tag) {
             let Some(call) = self.calls.get_mut(tag) else { continue };
             let was_sent = call.was_sent();
@@ -517,9 +564,12 @@ impl Writes {
                     unsent_successors_outcome(outcome)
                 }
             };
-            if let Some((id, written, _)) = self.close(link, tag, outcome, None) {
-                link.emit(Event::Written(id, written));
+            if let Some((callers, written, _)) = self.close(link, tag, outcome, None) {
+                callers.tell(link, written);
             }
+        }
+        for id in gathered.ids {
+            link.emit(Event::Written(id, Written::bare(unsent_successors_outcome(outcome))));
         }
     }
 
@@ -530,7 +580,7 @@ impl Writes {
         tag: Tag,
         outcome: Outcome,
         receipt: Option<HeldReceipt>,
-    ) -> Option<(Id, Written, Option<Id>)> {
+    ) -> Option<(Callers, Written, Option<Id>)> {
         let call = self.calls.remove(tag)?;
         if call.stage() == Stage::Sent && receipt.is_none() {
             link.send(Request::Cancel { tag });
@@ -543,9 +593,13 @@ impl Writes {
         if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
             self.brakes.closed(link, write.body.ns, tag);
         }
-        let Open { id, writer, bytes, signed, .. } = call.what;
+        let Open { callers, writer, bytes, signed, .. } = call.what;
         self.room.leave(tag, bytes);
-        Some((id, Written { outcome, write: signed.map(|(write, _)| write), receipt }, writer))
+        Some((
+            callers,
+            Written { outcome, write: signed.map(|(write, _)| write), receipt, place: None },
+            writer,
+        ))
     }
 }
 

@@ -1,4 +1,4 @@
-"""Measures one client against a running network: `python speed.py URL NETWORK [WRITES]`."""
+"""Measures one client against a running network: `python speed.py URL NETWORK [WRITES] [PAYLOAD_BYTES] [batches]`."""
 
 import asyncio
 import sys
@@ -10,7 +10,8 @@ import keelway
 
 URL, NETWORK = sys.argv[1:3]
 COUNT = int(sys.argv[3]) if len(sys.argv) > 3 else 300_000
-PAYLOAD = bytes(256)
+PAYLOAD = bytes(int(sys.argv[4]) if len(sys.argv) > 4 else 256)
+BATCHES = sys.argv[5:] == ["batches"]
 
 
 @contextmanager
@@ -23,6 +24,8 @@ def timed(what: str) -> Iterator[None]:
 def blocking() -> None:
     with keelway.connect(URL, NETWORK, key=keelway.Key.generate()) as client:
         client.create("speed")
+        if BATCHES:
+            client.set("speed", batches=True)
         with timed("ordered writes"), client.writer("speed") as writer:
             for _ in range(COUNT):
                 writer.write(PAYLOAD)
@@ -33,6 +36,8 @@ def blocking() -> None:
 async def awaiting() -> None:
     async with await keelway.connect_async(URL, NETWORK, key=keelway.Key.generate()) as client:
         await client.create("speed")
+        if BATCHES:
+            await client.set("speed", batches=True)
         with timed("ordered writes, asyncio"):
             async with client.writer("speed") as writer:
                 for _ in range(COUNT):

@@ -54,6 +54,23 @@ enum Value {
     Real(f64),
 }
 
+fn draft(
+    ns: &str,
+    key: &Key,
+    action: Action,
+    id: Option<String>,
+    (expected, era): (Option<Given>, Option<Given>),
+) -> PyResult<Draft> {
+    let ns = parse(ns)?;
+    let expected = expected.map(|given| given.point(ns)).transpose()?;
+    Ok(Draft {
+        id: write_id(id)?,
+        expect_seq: expected.map(Point::expected),
+        era: era_of(ns, expected, era)?,
+        ..Draft::shared(ns, key.0.clone(), action)
+    })
+}
+
 #[pyclass(frozen, module = "keelway._native")]
 pub struct Connection(Arc<Session>);
 
@@ -161,18 +178,22 @@ impl Connection {
         expected: (Option<Given>, Option<Given>),
         invitation: Option<&str>,
     ) -> PyResult<Task> {
-        let ((expected, era), ns) = (expected, parse(ns)?);
-        let expected = expected.map(|given| given.point(ns)).transpose()?;
-        let mut draft = Draft {
-            id: write_id(id)?,
-            expect_seq: expected.map(Point::expected),
-            era: era_of(ns, expected, era)?,
-            ..Draft::shared(ns, key.0.clone(), data.action())
-        };
+        let mut draft = draft(ns, key, data.action(), id, expected)?;
         if let Some(invitation) = invitation {
             draft = draft.invitation(parse(invitation)?);
         }
         self.send(draft).map(Task::new)
+    }
+
+    fn write_batch(
+        &self,
+        ns: &str,
+        key: &Key,
+        all: Vec<Data>,
+        id: Option<String>,
+        expected: (Option<Given>, Option<Given>),
+    ) -> PyResult<Task> {
+        self.send(draft(ns, key, Action::batch(all), id, expected)?).map(Task::new)
     }
 
     fn grant(

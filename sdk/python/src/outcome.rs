@@ -25,6 +25,12 @@ impl Saved {
         id_of(&self.written, self.name.clone())
     }
 
+    /// A batch's last number, where `seq` is its first. Of any other write it is `seq`.
+    #[getter]
+    fn last_seq(&self) -> u64 {
+        self.written.seqs().map_or(self.seq, |all| *all.end())
+    }
+
     /// The era in which it was saved: 0 unless the namespace has been recovered.
     #[getter]
     fn era(&self) -> u32 {
@@ -45,7 +51,7 @@ impl Saved {
 
 /// `name` is the ID that the caller gave, if any.
 fn id_of(written: &Written, name: Option<String>) -> Option<String> {
-    name.or_else(|| written.id().map(|id| id.to_string()))
+    name.or_else(|| written.printed_id())
 }
 
 pub fn saved(written: Written, name: Option<String>, trust: &Trust) -> PyResult<Saved> {

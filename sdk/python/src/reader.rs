@@ -49,6 +49,12 @@ impl Entry {
         self.0.write.payload().map_or(&[], |bytes| bytes)
     }
 
+    /// The first and last numbers of the atomic batch that it was saved in, if it was.
+    #[getter]
+    fn batch(&self) -> Option<(u64, u64)> {
+        self.0.batch().map(std::ops::RangeInclusive::into_inner)
+    }
+
     #[getter]
     fn keys(&self) -> Vec<String> {
         self.0.write.body.action.keys().iter().map(ToString::to_string).collect()

@@ -47,6 +47,7 @@ pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
         "bytes_per_key" => Setting::BytesPerKey(rate(value)?),
         "extend" => Setting::Extend(seconds()?.map(age_ms).transpose()?),
         "close_by" => Setting::CloseBy(seconds()?.map(time).transpose()?),
+        "batches" => Setting::Batches(value.extract()?),
         _ => return Err(PyValueError::new_err(format!("there is no setting {name}"))),
     })
 }

@@ -30,12 +30,18 @@ impl FromPyObject<'_, '_> for Data {
     }
 }
 
+impl AsRef<[u8]> for Data {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Self::Bytes(bytes) => bytes,
+            Self::Text(text) => text.as_bytes(),
+        }
+    }
+}
+
 impl Data {
     pub fn action(&self) -> Action {
-        Action::data(match self {
-            Self::Bytes(bytes) => bytes.to_vec(),
-            Self::Text(text) => text.as_bytes().to_vec(),
-        })
+        Action::data(self.as_ref().to_vec())
     }
 }
 
@@ -79,11 +85,10 @@ impl Lane {
     }
 }
 
-#[pymethods]
 impl Lane {
     /// Takes the write now, and gives its [`Outcome`], through a task if it must wait for room. If a write has failed, it takes
     /// nothing and fails as `flush` does. The interpreter's lock keeps the count in the writer's order.
-    fn write(&self, data: Data) -> PyResult<Taken> {
+    fn take(&self, action: Action) -> PyResult<Taken> {
         self.watch.session.open()?;
         if self.writer.failure().is_some() {
             return self.flush().map(Taken::Later);
@@ -92,7 +97,7 @@ impl Lane {
         let (sender, receiver) = oneshot::channel();
         let mut room = self
             .writer
-            .append_with(data.action(), move |written: Written| {
+            .append_with(action, move |written: Written| {
                 if watch.failure.see(place, &written) {
                     watch.session.note_failure(&watch.failure);
                 }
@@ -104,6 +109,18 @@ impl Lane {
             Some(()) => Taken::Now(outcome),
             None => Taken::Later(Task::new(room.map(|()| PyResult::Ok(outcome)))),
         })
+    }
+
+}
+
+#[pymethods]
+impl Lane {
+    fn write(&self, data: Data) -> PyResult<Taken> {
+        self.take(data.action())
+    }
+
+    fn write_batch(&self, all: Vec<Data>) -> PyResult<Taken> {
+        self.take(Action::batch(all))
     }
 
     fn flush(&self) -> PyResult<Task> {

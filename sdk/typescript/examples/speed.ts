@@ -1,4 +1,4 @@
-/** Times one ordered writer and one reader on the current profile's network: `speed.js [WRITES] [PAYLOAD_BYTES]`. */
+/** Times one ordered writer and one reader on the current profile's network: `speed.js [WRITES] [PAYLOAD_BYTES] [batches]`. */
 
 import { connect, saved } from "keelway";
 import { profile } from "keelway/node";
@@ -6,6 +6,7 @@ import { profile } from "keelway/node";
 const [count = 100_000, payloadBytes = 100] = process.argv.slice(2).map(Number);
 const client = await connect(await profile());
 const ns = await client.create(`speed-${Date.now()}`);
+if (process.argv[4] === "batches") saved(await client.set(ns, { batches: true }));
 
 async function time(what: string, work: () => Promise<void>): Promise<void> {
   const [start, cpu] = [performance.now(), process.cpuUsage()];

@@ -46,7 +46,8 @@ export const isWork = ({ entries, notice }: Piece): boolean =>
   entries.length > 0 || (notice !== undefined && notice.kind !== "dead_letter");
 
 /** The counts of entries after which it may be cut, in order. No cut lies within a write. */
-export const cutsOf = ({ entries }: Piece): number[] => [...entries.keys()].slice(1);
+export const cutsOf = ({ entries }: Piece): number[] =>
+  [...entries.keys()].filter((count) => count > 0 && entries[count]!.before === 0);
 
 /** Its first entries, and the rest. */
 export function cutAt(piece: Piece, count: number): [Piece, Piece] {

@@ -6,8 +6,9 @@ import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
 import { settledBy } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
+import { batchAction, dataAction } from "./data.js";
 import { moveClose, setsClosing } from "./early-close.js";
-import { encode, toBytes } from "./format/codec.js";
+import { encode } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
@@ -17,6 +18,8 @@ import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { DeadLetters } from "./group/letters.js";
+import { type Calls, parseGathered, retryGathered } from "./gathered.js";
+import { Gatherer } from "./gathering.js";
 import { GroupLog } from "./group/log.js";
 import { begin, type Lag, lagOf, seek } from "./group/places.js";
 import { persist } from "./group/tries.js";
@@ -270,7 +273,33 @@ export class Client {
     options: WriteOptions & { invitation?: string } = {},
   ): Promise<Written> {
     only(options, ...WRITE, "invitation");
-    return this.send(ns, dataAction(data, invitationOf(options)), options);
+    const [action, gathered] = [dataAction(data, invitationOf(options)), parseGathered(options.id)];
+    if (!gathered) return this.send(ns, action, options);
+    const { key, timeoutMs } = options;
+    const calls: Calls = {
+      send: (action, id) => this.send(ns, action, { ...options, id }),
+      ask: (action, id, expectSeq) => this.question(this.id(ns), action, { key, id, timeoutMs }, expectSeq),
+      submit: (write) => this.session.writes.submitPart(write, this.timeout(options)),
+      entry: async (from) => {
+        const reader = await this.read(ns, { from, to: from, key: [key].flat()[0], timeoutMs });
+        for await (const entry of reader) return entry;
+        return undefined;
+      },
+    };
+    return retryGathered(calls, action, gathered);
+  }
+
+  /**
+   * Writes up to 1,024 entries, of 1 MiB in all, under one ID. They take consecutive numbers, or none is saved.
+   * `expectSeq` is for the first. The namespace's owners must have set `batches`.
+   */
+  writeBatch(
+    ns: string,
+    all: Iterable<string | Uint8Array>,
+    options: WriteOptions & { key?: Signer } = {},
+  ): Promise<Written> {
+    only(options, ...WRITE);
+    return this.send(ns, batchAction(all), options);
   }
 
   /** @internal The era that a namespace is in, by the decrees that are known now. */
@@ -307,18 +336,29 @@ export class Client {
     return datedReceipt(this.session.queries, written, this.access(options), this.timeout(options));
   }
 
-  /** Opens a pipeline of ordered writes. An invitation rides with them until one is saved. */
+  /**
+   * Opens a pipeline of ordered writes. An invitation rides with them until one is saved.
+   * Where the owners have set `batches`, and there is no `store`, it gathers waiting writes that have no `id`.
+   */
   writer(
     ns: string,
     options: Omit<WriteOptions, "id" | "expectSeq" | "era"> & { invitation?: string } = {},
   ): Writer {
     only(options, ...BASIC, "lifetimeMs", "invitation");
-    const [target, lane] = [this.id(ns), this.session.writes.lane(true)];
+    const [target, { writes }] = [this.id(ns), this.session];
     const { key, lifetimeMs, timeoutMs } = options;
+    const gatherer = new Gatherer(writes, {
+      draft: (action, id, lane) => this.send(target, action, { key, id, lifetimeMs, timeoutMs }, lane),
+      submit: (write, lane) => writes.submit(write, this.timeout({ timeoutMs }), { lane }),
+      // An outbox must hold each write from its call to its outcome.
+      ask: this.options.store
+        ? undefined
+        : (expectSeq) => this.question(target, dataAction("", null), { key, timeoutMs }, expectSeq),
+    });
     return new Writer(
-      (data, id, invitation) =>
-        this.send(target, dataAction(data, invitation), { key, id, lifetimeMs, timeoutMs }, lane),
+      (action, id) => gatherer.write(action, id),
       invitationOf(options),
+      () => gatherer.isAllowed,
     );
   }
 
@@ -613,6 +653,12 @@ export class Client {
     return this.session.writes.draft(id, draft, this.timeout(options), lane);
   }
 
+  /** Sends a write that expects a number which no log reaches, past the outbox. */
+  private question(ns: string, action: Action, options: WriteOptions, expectSeq: number): Promise<Written> {
+    const draft = { ...this.terms(ns, options), expectSeq, action, isFleeting: true };
+    return this.session.writes.draft(ns, draft, this.timeout(options));
+  }
+
   private async inParts(
     ns: string,
     keys: string | string[],
@@ -645,15 +691,6 @@ function onlyForGroup(options: GroupOptions, ...others: (keyof WorkerOptions)[])
 
 const invitationOf = ({ invitation }: { invitation?: string }): Invitation | null =>
   invitation === undefined ? null : parseInvitation(invitation);
-
-/** Bytes are copied, so that the caller may reuse its buffer. */
-function dataAction(data: string | Uint8Array, invitation: Invitation | null): Action {
-  if (typeof data !== "string" && !(data instanceof Uint8Array)) {
-    throw new TypeError("a payload is a string or a Uint8Array: use JSON.stringify for other values");
-  }
-  const bytes = typeof data === "string" ? toBytes(data) : new Uint8Array(data);
-  return { kind: "data", payload: { kind: "bytes", bytes }, invitation };
-}
 
 /** Connects to the first of `options.urls` that answers for `options.network`. */
 export const connect = (options: Options): Promise<Client> => Client.connect(options);

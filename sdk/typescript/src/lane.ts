@@ -47,6 +47,8 @@ export interface OpenWrite {
   readonly outbox: Outbox | undefined;
   weight: number;
   readonly isData: boolean;
+  /** How many numbers it takes. */
+  readonly entries: number;
   /** By `performance.now()`, as is `sentAt`. */
   giveUpAt: number;
   readonly resolve: (written: Written) => void;
@@ -102,10 +104,15 @@ export interface OpenWrite {
 export const hasGivenId = ({ id, draft }: OpenWrite): boolean =>
   id?.kind === "named" || draft?.id !== undefined;
 
+/** Whether other bytes may be saved under its ID, so that the next write must wait for its very signing. */
+export const mayHaveRivals = (write: OpenWrite): boolean => write.entries > 1 || hasGivenId(write);
+
 /** No log reaches this number. A write that expects it cannot land, and only asks what became of its ID. */
 export const NEVER_REACHED = Number.MAX_SAFE_INTEGER;
 /** Nor can one that expects this. Its answer is certified, where the other's `not_yet` is a node's word. */
 export const NO_ENTRY = 0;
+/** Nor one that expects this. Where batches are on, its `seq_ahead` gives this number back as the last. */
+export const ASKS_FOR_BATCHES = 2 ** 53;
 
 let lanes = 0;
 

@@ -9,8 +9,8 @@ type Reason<T> = T extends { kind: infer Kind } ? { reason: Kind } & Omit<T, "ki
 export type Doubt = "timeout" | "busy" | "unavailable";
 
 export type Outcome =
-  /** In the log at `seq`, for good. `era` is present if the namespace has been recovered. */
-  | { outcome: "saved"; seq: number; era?: number }
+  /** In the log at `seq`, for good, or for a batch from there to `lastSeq`. `era` is present after a recovery. */
+  | { outcome: "saved"; seq: number; lastSeq?: number; era?: number }
   /** Not in the log, and these bytes never will be. */
   | ({ outcome: "refused" } & Reason<Refusal | { kind: "closing_time_past" }>)
   /** Turned away now, on a node's word. A copy could still land before the deadline. */
@@ -21,7 +21,7 @@ export type Outcome =
 export type Written = Outcome & {
   /** The write's ID. It and `write` are absent if nothing was sent or stored, and so the write can never land. */
   id?: string;
-  /** The signed bytes that the outcome is about, for `Client.submit`. */
+  /** The signed bytes that the outcome is about, for `Client.submit`. Gathered writes share those of their batch. */
   write?: Uint8Array;
   /** If a committee judged the write: its proof, as a file that `keelway verify` checks offline. */
   receipt?: () => Uint8Array;
@@ -33,8 +33,8 @@ export const notYet = ({ kind, ...values }: NotYet) =>
   ({ outcome: "not_yet", reason: kind, ...values }) as Outcome;
 
 const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], string> = {
-  malformed: "the write breaks a rule of form, such as a weak key or an empty list of keys",
-  too_large: "a payload holds at most 1 MiB: split it",
+  malformed: "the write breaks a rule of form, such as a weak key, an empty list of keys or an empty batch",
+  too_large: "a payload or a batch holds at most 1 MiB, and a batch 1,024 entries: split it",
   bad_signature: "a signature is wrong: an invitation works only for its own guest and namespace",
   wrong_network: "the first policy names another network",
   revoked: "the key was revoked: use a new key",
@@ -58,6 +58,9 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   no_ticket: "the network wants an operator's ticket for this owner: connect with `tickets`",
   ticket_lapsed: "the owner's ticket has lapsed or was withdrawn: submit the same write once it has another",
   outdated: "this client is too old for what the namespace now uses: upgrade it",
+  no_batches: "the namespace takes no batches: its owners must set `batches`",
+  over_burst: "the batch is more than the key's rate ever allows at once: send at most `entries` and `bytes`",
+  network_outdated: "the network's version is too old for batches: its stewards must upgrade it",
   over_quota: "the owner is over quota: submit the same write later",
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",

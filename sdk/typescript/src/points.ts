@@ -42,6 +42,8 @@ export interface Numbers {
 interface Located {
   kind: "number" | "entry" | "after";
   seq: number;
+  /** A batch's first number. `seq` is then its last. */
+  first?: number;
   era: number | undefined;
 }
 
@@ -59,7 +61,8 @@ function locate(ns: string, point: Point): Located {
   if (typeof point === "object" && "outcome" in point) {
     const seq = saved(point);
     if (!point.write || decode(Write, split(point.write)[0]!).ns !== ns) throw elsewhere();
-    return { kind: "entry", seq, era: ("era" in point && point.era) || 0 };
+    const last = (point.outcome === "saved" && point.lastSeq) || seq;
+    return { kind: "entry", seq: last, first: seq, era: ("era" in point && point.era) || 0 };
   }
   if (typeof point !== "object" || !("lastSeq" in point))
     throw new TypeError('give a whole number, "NUMBER@ERA", a cursor, a saved write or a head');
@@ -99,7 +102,7 @@ export function plainGrants(ns: string, grants: GrantsAt): [Grants, Located?] {
 export function plainChange(ns: string, change: ChangeAt): [Change, Located?] {
   if (change.kind === "trim") {
     const point = locate(ns, change.floor);
-    return [{ ...change, floor: point.seq + Number(point.kind === "after") }, point];
+    return [{ ...change, floor: (point.first ?? point.seq) + Number(point.kind === "after") }, point];
   }
   if (change.kind !== "revoke") return [change];
   const [grants, point] = plainGrants(ns, change.grants);

@@ -10,7 +10,7 @@ import { eraOf } from "./format/decree.js";
 import { checkHead } from "./format/directory.js";
 import { lastOf, OpenPage } from "./format/page.js";
 import { ProofError } from "./format/tree.js";
-import type { Decline, Page, Query, ReplyOf, Token } from "./format/types.js";
+import { type Decline, LIMITS, type Page, type Query, type ReplyOf, type Token } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { signToken } from "./key.js";
 import type { Link } from "./link.js";
@@ -626,5 +626,5 @@ function fits(query: Query, page: Page): boolean {
     return page.left.size === size && page.runs.length === 0;
   }
   const count = lastOf(page) - page.left.size;
-  return page.left.size + 1 === query.from && count >= 1 && count <= query.limit;
+  return page.left.size + 1 === query.from && count >= 1 && count < query.limit + LIMITS.batchEntries;
 }

@@ -9,6 +9,9 @@ import { type Access, type Queries, TIME } from "./queries.js";
 
 const UNREADABLE: ReadError["code"][] = ["not_reader", "token_expired", "trimmed", "frozen"];
 
+/** The number that each shared receipt gives. A gathered write's own may be a later one. */
+export const firstSeqs = new WeakMap<() => Uint8Array, number>();
+
 export async function datedReceipt(
   queries: Queries,
   written: Written,
@@ -17,7 +20,8 @@ export async function datedReceipt(
 ): Promise<Uint8Array | undefined> {
   const file = written.receipt?.();
   if (!file || !written.write || written.outcome !== "saved") return file;
-  const [{ ns }, { seq, era = 0 }] = [decode(Write, split(written.write).at(-1)!), written];
+  const [{ ns }, { era = 0 }] = [decode(Write, split(written.write).at(-1)!), written];
+  const seq = firstSeqs.get(written.receipt!) ?? written.seq;
   try {
     const dating = await queries.ask(ns, { kind: "read", from: seq, limit: 1 }, access, timeoutMs).then(
       ({ page }) => page,

@@ -1,6 +1,7 @@
 /** Sends again what earlier runs left in the outbox. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { batchIn, payloadsOf } from "./format/batch.js";
 import { decode } from "./format/codec.js";
 import { Write } from "./format/types.js";
 import { payloadOf, split } from "./format/write.js";
@@ -11,8 +12,10 @@ import type { Left, Outbox } from "./store.js";
 
 export interface Recovered {
   ns: string;
-  /** The payload, unless it is a change of policy or the stored copy is damaged. */
+  /** The payload, unless it is a batch or a change of policy, or the stored copy is damaged. */
   data: Uint8Array | undefined;
+  /** The payloads of a batch. */
+  batch?: Uint8Array[];
   written: Promise<Written>;
 }
 
@@ -56,6 +59,7 @@ export function recover(
       entries.length > 2
         ? parts.submit(write, timeoutMs, kept)
         : writes.submit(split(write).at(-1)!, timeoutMs, { kept, lane: lanes.get(lane), spare });
-    return { ns, data: payloadOf(action), written };
+    const batch = batchIn(action);
+    return { ns, data: payloadOf(action), ...(batch && { batch: payloadsOf(batch) }), written };
   });
 }

@@ -1,22 +1,20 @@
 /** Pipelined writes that land in the order in which they were made. */
 
-import type { Invitation } from "./format/types.js";
+import { batchAction, dataAction } from "./data.js";
+import { batchIn } from "./format/batch.js";
+import type { Action, Invitation } from "./format/types.js";
+import { checkId, payloadOf } from "./format/write.js";
+import { parseGathered } from "./gathered.js";
 import { only } from "./options.js";
 import { saved, type Written } from "./outcome.js";
 
 /** `ready` waits while this many writes are open, or while they fill the window. */
-const WINDOW_WRITES = 4096;
+const WINDOW_WRITES = { signed: 4096, gathered: 32_768 };
 const WINDOW_BYTES = { least: 256 << 10, most: 16 << 20 };
 /** The window grows by each write that is saved within this time, and shrinks by each slower one. */
 const PROMPT_MS = 2000;
 /** About what a write takes on the link beside its payload. */
 const OVERHEAD_BYTES = 192;
-
-type Send = (
-  data: string | Uint8Array,
-  id: string | undefined,
-  invitation: Invitation | null,
-) => Promise<Written>;
 
 /** The log gets a prefix of a writer's writes: once one is not saved, no later one is. */
 export class Writer {
@@ -31,15 +29,45 @@ export class Writer {
 
   /** @internal */
   constructor(
-    private readonly send: Send,
+    private readonly take: (action: Action, id: string | undefined) => Promise<Written>,
     private invitation: Invitation | null,
+    private readonly gathers = () => false,
   ) {}
 
   /** Starts a write at once. There is no need to await it before the next. */
   write(data: string | Uint8Array, options: { id?: string } = {}): Promise<Written> {
+    return this.send(dataAction(data, this.invitation), data.length, options);
+  }
+
+  /** As `write`, for entries that take consecutive numbers, all or none. It carries no invitation. */
+  writeBatch(all: Iterable<string | Uint8Array>, options: { id?: string } = {}): Promise<Written> {
+    const action = batchAction(all);
+    return this.send(action, (batchIn(action)?.payloads ?? payloadOf(action)!).length, options);
+  }
+
+  /**
+   * Resolves when there is room for another write. Await it before each: it bounds memory, and keeps writes
+   * from outliving their lifetimes on a slow link. Once a write has failed, it throws that write's `WriteError`.
+   */
+  async ready(): Promise<void> {
+    if (!this.hasRoom && !this.failure) await new Promise<void>((resolve) => this.waiting.push(resolve));
+    if (this.failure) saved(await this.failure.pending);
+  }
+
+  /** Waits for every write so far. It gives the first outcome other than `saved`, or else the last write's. */
+  async flush(): Promise<Written | undefined> {
+    const { last, calls } = this;
+    await Promise.allSettled(this.open);
+    return this.failure && this.failure.call <= calls ? this.failure.pending : last;
+  }
+
+  private send(action: Action, payloadBytes: number, options: { id?: string }): Promise<Written> {
     only(options, "id");
-    const pending = (this.last = this.send(data, options.id, this.invitation));
-    const [call, bytes, calledAt] = [++this.calls, data.length + OVERHEAD_BYTES, performance.now()];
+    checkId(options.id);
+    if (parseGathered(options.id))
+      throw new TypeError("that is a gathered write's ID: retry it with `client.write`");
+    const pending = (this.last = this.take(action, options.id));
+    const [call, bytes, calledAt] = [++this.calls, payloadBytes + OVERHEAD_BYTES, performance.now()];
     this.open.add(pending);
     this.openBytes += bytes;
     const close = () => {
@@ -60,22 +88,6 @@ export class Writer {
     return pending;
   }
 
-  /**
-   * Resolves when there is room for another write. Await it before each: it bounds memory, and keeps writes
-   * from outliving their lifetimes on a slow link. Once a write has failed, it throws that write's `WriteError`.
-   */
-  async ready(): Promise<void> {
-    if (!this.hasRoom && !this.failure) await new Promise<void>((resolve) => this.waiting.push(resolve));
-    if (this.failure) saved(await this.failure.pending);
-  }
-
-  /** Waits for every write so far. It gives the first outcome other than `saved`, or else the last write's. */
-  async flush(): Promise<Written | undefined> {
-    const { last, calls } = this;
-    await Promise.allSettled(this.open);
-    return this.failure && this.failure.call <= calls ? this.failure.pending : last;
-  }
-
   private adapt(bytes: number, tookMs: number): void {
     // A window that is mostly empty says nothing about what a fuller one would take.
     if (tookMs < PROMPT_MS && 2 * this.openBytes < this.windowBytes) return;
@@ -84,6 +96,7 @@ export class Writer {
   }
 
   private get hasRoom(): boolean {
-    return this.open.size < WINDOW_WRITES && this.openBytes < this.windowBytes;
+    const most = this.gathers() ? WINDOW_WRITES.gathered : WINDOW_WRITES.signed;
+    return this.open.size < most && this.openBytes < this.windowBytes;
   }
 }

@@ -10,6 +10,7 @@
 import { Backlog, type Turn } from "./backlog.js";
 import { Brakes, isFullHint } from "./brakes.js";
 import { type Clock, settledBy } from "./clock.js";
+import { batchFlaw, batchIn } from "./format/batch.js";
 import { decode } from "./format/codec.js";
 import { eraOf } from "./format/decree.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
@@ -33,7 +34,15 @@ import {
   type Signer,
 } from "./format/write.js";
 import { Held } from "./held.js";
-import { type Draft, hasGivenId, Lane, NO_ENTRY, type OpenWrite, successorsOutcome } from "./lane.js";
+import {
+  type Draft,
+  hasGivenId,
+  Lane,
+  mayHaveRivals,
+  NO_ENTRY,
+  type OpenWrite,
+  successorsOutcome,
+} from "./lane.js";
 import type { Link } from "./link.js";
 import { type Doubt, notYet, type Outcome, refused, type Written } from "./outcome.js";
 import { BULK_BYTES } from "./pace.js";
@@ -119,6 +128,8 @@ export class Writes {
   private readonly holds: Held;
   private readonly room = new Room<OpenWrite>();
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
+  /** These hand over what their writers have gathered. */
+  readonly beforeClosing = new Set<() => void>();
   isClosed = false;
 
   constructor(
@@ -240,6 +251,7 @@ export class Writes {
   }
 
   close(): void {
+    for (const handOver of this.beforeClosing) handOver();
     this.isClosed = true;
     for (const write of this.open.values()) this.finish(write, { outcome: "unknown", reason: "timeout" });
   }
@@ -270,7 +282,8 @@ export class Writes {
         this.link.pace.up.measure(bytes.length, performance.now() - write.sentAt);
       }
       write.sentAt = undefined;
-      if (verdict.kind === "saved") this.queries.view.raise(write.ns, { era, size: verdict.seq });
+      const lastSeq = verdict.kind === "saved" ? verdict.seq + write.entries - 1 : 0;
+      if (verdict.kind === "saved") this.queries.view.raise(write.ns, { era, size: lastSeq });
       else if (verdict.why.kind === "expired") {
         this.clock.certify(certificate.statement.committee, verdict.why.now);
         if (this.signAgain(write)) return;
@@ -282,7 +295,12 @@ export class Writes {
       this.finish(
         write,
         verdict.kind === "saved"
-          ? { outcome: "saved", seq: verdict.seq, ...(era > 0 && { era }) }
+          ? {
+              outcome: "saved",
+              seq: verdict.seq,
+              ...(write.entries > 1 && { lastSeq }),
+              ...(era > 0 && { era }),
+            }
           : refused(verdict.why),
         receipt,
       );
@@ -333,9 +351,12 @@ export class Writes {
     lane: Lane,
     outbox: Outbox | undefined,
   ): Promise<Written> {
-    const bytes = payloadOf(draft.action)?.length ?? 0;
+    const batch = batchIn(draft.action);
+    const bytes = (batch?.payloads ?? payloadOf(draft.action))?.length ?? 0;
     return this.admit({ ns, lane, draft, outbox }, draft.action, bytes, timeoutMs, (write) => {
-      if (this.hasRoomFor(write)) this.sign(write);
+      const why = batch && batchFlaw(batch);
+      if (why) this.finish(write, refused(why));
+      else if (this.hasRoomFor(write)) this.sign(write);
     });
   }
 
@@ -453,6 +474,7 @@ export class Writes {
         resolve,
         reject,
         isData: action.kind === "data",
+        entries: batchIn(action)?.count ?? 1,
         weight: bytes + OVERHEAD_BYTES,
         giveUpAt: performance.now() + timeoutMs,
         tag: 0,
@@ -519,17 +541,18 @@ export class Writes {
       write.alone = undefined;
       lane.last = write;
       const after = before
-        ? { id: before.id!, signing: hasGivenId(before) ? before.nonce! : null }
+        ? { id: before.id!, signing: mayHaveRivals(before) ? (before.nonce ?? null) : null }
         : lane.lastSaved
           ? { id: lane.lastSaved.id, signing: null }
           : null;
       const followsSigning = after !== null && after.signing !== null;
+      const hasSpare = followsSigning && hasGivenId(before!);
       const nonce = (write.nonce =
-        followsSigning || (lane.isWriters && hasGivenId(write)) ? this.nextNonce() : undefined);
+        followsSigning || (lane.isWriters && mayHaveRivals(write)) ? this.nextNonce() : undefined);
       const signWith = (order: Order) => sign({ ns, id, order, expectSeq, action }, key);
       let spare: Promise<Signed> | undefined;
-      write.before = followsSigning ? before : undefined;
-      write.spare = followsSigning
+      write.before = hasSpare ? before : undefined;
+      write.spare = hasSpare
         ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: { ...after, signing: null } }))
         : undefined;
       const signIn = (era: number, follows = after) =>
@@ -544,7 +567,7 @@ export class Writes {
       const stored = this.launch(write, signIn(known), action, settle);
       if (!write.outbox) return;
       write.allStored = (before?.allStored ?? Promise.resolve(true)).then((isStored) => isStored && stored);
-      if (followsSigning) write.launched = this.keepSpare(write);
+      if (hasSpare) write.launched = this.keepSpare(write);
     } catch (error) {
       this.fail(write, error);
     }

@@ -53,7 +53,13 @@ const hex = (bytes: Uint8Array) => Buffer.from(bytes).toString("hex");
 async function outcome(pending: Promise<Written>) {
   const written = await pending;
   return written.outcome === "saved"
-    ? { outcome: "saved", seq: written.seq, id: written.id, receipt: hex(written.receipt!()) }
+    ? {
+        outcome: "saved",
+        seq: written.seq,
+        last_seq: written.lastSeq,
+        id: written.id,
+        receipt: hex(written.receipt!()),
+      }
     : { outcome: written.outcome, reason: written.reason, id: written.id ?? null };
 }
 
@@ -96,6 +102,14 @@ const ops: Record<string, (call: Call) => unknown> = {
   },
   write: ({ ns, data, key, id, expect_seq: expectSeq, era, invitation }: Call) =>
     outcome(client.write(ns, Buffer.from(data, "hex"), { key, id, expectSeq, era, invitation })),
+  batch: ({ ns, data, key, id, expect_seq: expectSeq }: Call) =>
+    outcome(
+      client.writeBatch(
+        ns,
+        (data as string[]).map((payload) => Buffer.from(payload, "hex")),
+        { key, id, expectSeq },
+      ),
+    ),
   grant: ({ ns, keys, key, id, roles }: Call) => outcome(client.grant(ns, keys, { key, id, role: roles })),
   set({ ns, settings, key, id }: Call) {
     const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
@@ -109,8 +123,8 @@ const ops: Record<string, (call: Call) => unknown> = {
     outcome(client.change(ns, { kind: "close_at", time }, { key, id })),
   close: ({ ns, key }: Call) => outcome(client.change(ns, { kind: "close" }, { key })),
   async keep({ ns, key, what }: Call) {
-    const written = await client.write(ns, "kept", { key });
-    kept = what === "receipt" ? written : await client.head(ns, { key });
+    const written = await client.writeBatch(ns, what === "batch" ? ["kept", "too"] : ["kept"], { key });
+    kept = what !== "head" ? written : await client.head(ns, { key });
     return {};
   },
   async at({ ns, key, what, keys, ...given }: Call) {
@@ -142,7 +156,10 @@ const ops: Record<string, (call: Call) => unknown> = {
   async flush() {
     writer = undefined;
     const all = await Promise.all(pending.splice(0));
-    return { seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)) };
+    return {
+      seqs: all.map((written) => (written.outcome === "saved" ? written.seq : null)),
+      ids: all.map(({ id }) => id ?? null),
+    };
   },
   policy: async ({ ns, key }: Call) => ({
     kinds: (await client.policy(ns, { key })).map(({ kind }) => kind),
@@ -241,8 +258,8 @@ const ops: Record<string, (call: Call) => unknown> = {
     const { reader, entries } = readers.get(ns)!;
     const taken = [];
     for (let next; taken.length < count && !(next = await entries.next()).done;) {
-      const { seq, time, kind, signer, data } = next.value;
-      taken.push({ seq, time, kind, signer, data: hex(data) });
+      const { seq, time, kind, signer, data, batch } = next.value;
+      taken.push({ seq, time, kind, signer, data: hex(data), batch });
     }
     return { entries: taken, cursor: reader.cursor() };
   },

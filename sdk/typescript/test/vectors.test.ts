@@ -5,6 +5,7 @@ import { parseKey, printKey } from "../src/format/printed.js";
 import { socketUrl } from "../src/urls.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { batchOf } from "../src/format/batch.js";
 import { bytes, type Codec, decode, DecodeError, encode, encoded, hash, Input } from "../src/format/codec.js";
 import { checkCovers, checkHead, Directory, headLeaf, receiptLeaf } from "../src/format/directory.js";
 import { Bounds } from "../src/closing-bounds.js";
@@ -310,6 +311,51 @@ test("pages", async () => {
     const page = roundTrip(types.PolicyPage, bytes);
     assert.equal(provesPolicy(policyEntries(page), page.head.item), valid, name);
   }
+});
+
+test("batches", async () => {
+  const { entries, pages, undecodable } = vectors<{
+    entries: {
+      seq: number;
+      index: number;
+      root: string;
+      payloads: string[];
+      write: Texts<"bytes" | "hash">;
+    }[];
+    pages: (Judged & { first: number; last: number })[];
+    undecodable: Named[];
+  }>("batches");
+  for (const { payloads, write } of entries.filter((one) => one.index === 0 && one.payloads.length > 1)) {
+    const { signers, ...body } = roundTrip(types.Write, write.bytes);
+    const action = batchOf(payloads.map((payload) => hexToBytes(payload)));
+    const signed = await sign({ ...body, action }, keyOf((signers as { key: string }).key));
+    assert.deepEqual([bytesToHex(signed.bytes), toHex(signed.hash)], [write.bytes, write.hash]);
+  }
+  for (const vector of pages) {
+    await judge(vector, () => {
+      const page = new OpenPage(roundTrip(types.Page, vector.bytes));
+      assert.deepEqual([page.first, page.end.size], [vector.first, vector.last]);
+      for (const { seq, data, batch } of page.entries) {
+        const { root, payloads, index } = entries[seq - 1]!;
+        assert.deepEqual([toHex(page.rootAt(seq)), bytesToHex(data)], [root, payloads[0] ?? ""]);
+        assert.equal(batch?.first ?? seq, seq - index);
+      }
+    });
+  }
+  for (const { name, bytes } of undecodable)
+    assert.throws(() => scan(new Input(hexToBytes(bytes))), DecodeError, name);
+
+  const sound = hexToBytes(pages[1]!.bytes);
+  const shown = (bytes: Uint8Array) =>
+    new OpenPage(decode(types.Page, bytes)).entries.map((e) => [e.seq, e.time, e.batch, e.id, e.data]);
+  const truth = shown(sound);
+  sound.forEach((byte, at) => {
+    try {
+      assert.deepEqual(shown(sound.with(at, byte ^ 0x81)), truth);
+    } catch (error) {
+      if (!(error instanceof ProofError || error instanceof DecodeError)) throw error;
+    }
+  });
 });
 
 test("no damaged page shows other entries", () => {

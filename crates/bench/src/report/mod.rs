@@ -53,6 +53,7 @@ pub struct Report {
     pub sent: u64,
     pub saved: u64,
     pub saved_per_s: f64,
+    pub entries_per_s: f64,
     pub violations: u64,
     pub ack_ms: Summary,
     pub read_ms: Summary,
@@ -96,6 +97,8 @@ pub struct StreamReport {
     pub outcomes: Outcomes,
     /// Over the measured time, or until the last receipt if that came later.
     pub saved_per_s: f64,
+    /// More than that if the writes are batches.
+    pub entries_per_s: f64,
     pub last_saved_at: f64,
     pub ack_ms: Summary,
     pub by_second: Vec<OneSecond>,
@@ -129,10 +132,13 @@ impl Report {
                 missed.push(format!("{} writes of \"{name}\" {what}, such as: {example}", stream.unexpected));
             }
             let last_saved_at = window.seconds(Moment(stream.last_saved_us)).max(0.0);
+            let saved_per_s = stream.outcomes.saved as f64 / workload.seconds.max(last_saved_at);
+            let batch = workload.writes.get(streams.len()).map_or(1, |writes| writes.batch);
             streams.push(StreamReport {
                 name: name.clone(),
                 outcomes: stream.outcomes,
-                saved_per_s: stream.outcomes.saved as f64 / workload.seconds.max(last_saved_at),
+                saved_per_s,
+                entries_per_s: saved_per_s * batch as f64,
                 last_saved_at,
                 ack_ms: stream.ack.summary(),
                 by_second: stream.ack.seconds(),
@@ -158,6 +164,7 @@ impl Report {
             sent: first.map_or(0, |stream| stream.outcomes.sent),
             saved: first.map_or(0, |stream| stream.outcomes.saved),
             saved_per_s: first.map_or(0.0, |stream| stream.saved_per_s),
+            entries_per_s: first.map_or(0.0, |stream| stream.entries_per_s),
             violations: tally.verdict.violations,
             ack_ms: first.map_or(none, |stream| stream.ack_ms),
             read_ms: readers.first().map_or(none, |group| group.read_ms),

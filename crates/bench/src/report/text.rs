@@ -36,6 +36,9 @@ impl Display for Report {
                 "{}: {} of {} saved, {:.0}/s",
                 stream.name, outcomes.saved, outcomes.sent, stream.saved_per_s
             )?;
+            if stream.entries_per_s > stream.saved_per_s {
+                write!(f, ", {:.0} entries/s", stream.entries_per_s)?;
+            }
             let others =
                 [(outcomes.refused, "refused"), (outcomes.not_yet, "not yet"), (outcomes.unknown, "unknown")];
             others

@@ -109,6 +109,9 @@ pub struct Namespaces {
     /// Whether each has a closing time, which no run reaches.
     #[serde(default)]
     pub closes: bool,
+    /// Whether each takes atomic batches.
+    #[serde(default)]
+    pub batches: bool,
     /// An earlier group, whose first namespace's founding committee these are put on.
     pub beside: Option<String>,
     /// Data entries that each holds before the run.
@@ -169,6 +172,9 @@ pub struct Writes {
     pub payload: usize,
     /// Sizes are spread evenly from `payload` to this.
     pub payload_up_to: Option<usize>,
+    /// The entries in each write. Rates and waits are still those of writes.
+    #[serde(default = "one")]
+    pub batch: usize,
     #[serde(default)]
     pub pick_keys: Pick,
     #[serde(default)]

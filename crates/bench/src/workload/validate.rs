@@ -1,8 +1,8 @@
 //! What a workload must satisfy beyond its types. Each rule names a key and a cure.
 
-use super::{Act, Admitted, Made, Workload};
+use super::{Act, Admitted, Conduct, Made, Workload};
 use anyhow::{Result, anyhow};
-use keelway_format::limits::PAYLOAD_BYTES;
+use keelway_format::limits::{BATCH_ENTRIES, PAYLOAD_BYTES};
 
 const LONGEST_RUN_S: f64 = 36_000.0;
 const HIGHEST_RATE: f64 = 10_000_000.0;
@@ -158,6 +158,16 @@ impl Workload {
                     "keys",
                     format!("are keys of \"{of}\": write to that, or use others"),
                 )?;
+            }
+            at.within("batch", writes.batch, 1, BATCH_ENTRIES as usize)?;
+            if writes.batch > 1 {
+                let bytes = writes.batch.saturating_mul(writes.payload_up_to.unwrap_or(writes.payload));
+                at.require(bytes <= PAYLOAD_BYTES, "batch", "holds 1 MiB at most: lower it, or the payload")?;
+                let is_taken = self.namespaces[self.group(&writes.to)].batches;
+                at.require(is_taken, "batch", "needs `batches = true` in its namespaces")?;
+                let admitted = writes.keys.as_ref().map(|name| self.keys[self.key_group(name)].admitted);
+                let is_sound = admitted != Some(Admitted::ByInvitation) && writes.conduct != Conduct::Forged;
+                at.require(is_sound, "batch", "goes with neither invitations nor forgeries")?;
             }
             let sends = writes.rate != 0.0 || !writes.curve.is_empty() || !writes.bursts.is_empty();
             at.require(sends, "rate", "is missing: give a `rate`, a `curve` or `bursts`")?;

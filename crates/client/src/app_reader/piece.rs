@@ -92,7 +92,7 @@ impl Piece {
 
     /// The counts of entries after which it may be cut, in order. No cut lies within a write.
     pub fn cuts(&self) -> Vec<usize> {
-        (1..self.entries.len()).collect()
+        (1..self.entries.len()).filter(|count| self.entries[count - 1].ends_write()).collect()
     }
 
     /// Keeps so many entries, and returns the rest.

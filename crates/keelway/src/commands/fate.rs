@@ -14,7 +14,7 @@ use super::steps::{self, Step};
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use keelway_client::{App, Draft, Outcome, Point, Read, ReadError, Start};
+use keelway_client::{App, Draft, GatheredId, Outcome, Point, Read, ReadError, Start};
 use keelway_format::{
     Action, Author, Body, Change, Entry, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Time, WriteId, limits,
 };
@@ -41,9 +41,12 @@ enum Fate {
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (ns, deadline) = (context.ns(&self.ns)?, deadline_of(WriteId::from_text(&self.id, Time(0))));
+        let gathered = GatheredId::from_text(&self.id);
+        let id = gathered.map_or_else(|| WriteId::from_text(&self.id, Time(0)), |id| id.batch);
+        let (ns, deadline) = (context.ns(&self.ns)?, deadline_of(id));
         let (fate, retry) = match steps::parse(&self.id) {
             Some(steps) => (self.of_creation(context, ns, &steps).await?, "repeating the `ns create`"),
+            None if let Some(id) = gathered => (self.of_gathered(context, ns, id).await?, ""),
             None => (self.of_write(context, ns, &self.id).await?, "writing again under this ID"),
         };
         let era = context.client()?.trust().era(ns);
@@ -81,6 +84,23 @@ impl Args {
                 own => as_owner(context, ns, id).await?.unwrap_or(own),
             },
         })
+    }
+
+    async fn of_gathered(&self, context: &Context, ns: NsId, id: GatheredId) -> Result<Fate> {
+        let first = match self.of_write(context, ns, &id.batch.to_string()).await? {
+            Fate::Saved(first) if id.place > 0 => first,
+            fate => return Ok(fate),
+        };
+        // The batch has that number, or else its first payload alone.
+        let read = Read { access: context.access()?, ..Read::new(ns).from(first).to(first) };
+        let entry =
+            async { context.client()?.read(read).await?.try_next().await.map_err(anyhow::Error::from) };
+        let cannot_tell = |why| Exit::Unknown.because(format!("cannot tell without entry {first}: {why}"));
+        let seq = first + Seq::from(id.place);
+        match entry.await.map_err(cannot_tell)?.and_then(|entry| entry.batch()) {
+            Some(batch) if batch.contains(&seq) => Ok(Fate::Saved(seq)),
+            _ => self.of_write(context, ns, &id.alone().to_string()).await,
+        }
     }
 
     /// That of its first step that is not saved, or else the number of its last setting.

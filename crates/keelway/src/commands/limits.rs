@@ -13,6 +13,10 @@ pub struct Limits {
     /// Limit each key's writes, bytes or both, such as 5/s,1MB/day. `none` lifts those that are not given with it
     #[arg(long, value_name = "RATE", value_delimiter = ',')]
     per_key: Vec<OrNone<PerKey>>,
+    /// Take atomic batches, and let ordered writers make them. Clients before 0.6.0 can then no longer read it
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
+          value_parser = clap::builder::BoolishValueParser::new())]
+    batches: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -59,6 +63,7 @@ impl Limits {
             ensure!(fits, Exit::Usage.because("no payload is over 1MiB: give --max-payload that or less"));
             settings.push(Setting::MaxPayload(size.map(|size| size.0 as u32)));
         }
+        settings.extend(self.batches.map(Setting::Batches));
         Ok(settings)
     }
 }

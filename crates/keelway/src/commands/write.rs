@@ -4,9 +4,9 @@ use super::{change::NumberFlags, lines, proof, rights};
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report, signals, stdio::Waiting, values};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, future};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
 use keelway_client::Draft;
 use keelway_format::{Action, Invitation, NsId, Payload, limits};
 use std::cell::RefCell;
@@ -36,10 +36,13 @@ pub struct Args {
     #[command(flatten)]
     receipt: proof::ReceiptFile,
     /// One write for each line of standard input, pipelined and in order. Stops at the first failure
-    #[arg(long, conflicts_with_all = ["data", "id", "expect_seq", "receipt"])]
+    #[arg(long, group = "by_line", conflicts_with_all = ["data", "id", "expect_seq", "receipt"])]
     lines: bool,
+    /// One entry for each line of standard input, all or none, under one ID. Up to 1,024 lines and 1 MiB
+    #[arg(long, group = "by_line", conflicts_with_all = ["data", "invitation"])]
+    batch: bool,
     /// Keep a carriage return at a line's end, and any byte order mark at the input's start
-    #[arg(long, requires = "lines")]
+    #[arg(long, requires = "by_line")]
     exact: bool,
 }
 
@@ -54,10 +57,14 @@ impl Args {
             return unknown_if_unheard(write_lines(context, out, ns, invitation, self.exact).await);
         }
         let (expect_seq, era) = self.numbers.resolve(ns, None)?;
-        let payload = self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?;
+        let action = if self.batch {
+            batch_of_lines(self.exact).await?
+        } else {
+            data(self.data.map_or_else(standard_input, |data| Ok(data.into_vec()))?.into(), invitation)
+        };
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
-        let draft = Draft::shared(ns, signer.key, data(payload.into(), invitation));
+        let draft = Draft::shared(ns, signer.key, action);
         let written = context.client()?.send(Draft { id: self.id.clone(), expect_seq, era, ..draft }).await;
         let report = Report::new(&written, self.id.as_deref(), Some(&signer.name));
         let exit = report.naming_eras(context, &written, "--era ").await.show(out)?;
@@ -78,6 +85,21 @@ fn standard_input() -> Result<Vec<u8>> {
     let mut payload = Vec::new();
     Waiting(std::io::stdin()).take(limits::PAYLOAD_BYTES as u64 + 1).read_to_end(&mut payload)?;
     Ok(payload)
+}
+
+/// Stops one line past the limits, which is enough for the batch to be refused.
+async fn batch_of_lines(exact: bool) -> Result<Action> {
+    let (mut input, mut all, mut bytes) =
+        (std::pin::pin!(lines::stdin(exact, Default::default())), Vec::new(), 0);
+    while all.len() <= limits::BATCH_ENTRIES as usize
+        && bytes <= limits::PAYLOAD_BYTES
+        && let Some(line) = input.try_next().await?
+    {
+        bytes += line.len();
+        all.push(line);
+    }
+    ensure!(!all.is_empty(), Exit::Usage.because("the batch is empty: give it at least one line"));
+    Ok(Action::batch(all))
 }
 
 /// The log gets the first so many lines, in order. Every line that was read gets a result.

@@ -80,6 +80,9 @@ pub async fn post(
     };
     answer["outcome"] = outcome.into();
     answer["seq"] = written.saved().ok().into();
+    if let Some(all) = written.seqs().ok().filter(|all| all.end() > all.start()) {
+        answer["last_seq"] = (*all.end()).into();
+    }
     if let Some(era @ 1..) = written.receipt.as_ref().map(|receipt| receipt.certificate().statement.era()) {
         answer["era"] = era.into();
     }

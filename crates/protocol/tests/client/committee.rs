@@ -119,8 +119,10 @@ impl Committee {
                 }
                 Decision::Accept => {
                     let seq = log.append(&write, self.time, |_, _| {});
-                    self.ids.insert((ns, write.id_key()), write.seen_at(seq));
-                    entries.push(Entry { seq, time: self.time, write: write.write.clone() });
+                    self.ids.extend(write.rows_at(seq).map(|(key, seen)| ((ns, key), seen)));
+                    write.write.clone().for_each_entry(|write| {
+                        entries.push(Entry { seq: entries.len() as Seq + 1, time: self.time, write })
+                    });
                     grown.entry(ns).or_insert(seq);
                     Verdict::Saved(seq)
                 }
@@ -195,16 +197,17 @@ impl Committee {
         let all = self.entries(ns);
         let start = if limit == 0 { all.len() } else { all.len().min(from as usize - 1) };
         let end = all.len().min(start + limit as usize);
+        let end = all[start..end].last().and_then(Entry::batch).map_or(end, |batch| *batch.end() as usize);
         let tree = |entries: &[Entry]| {
             let mut tree = Frontier::default();
             entries.iter().for_each(|entry| tree.push(entry.leaf()));
             tree
         };
         let root = |s: Subtree| tree(&all[(s.index << s.level) as usize..][..1 << s.level]).root();
-        let run = |entry: &Entry| Run { time: entry.time, count: 1, writes: encode(&entry.write).into() };
+        let writes = all[start..end].chunk_by(|entry, _| !entry.ends_write());
         Arc::new(Page {
             left: tree(&all[..start]),
-            runs: all[start..end].iter().map(run).collect(),
+            runs: writes.map(|entries| Run::of(entries[0].time, [&entries[0].write])).collect(),
             right: subtrees(end as u64, all.len() as u64).map(root).collect(),
             head: self.head(ns),
         })

@@ -1,5 +1,6 @@
 //! The client against scripted nodes, honest and not, in front of a committee with real keys.
 
+mod batches;
 mod blame;
 mod committee;
 mod connection;

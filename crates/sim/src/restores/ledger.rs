@@ -87,6 +87,7 @@ impl Ledger {
                     outcome: Outcome::Saved(seq),
                     write: Some(write),
                     receipt: Some(receipt),
+                    ..
                 }) = world.written(sent.id)
                 {
                     let era = receipt.certificate().statement.era();

@@ -18,3 +18,10 @@ def owners_of(owners: str | Iterable[str], threshold: int | None) -> tuple[list[
     if len(keys := many(owners)) > 1 and threshold is None:
         raise ValueError("say how many of the owners must sign: give `threshold`")
     return keys, 1 if threshold is None else threshold
+
+
+def batch_of(payloads: Iterable[bytes | str]) -> list[bytes | str]:
+    """A lone string would otherwise become an entry for each letter."""
+    if isinstance(payloads, (str, bytes)):
+        raise TypeError("a batch is a list of payloads: for one payload, use write")
+    return list(payloads)

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from ._app_rights import App, AsyncApp
 from ._apps import Batches, OwnPlaces, Worker
-from ._arguments import Role, many, owners_of
+from ._arguments import Role, batch_of, many, owners_of
 from ._closing import Closing
 from ._exit import settle_when_worker_ends
 from ._native import AppRights, Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
@@ -136,6 +136,22 @@ class _Operations:
             self._id(ns), self._signer(key), data, id, (expect_seq, era), invitation
         )
 
+    def _write_batch(
+        self,
+        ns: str,
+        payloads: Iterable[bytes | str],
+        *,
+        key: Key | None = None,
+        id: str | None = None,
+        expect_seq: Point | None = None,
+        era: Point | None = None,
+    ) -> Task[Saved]:
+        """As `write`, for up to 1,024 entries of 1 MiB in all. They take consecutive numbers, or none is
+        saved. `expect_seq` is for the first. The namespace's owners must have set `batches`."""
+        return self._connection.write_batch(
+            self._id(ns), self._signer(key), batch_of(payloads), id, (expect_seq, era)
+        )
+
     def _grant(
         self,
         ns: str,
@@ -195,6 +211,7 @@ class _Operations:
         bytes_per_key: tuple[int, float] | EllipsisType | None = ...,
         extend: float | EllipsisType | None = ...,
         close_by: float | EllipsisType | None = ...,
+        batches: bool | EllipsisType = ...,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
@@ -218,6 +235,7 @@ class _Operations:
             "bytes_per_key": bytes_per_key,
             "extend": extend,
             "close_by": close_by,
+            "batches": batches,
         }
         given: dict[str, object] = {name: value for name, value in fields.items() if value is not ...}
         return self._connection.set(self._id(ns), self._signer(key), given, id)
@@ -351,6 +369,7 @@ class Client(_Operations):
     create = blocking(_Operations._create)
     resume = blocking(_Operations._resume)
     write = blocking(_Operations._write)
+    write_batch = blocking(_Operations._write_batch)
     grant = blocking(_Operations._grant)
     revoke = blocking(_Operations._revoke)
     set = blocking(_Operations._set)
@@ -471,6 +490,7 @@ class AsyncClient(_Operations):
     create = taking(_Operations._create)
     resume = awaiting(_Operations._resume)
     write = taking(_Operations._write)
+    write_batch = taking(_Operations._write_batch)
     grant = taking(_Operations._grant)
     revoke = taking(_Operations._revoke)
     set = taking(_Operations._set)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import os
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
+from ._arguments import batch_of
 from ._errors import ReadError
 from ._files import replace_cursor
 from ._native import Entry, Feed, Lane, Outcome, Saved, Task
@@ -111,7 +112,10 @@ class Pending:
 
 class Writer:
     """Writes many entries at a time, in the order of the calls. The log gets a prefix of them: after one
-    fails, so do the rest, and `write`, `flush` and the end of a `with` block raise that first failure."""
+    fails, so do the rest, and `write`, `flush` and the end of a `with` block raise that first failure.
+
+    Where the owners have set `batches`, writes that wait together are gathered into atomic batches. Each
+    keeps its own number and `id`, and shares its receipt with the others of its batch."""
 
     def __init__(self, lane: Lane) -> None:
         self._lane = lane
@@ -119,6 +123,11 @@ class Writer:
     def write(self, data: bytes | str) -> Pending:
         """Takes the write, and then waits for room among the open writes, not for this one's outcome."""
         taken = self._lane.write(data)
+        return Pending(taken if isinstance(taken, Outcome) else taken.wait())
+
+    def write_batch(self, payloads: Iterable[bytes | str]) -> Pending:
+        """As `write`, for entries that take consecutive numbers, all or none."""
+        taken = self._lane.write_batch(batch_of(payloads))
         return Pending(taken if isinstance(taken, Outcome) else taken.wait())
 
     def flush(self) -> None:
@@ -151,6 +160,9 @@ class AsyncWriter:
         """The call itself takes the write, so no scheduling or cancelling of tasks can reorder or skip one.
         Awaiting it waits for room."""
         return _when_room(self._lane.write(data))
+
+    def write_batch(self, payloads: Iterable[bytes | str]) -> Coroutine[Any, Any, Pending]:
+        return _when_room(self._lane.write_batch(batch_of(payloads)))
 
     async def flush(self) -> None:
         await finish(self._lane.flush())

@@ -24,6 +24,11 @@ export enum Domain {
   LostLabel = 60,
   LostCheck,
   LostStream,
+  Link = 70,
+  BatchContent,
+  BatchLeaf,
+  Salt,
+  SaltDigest,
 }
 
 /** Inputs up to this length have a view that is made once. */

@@ -1,13 +1,26 @@
 /** Entries as readers get them, and the pages that prove them. */
 
+import { batchLeaf } from "./batch.js";
 import { decode, type Hash, Input } from "./codec.js";
 import { eraOf } from "./decree.js";
 import { checkHead } from "./directory.js";
 import { Domain, hashing } from "./hash.js";
 import { type Settings, settingsOf } from "./settings.js";
 import { Frontier, leafHash, ProofError } from "./tree.js";
-import { type Change, type Head, type Page, type PolicyPage, PublicKey, Write } from "./types.js";
+import {
+  type Change,
+  type Head,
+  LIMITS,
+  type Page,
+  type PolicyPage,
+  PublicKey,
+  Write,
+  WriteId,
+} from "./types.js";
 import { type Layout, printId, scan, writeHash } from "./write.js";
+
+/** Once its page is opened, each entry of a batch takes about as much memory as a write of this size. */
+const SMALL_WRITE_BYTES = 150;
 
 const utf8 = new TextDecoder("utf-8", { ignoreBOM: true });
 
@@ -16,29 +29,51 @@ export class Entry {
   readonly #bytes: Uint8Array;
   readonly #start: number;
   readonly #layout: Layout;
+  /** Where its own payload is, and its place in its batch. */
+  readonly #payloadAt: number;
+  readonly #payloadEnd: number;
+  readonly #index: number;
 
-  /** @internal */
+  /** @internal It reads the next write, or else follows the entry before it in one batch. */
   constructor(
     readonly ns: string,
     readonly seq: number,
     /** Milliseconds since the Unix epoch, by the committee's clock. */
     readonly time: number,
-    input: Input,
+    source: Input | Entry,
   ) {
-    this.#bytes = input.bytes;
-    this.#start = input.at;
-    this.#layout = scan(input);
+    const isNext = source instanceof Entry;
+    this.#bytes = isNext ? source.#bytes : source.bytes;
+    this.#start = isNext ? source.#start : source.at;
+    const { batch, payloadAt, payloadEnd, isStripped } = (this.#layout = isNext
+      ? source.#layout
+      : scan(source));
+    this.#index = isNext ? source.#index + 1 : (batch?.index ?? 0);
+    if (batch && !isStripped) {
+      const input = new Input(this.#bytes, isNext ? source.#payloadEnd : batch.payloadsAt);
+      this.#payloadAt = input.skip(input.u32());
+      this.#payloadEnd = input.at;
+    } else {
+      this.#payloadAt = payloadAt;
+      this.#payloadEnd = payloadEnd;
+    }
+  }
+
+  /** The numbers of the batch that it was saved in, if it was. They all have one `id`. */
+  get batch(): { first: number; last: number } | undefined {
+    const [first, { batch }] = [this.seq - this.#index, this.#layout];
+    return batch && { first, last: first + batch.count - 1 };
   }
 
   get kind(): "data" | "create" | Change["kind"] {
-    if (this.#layout.payloadAt >= 0) return "data";
+    if (this.#payloadAt >= 0) return "data";
     const { action } = this.write;
     return action.kind === "change" ? action.change.kind : action.kind;
   }
 
   /** The payload. It is empty for other kinds than data. */
   get data(): Uint8Array {
-    return this.#bytes.subarray(this.#layout.payloadAt, this.#layout.payloadEnd);
+    return this.#bytes.subarray(this.#payloadAt, this.#payloadEnd);
   }
 
   /** The payload as UTF-8, with U+FFFD for bytes that are not. */
@@ -54,7 +89,7 @@ export class Entry {
 
   /** The write's ID, as in its outcome. */
   get id(): string {
-    return printId(this.write.id);
+    return printId(WriteId.read(new Input(this.#bytes, this.#start + 32)));
   }
 
   /** The fields of the policy that it sets, whatever its kind. */
@@ -65,7 +100,7 @@ export class Entry {
     return changes.reduce((all, change) => ({ ...all, ...settingsOf(change) }), {});
   }
 
-  /** Every field, such as a grant's keys or an invitation's issuer. */
+  /** Every field, such as a grant's keys or an invitation's issuer. A batch's entries share one. */
   get write(): Write {
     return decode(Write, this.#bytes.subarray(this.#start, this.#layout.end));
   }
@@ -75,9 +110,25 @@ export class Entry {
     return this.#layout.isStripped;
   }
 
+  /** @internal The entries of its write that come before it, and after it. */
+  get before(): number {
+    return this.#index;
+  }
+
   /** @internal */
-  leaf(): Hash {
-    return leafHash(this.seq, this.time, writeHash(this.#bytes, this.#layout));
+  get after(): number {
+    return (this.#layout.batch?.count ?? 1) - this.#index - 1;
+  }
+
+  /** @internal */
+  writeHash(): Hash {
+    return writeHash(this.#bytes, this.#layout);
+  }
+
+  /** @internal */
+  leaf(write = this.writeHash()): Hash {
+    const { seq, time } = this;
+    return this.#layout.batch ? batchLeaf(seq, time, write, this.#index) : leafHash(seq, time, write);
   }
 }
 
@@ -104,20 +155,26 @@ export class OpenPage {
     this.era = eraOf(page.head.certificate.statement);
     this.left = new Frontier(page.left);
     this.first = this.left.size + 1;
-    this.bytes = bytesOf(page);
+    this.bytes = Math.max(bytesOf(page), SMALL_WRITE_BYTES * (lastOf(page) - this.left.size));
     const tree = (this.end = new Frontier(page.left));
+    if (lastOf(page) - tree.size > LIMITS.pageEntries) throw new ProofError("bad_entries");
     for (const { time, count, writes } of page.runs) {
-      const input = new Input(writes);
-      for (let taken = 0; taken < count; taken++) {
+      const [input, last] = [new Input(writes), tree.size + count];
+      while (tree.size < last) {
         if (input.isEmpty) throw new ProofError("bad_entries");
-        const entry = new Entry(head.ns, tree.size + 1, time, input);
-        if (entry.isStripped) throw new ProofError("bad_entries");
-        const leaf = entry.leaf();
-        tree.push(leaf);
-        this.leaves.push(leaf);
-        this.entries.push(entry);
+        let entry = new Entry(head.ns, tree.size + 1, time, input);
+        // Only the page's first write may lack its first entries.
+        if (entry.isStripped || (entry.before > 0 && this.entries.length > 0))
+          throw new ProofError("bad_entries");
+        for (const write = entry.writeHash(); ; entry = new Entry(head.ns, tree.size + 1, time, entry)) {
+          const leaf = entry.leaf(write);
+          tree.push(leaf);
+          this.leaves.push(leaf);
+          this.entries.push(entry);
+          if (entry.after === 0) break;
+        }
       }
-      if (!input.isEmpty) throw new ProofError("bad_entries");
+      if (!input.isEmpty || tree.size > last) throw new ProofError("bad_entries");
     }
     if (tree.rootAt(head.size, page.right) !== head.root) throw new ProofError("bad_entries");
   }

@@ -15,6 +15,7 @@ const LABELS = {
   invitation: toBytes("keelway1 invit"),
   token: toBytes("keelway1 token"),
   batch: toBytes("keelway1 batch"),
+  salt: toBytes("keelway1 salts"),
 };
 export type Purpose = keyof typeof LABELS;
 

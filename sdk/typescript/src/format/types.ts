@@ -20,6 +20,8 @@ export const LIMITS = {
   writeBytes: (1 << 20) + 8192,
   messageBytes: 8 << 20,
   pageBytes: 1 << 20,
+  pageEntries: 1 << 17,
+  batchEntries: 1024,
   keysPerChange: 16_384,
   owners: 32,
   firstChanges: 16,
@@ -85,6 +87,7 @@ const SETTINGS = {
   extendMs: { value: option(u64) },
   closeBy: { value: option(u64) },
   app: { value: option(NsId) },
+  batches: { value: bool },
 };
 /** In the order in which a change lists them. */
 export const SETTING_NAMES = Object.keys(SETTINGS) as (keyof typeof SETTINGS)[];
@@ -198,8 +201,15 @@ export const Order = variants({
   signing: { nonce: exactU64, after: option(Predecessor) },
 });
 export type Order = Value<typeof Order>;
+export const Payload = variants({
+  bytes: { bytes },
+  hash: { hash },
+  /** `payloads` has those from `index` on, each behind its length. */
+  batch: { count: u32, index: u32, link: hash, payloads: bytes },
+});
+export type Payload = Value<typeof Payload>;
 export const Action = variants({
-  data: { payload: variants({ bytes: { bytes }, hash: { hash } }), invitation: option(Invitation) },
+  data: { payload: Payload, invitation: option(Invitation) },
   create: { policy: FirstPolicy },
   change: { change: Change },
 });
@@ -254,6 +264,9 @@ export const NotYet = variants({
   forgotten: {},
   ticket_lapsed: {},
   outdated: {},
+  no_batches: {},
+  over_burst: { entries: u32, bytes: u32 },
+  network_outdated: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

@@ -3,6 +3,7 @@
  * objects for a data write's fields. `Write` in `types.ts` decodes them for whoever asks.
  */
 
+import { batchFlaw, batchIn, type BatchLayout, saltDigest, saltOf, scanBatch } from "./batch.js";
 import { bool, decode, encode, hash, type Hash, Input, string, toBytes, u64 } from "./codec.js";
 import { Domain, hashing, toHex } from "./hash.js";
 import { settingsOf } from "./settings.js";
@@ -34,9 +35,10 @@ export interface Signer {
 /** Where a write's parts are, and what its signers sign. */
 export interface Layout {
   digest: Hash;
-  /** Where the payload's bytes are. Both are -1 if there are none. */
+  /** Where the payload's bytes are. Both are -1 if there are none, or if it is a batch. */
   payloadAt: number;
   payloadEnd: number;
+  batch: BatchLayout | undefined;
   isStripped: boolean;
   signersAt: number;
   end: number;
@@ -61,11 +63,16 @@ export function scan(input: Input): Layout {
   let payloadAt = -1;
   let payloadEnd = -1;
   let invitationAt = -1;
+  let batch: BatchLayout | undefined;
   let isStripped = false;
   if (input.choice(3) === 0) {
-    isStripped = input.choice(2) === 1;
+    const form = input.choice(3);
+    isStripped = form === 1;
     if (isStripped) {
       content = hash.read(input);
+    } else if (form === 2) {
+      batch = scanBatch(input);
+      [content, isStripped] = [batch.content, batch.payloadsAt < 0];
     } else {
       payloadAt = input.skip(input.u32());
       payloadEnd = input.at;
@@ -96,7 +103,7 @@ export function scan(input: Input): Layout {
     .hash(content);
   if (invitationAt < 0) digest.u8(0);
   else digest.raw(bytes, invitationAt, signersAt);
-  return { digest: digest.digest(), payloadAt, payloadEnd, isStripped, signersAt, end: input.at };
+  return { digest: digest.digest(), payloadAt, payloadEnd, batch, isStripped, signersAt, end: input.at };
 }
 
 /** The writes that are laid end to end in `bytes`. */
@@ -125,8 +132,22 @@ export const signedAs = (bytes: Uint8Array): Signed => ({
 
 const BLANK = new Uint8Array(SIGNATURE_BYTES);
 
-/** Signs as one key, or as the owners if given a list. The body is encoded before this returns. */
+/** Each batch's last salt. Some signers never give the same signature twice, and a retry must have the same content. */
+const salts = new WeakMap<object, { digest: Hash; salt: Promise<Hash> }>();
+
+/** Signs as one key, or as the owners if given a list. Unless it is a batch, the body is encoded before this returns. */
 export function sign(body: Body, by: Signer | Signer[]): Promise<Signed> {
+  const batch = batchIn(body.action);
+  if (!batch) return signAsIs(body, by);
+  const key = [by].flat()[0]!;
+  const digest = saltDigest(body.ns, key.public, body.id);
+  if (salts.get(batch)?.digest !== digest)
+    salts.set(batch, { digest, salt: key.sign(message("salt", digest)).then(saltOf) });
+  const salted = (link: Hash) => ({ ...body.action, payload: { ...batch, link } });
+  return salts.get(batch)!.salt.then((link) => signAsIs({ ...body, action: salted(link) }, by));
+}
+
+function signAsIs(body: Body, by: Signer | Signer[]): Promise<Signed> {
   const keys = Array.isArray(by) ? by.toSorted((a, b) => (a.public < b.public ? -1 : 1)) : [by];
   const shares = keys.map((key) => ({ key: key.public, signature: BLANK }));
   const signers: Write["signers"] = Array.isArray(by)
@@ -218,7 +239,8 @@ export function inEra(era: number, after?: WriteId): Order {
 export function needsEra({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): boolean {
   const change = action.kind === "change" ? action.change : undefined;
   if (change?.kind === "recover") return true;
-  if (expectSeq === 0 || expectSeq === Number.MAX_SAFE_INTEGER || change?.kind === "resume") return false;
+  if (expectSeq === 0 || (expectSeq ?? 0) >= Number.MAX_SAFE_INTEGER || change?.kind === "resume")
+    return false;
   return change?.kind === "delete" || numbersOf({ action, expectSeq }).length > 0;
 }
 
@@ -252,6 +274,9 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
   if (isTooLarge(action, bytes.length)) return { kind: "too_large" };
   const shares = signers.kind === "key" ? [signers] : signers.shares;
   const invitation = action.kind === "data" ? action.invitation : null;
+  const batch = batchIn(action);
+  if (batch && batchFlaw(batch)) return batchFlaw(batch);
+  if (batch && (invitation || signers.kind !== "key")) return { kind: "malformed" };
   const signersFit =
     within(shares, LIMITS.owners) &&
     ascending(shares.map(({ key }) => key)) &&

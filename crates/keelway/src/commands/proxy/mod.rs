@@ -90,6 +90,7 @@ fn routes() -> (Router<Arc<Proxy>>, utoipa::openapi::OpenApi) {
         .routes(routes!(namespaces::locate))
         .routes(routes!(writes::write, reads::stream))
         .routes(routes!(writes::write_batch))
+        .routes(routes!(writes::write_atomic))
         .routes(routes!(reads::read))
         .routes(routes!(reads::stream_app))
         .routes(routes!(apps::app_grant))

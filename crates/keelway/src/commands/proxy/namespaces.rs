@@ -40,6 +40,8 @@ pub struct Settings {
     extend_ms: Option<Option<u64>>,
     #[serde(default, with = "double_option")]
     close_by: Option<Option<u64>>,
+    /// Whether it takes atomic batches.
+    batches: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -66,6 +68,7 @@ impl Settings {
             self.bytes_per_key.map(|limit| Setting::BytesPerKey(limit.map(rate))),
             self.extend_ms.map(Setting::Extend),
             self.close_by.map(|time| Setting::CloseBy(time.map(Time))),
+            self.batches.map(Setting::Batches),
         ];
         let settings = Vec::from_iter(settings.into_iter().flatten());
         anyhow::ensure!(

@@ -70,6 +70,15 @@ pub struct Entry {
     data: Option<String>,
     /// Any other payload, in Base64.
     data_b64: Option<String>,
+    batch: Option<EntryBatch>,
+}
+
+/// The numbers of the atomic batch that an entry was saved in.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it only describes what `Line` gives")]
+struct EntryBatch {
+    first: u64,
+    last: u64,
 }
 
 #[derive(Serialize, ToSchema)]

@@ -37,12 +37,12 @@ pub struct Writing {
 fn draft<Q>(
     call: &Call<Q>,
     ns: NsId,
-    payload: Bytes,
+    action: Action,
     id: Option<String>,
     invitation: Option<&str>,
 ) -> Result<Draft> {
     ensure!(id.as_deref() != Some(""), usage("the write's ID is empty: give one, or leave it out"));
-    let draft = Draft { id, ..Draft::shared(ns, call.signer.key.clone(), Action::data(payload)) };
+    let draft = Draft { id, ..Draft::shared(ns, call.signer.key.clone(), action) };
     let Some(text) = invitation else { return Ok(draft) };
     Ok(draft.invitation(read_invitation(text, ns, &call.signer).map_err(usage)?))
 }
@@ -55,13 +55,58 @@ async fn send<Q>(call: &Call<Q>, drafts: Vec<Draft>) -> Vec<Written> {
 #[utoipa::path(post, path = "/v1/ns/{ns}/entries", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
     request_body(content = inline(Binary), content_type = "application/octet-stream"))]
 pub async fn write(Ns { ns }: Ns, call: Call<Writing>, payload: Bytes) -> Answer<Response> {
+    write_one(ns, call, Action::data(payload)).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Atomic {
+    /// From 1 to 1,024, of 1 MiB in all.
+    entries: Vec<Data>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Data {
+    data: Option<String>,
+    /// In place of `data`, a payload in Base64.
+    data_b64: Option<String>,
+}
+
+impl Data {
+    fn payload(self) -> Result<Vec<u8>> {
+        match (self.data, self.data_b64) {
+            (Some(text), None) => Ok(text.into_bytes()),
+            (None, Some(text)) => STANDARD.decode(text).map_err(usage),
+            _ => Err(usage("each write has either `data` or `data_b64`")),
+        }
+    }
+}
+
+/// Writes entries that take consecutive numbers, all or none.
+///
+/// They have one outcome and one ID, under which the call is safe to repeat. `expect_seq` is for the first. The
+/// namespace's owners must have set `batches`.
+#[utoipa::path(post, path = "/v1/ns/{ns}/atomic", tag = "entries", params(Ns, As, Writing), responses(Outcomes),
+    request_body = Atomic)]
+pub async fn write_atomic(Ns { ns }: Ns, call: Call<Writing>, Body(batch): Body<Atomic>) -> Answer<Response> {
+    if batch.entries.is_empty() {
+        return Err(usage("the batch is empty: give it at least one entry").into());
+    } else if call.query.invitation.is_some() {
+        return Err(usage("a batch carries no invitation: redeem that with a single write first").into());
+    }
+    let payloads = batch.entries.into_iter().map(Data::payload).collect::<Result<Vec<_>>>()?;
+    write_one(ns, call, Action::batch(payloads)).await
+}
+
+async fn write_one(ns: NsId, call: Call<Writing>, action: Action) -> Answer<Response> {
     let (Writing { expect_seq, era, invitation, receipt, .. }, id) =
         (&call.query, call.id(call.query.id.clone())?);
-    if payload.len() > limits::PAYLOAD_BYTES {
+    if action.payload_bytes() > limits::PAYLOAD_BYTES || action.entries() > limits::BATCH_ENTRIES {
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), id.as_deref(), None);
         return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
     }
-    let draft = draft(&call, ns, payload, id.clone(), invitation.as_deref())?;
+    let draft = draft(&call, ns, action, id.clone(), invitation.as_deref())?;
     let (expect_seq, era) = Number::resolve(ns, expect_seq.as_ref(), era.as_ref(), None)?;
     let written = send(&call, vec![Draft { expect_seq, era, ..draft }]).await.remove(0);
     let report = Report::new(&written, id.as_deref(), Some(&call.signer.name));
@@ -94,7 +139,7 @@ struct Item {
 /// Writes many entries, and answers with an outcome for each.
 ///
 /// Without IDs, the log gets the first so many, in order. If any has an ID they may be saved in any order, and those
-/// with IDs are safe to repeat. An `Idempotency-Key` cannot stand for them.
+/// with IDs are safe to repeat. An `Idempotency-Key` cannot stand for them. `atomic` is both ordered and safe to repeat.
 #[utoipa::path(post, path = "/v1/ns/{ns}/batch", tag = "entries", params(Ns, As), request_body = Batch,
     responses((status = 200, description = "Each write's outcome.", body = Vec<Report>), Failures))]
 pub async fn write_batch(
@@ -110,12 +155,8 @@ pub async fn write_batch(
     }
     let (mut drafts, is_invited) = (Vec::new(), batch.invitation.is_some());
     for Item { data, data_b64, id } in batch.writes {
-        let payload = match (data, data_b64) {
-            (Some(text), None) => text.into_bytes(),
-            (None, Some(text)) => STANDARD.decode(text).map_err(usage)?,
-            _ => return Err(usage("each write has either `data` or `data_b64`").into()),
-        };
-        drafts.push(draft(&call, ns, payload.into(), id, batch.invitation.take().as_deref())?);
+        let action = Action::data(Data { data, data_b64 }.payload()?);
+        drafts.push(draft(&call, ns, action, id, batch.invitation.take().as_deref())?);
     }
     let ids = Vec::from_iter(drafts.iter().map(|draft| draft.id.clone()));
     let mut outcomes = Vec::new();

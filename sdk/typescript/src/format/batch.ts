@@ -1,0 +1,96 @@
+/** An atomic batch: several payloads under one signature, chained by their hashes from a salt. */
+
+import { bytes as blob, DecodeError, type Hash, Input, Output } from "./codec.js";
+import { Domain, hashing } from "./hash.js";
+import { type Action, LIMITS, type Payload, PublicKey, type Refusal, WriteId } from "./types.js";
+import { NsId } from "./types.js";
+
+export type Batch = Extract<Payload, { kind: "batch" }>;
+
+const UNSALTED = "\0".repeat(32) as Hash;
+const LENGTH_BYTES = 4;
+
+export const dataOf = (
+  bytes: Uint8Array,
+  invitation: Extract<Action, { kind: "data" }>["invitation"] = null,
+): Action => ({
+  kind: "data",
+  payload: { kind: "bytes", bytes },
+  invitation,
+});
+
+/** The payloads are copied. A single one is plain data. */
+export function batchOf(all: Uint8Array[]): Action {
+  if (all.length === 1) return dataOf(new Uint8Array(all[0]!));
+  const output = new Output(all.reduce((sum, { length }) => sum + LENGTH_BYTES + length, 0));
+  for (const payload of all) blob.write(output, payload);
+  const payload = {
+    kind: "batch",
+    count: all.length,
+    index: 0,
+    link: UNSALTED,
+    payloads: output.bytes,
+  } as const;
+  return { kind: "data", payload, invitation: null };
+}
+
+export const batchIn = (action: Action): Batch | undefined =>
+  action.kind === "data" && action.payload.kind === "batch" ? action.payload : undefined;
+
+export function payloadsOf({ payloads }: Batch): Uint8Array[] {
+  const [input, all] = [new Input(payloads), [] as Uint8Array[]];
+  while (!input.isEmpty) all.push(blob.read(input));
+  return all;
+}
+
+/** What rules out a batch that is to be sent, whoever signs it. */
+export function batchFlaw({ count, index, payloads }: Batch): Refusal | undefined {
+  if (count > LIMITS.batchEntries || payloads.length - LENGTH_BYTES * count > LIMITS.payloadBytes)
+    return { kind: "too_large" };
+  return count < 2 || index > 0 || payloads.length === 0 ? { kind: "malformed" } : undefined;
+}
+
+/** Where a batch's parts are in its write's encoding. */
+export interface BatchLayout {
+  count: number;
+  /** That of its first payload here. A page or a trim may leave out those before. */
+  index: number;
+  linkAt: number;
+  /** Where the first payload's length is, or -1 if the payloads were dropped. */
+  payloadsAt: number;
+  content: Hash;
+}
+
+/** Passes over the fields of a batch, and hashes its payloads. */
+export function scanBatch(input: Input): BatchLayout {
+  const { bytes } = input;
+  const [count, index, linkAt] = [input.u32(), input.u32(), input.skip(32)];
+  const payloadsAt = input.skip(input.u32());
+  if (count < 2 || count > LIMITS.batchEntries || index >= count)
+    throw new DecodeError("a batch has 2 to 1,024 entries");
+  let link = String.fromCharCode(...bytes.subarray(linkAt, linkAt + 32)) as Hash;
+  const isStripped = payloadsAt === input.at;
+  const rest = new Input(bytes.subarray(0, input.at), payloadsAt);
+  for (let next = index; next < count && !isStripped; next++) {
+    const start = rest.at;
+    rest.skip(rest.u32());
+    link = hashing(Domain.Link).hash(link).raw(bytes, start, rest.at).digest();
+  }
+  if (!rest.isEmpty) throw new DecodeError("a batch has more payloads than it counts");
+  const content = hashing(Domain.BatchContent).u32(count).hash(link).digest();
+  return { count, index, linkAt, payloadsAt: isStripped ? -1 : payloadsAt, content };
+}
+
+export const batchLeaf = (seq: number, time: number, write: Hash, index: number): Hash =>
+  hashing(Domain.BatchLeaf).u64(seq).u64(time).hash(write).u32(index).digest();
+
+/** What a key signs to get the salt of its batch under this ID. That signature is never sent. */
+export function saltDigest(ns: string, key: string, id: WriteId): Hash {
+  const identity = id.kind === "named" ? { ...id, deadline: 0 } : id;
+  const fingerprint = hashing(Domain.Identity).u8(0).put(PublicKey, key).put(WriteId, identity).digest();
+  const digest = hashing(Domain.SaltDigest).put(NsId, ns);
+  for (let at = 0; at < 16; at++) digest.u8(fingerprint.charCodeAt(at));
+  return digest.digest();
+}
+
+export const saltOf = (signature: Uint8Array): Hash => hashing(Domain.Salt).raw(signature).digest();

@@ -1,0 +1,216 @@
+/**
+ * How an ordered writer comes to send many writes as one batch.
+ *
+ * A writer with a backlog asks whether its namespace takes batches, by a write that cannot land. From then on it
+ * gathers what is written while earlier writes are open, until a timer's next turn at most.
+ *
+ * A batch may be turned away where single writes would not be, and a copy of it could still land. So its first
+ * payload goes again alone, under the batch's ID, and the committee saves at most one of the two. The write behind
+ * a batch waits for that very signing. If the lone payload is saved, all the old bytes are therefore dead, and the
+ * rest is signed afresh.
+ */
+
+import { batchOf, dataOf } from "./format/batch.js";
+import { type Action, LIMITS } from "./format/types.js";
+import { parseId, payloadOf } from "./format/write.js";
+import { partOf } from "./gathered.js";
+import { ASKS_FOR_BATCHES, type Lane, successorsOutcome } from "./lane.js";
+import type { Written } from "./outcome.js";
+import type { Writes } from "./writes.js";
+
+/** With so many writes open, a writer asks whether it may gather them. */
+const BACKLOG = 32;
+/** A thin link carries this in a second or two, and a larger batch saves nothing more. */
+const GATHERED_BYTES = 128 << 10;
+/** How long a namespace that takes no batches is left before it is asked again. */
+const ASK_EVERY_MS = 10_000;
+/** After these, a batch's payloads might be saved one by one, or some of them. */
+const ONLY_FOR_BATCHES = ["no_batches", "network_outdated", "over_burst", "over_size", "over_rate"];
+
+export interface Outlet {
+  draft(action: Action, id: string | undefined, lane: Lane): Promise<Written>;
+  submit(write: Uint8Array, lane: Lane): Promise<Written>;
+  /** Sends empty data that expects this number. It is absent if the writer may not gather. */
+  ask: ((expectSeq: number) => Promise<Written>) | undefined;
+}
+
+interface Caller {
+  resolve: (written: Written) => void;
+  reject: (error: unknown) => void;
+}
+
+/** One write, with a caller for each payload if it was gathered. */
+interface Parcel {
+  action: Action;
+  id?: string | undefined;
+  callers: Caller[];
+  /** Present if it was gathered, unless it is known to be saved. */
+  payloads?: Uint8Array[] | undefined;
+  sending?: Promise<Written>;
+}
+
+export class Gatherer {
+  isAllowed = false;
+  private askAt = 0;
+  private lane: Lane;
+  /** The open writes since it began to gather, in order. Their outcomes are taken in that order. */
+  private parcels: Parcel[] = [];
+  /** The open writes from before that. */
+  private readonly direct = new Set<Promise<Written>>();
+  private hasFailed = false;
+  private waiting = { payloads: [] as Uint8Array[], callers: [] as Caller[], bytes: 0 };
+  private timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly writes: Writes,
+    private readonly outlet: Outlet,
+  ) {
+    this.lane = writes.lane(true);
+  }
+
+  write(action: Action, id: string | undefined): Promise<Written> {
+    if (this.parcels.length === 0 && (!this.isAllowed || this.lane.broken) && !this.timer) {
+      const sending = this.outlet.draft(action, id, this.lane);
+      const settle = (written?: Written) => {
+        this.direct.delete(sending);
+        this.hasFailed ||= written?.outcome !== "saved";
+      };
+      this.direct.add(sending);
+      sending.then(settle, () => settle());
+      this.askIfDue();
+      return sending;
+    }
+    const isPlain = id === undefined && action.kind === "data" && !action.invitation;
+    const payload = isPlain && this.isAllowed && !this.writes.isClosed ? payloadOf(action) : undefined;
+    const isLone = this.parcels.length === 0 && this.lane.open.size === 0 && !this.timer;
+    return new Promise((resolve, reject) => {
+      if (payload && payload.length <= GATHERED_BYTES / 2 && !isLone)
+        return this.gather(payload, { resolve, reject });
+      this.sendWaiting();
+      this.add({ action, id, callers: [{ resolve, reject }] });
+      this.askIfDue();
+    });
+  }
+
+  private gather(payload: Uint8Array, caller: Caller): void {
+    const { waiting } = this;
+    waiting.payloads.push(payload);
+    waiting.bytes += payload.length;
+    if (waiting.callers.push(caller) === LIMITS.batchEntries || waiting.bytes >= GATHERED_BYTES)
+      return this.sendWaiting();
+    if (this.timer) return;
+    this.timer = setTimeout(this.sendWaiting);
+    this.writes.beforeClosing.add(this.sendWaiting);
+  }
+
+  private readonly sendWaiting = (): void => {
+    clearTimeout(this.timer);
+    this.timer = undefined;
+    this.writes.beforeClosing.delete(this.sendWaiting);
+    const { payloads, callers } = this.waiting;
+    if (callers.length === 0) return;
+    this.waiting = { payloads: [], callers: [], bytes: 0 };
+    this.add({ action: batchOf(payloads), callers, payloads: callers.length > 1 ? payloads : undefined });
+  };
+
+  private add(parcel: Parcel): void {
+    this.send(parcel, this.outlet.draft(parcel.action, parcel.id, this.lane));
+    if (this.parcels.push(parcel) === 1) void this.report();
+  }
+
+  private send(parcel: Parcel, sending: Promise<Written>): void {
+    // Its callers get the error in their turn.
+    (parcel.sending = sending).catch(() => undefined);
+  }
+
+  private askIfDue(): void {
+    if (this.isAllowed || this.lane.open.size <= BACKLOG || performance.now() < this.askAt) return;
+    this.askAt = Infinity;
+    const hear = (answer?: Written) => {
+      this.askAt = performance.now() + ASK_EVERY_MS;
+      this.isAllowed =
+        answer?.outcome === "not_yet" && "lastSeq" in answer && answer.lastSeq === ASKS_FOR_BATCHES;
+    };
+    this.outlet.ask?.(ASKS_FOR_BATCHES).then(hear, () => hear());
+  }
+
+  private async report(): Promise<void> {
+    for (let parcel; (parcel = this.parcels[0]);) {
+      try {
+        const written = await parcel.sending!;
+        const isTurnedAway = written.outcome === "not_yet" && ONLY_FOR_BATCHES.includes(written.reason);
+        if (!(isTurnedAway && parcel.payloads)) this.tell(parcel.callers, written);
+        else if (await this.sendRival(parcel, written)) continue;
+      } catch (error) {
+        this.hasFailed = true;
+        for (const { reject } of parcel.callers) reject(error);
+      }
+      this.parcels.shift();
+    }
+    this.sendWaiting();
+  }
+
+  /** Gives each caller what it would have had of a write of its own. */
+  private tell(callers: Caller[], written: Written, first = written): void {
+    this.hasFailed ||= written.outcome !== "saved";
+    if (callers.length === 1) return callers[0]!.resolve(written);
+    if (written.outcome === "saved")
+      return callers.forEach(({ resolve }, at) => resolve(partOf(written, at)));
+    const behind = { ...successorsOutcome(first, false), write: written.write };
+    callers.forEach(({ resolve }, at) =>
+      resolve({ ...(at === 0 ? first : behind), id: written.id && `${written.id}+${at}` }),
+    );
+  }
+
+  /**
+   * Sends the first payload of the oldest parcel in place of its batch. Returns whether the parcels have all been
+   * sent again. If not, that one's callers are told. Writes that come meanwhile join the broken lane, and the parcels.
+   */
+  private async sendRival(parcel: Parcel, batch: Written): Promise<boolean> {
+    [this.isAllowed, this.askAt] = [false, performance.now() + ASK_EVERY_MS];
+    await Promise.allSettled(this.direct);
+    if (this.hasFailed || this.writes.isClosed) return (this.tell(parcel.callers, batch), false);
+    const alone = await this.outlet.draft(dataOf(parcel.payloads![0]!), batch.id, this.nextLane());
+    if (alone.outcome === "refused" && alone.reason === "conflict") await this.sendSameBytes();
+    else if (alone.outcome === "saved") this.scatter(alone);
+    else return (this.tell(parcel.callers, batch, alone), false);
+    return true;
+  }
+
+  private nextLane(): Lane {
+    return Object.assign(this.writes.lane(true), { lastSaved: this.lane.lastSaved });
+  }
+
+  /** The first payload is saved alone. All behind it are signed afresh, a write for each payload. */
+  private scatter(alone: Extract<Written, { outcome: "saved" }>): void {
+    this.parcels = this.parcels.flatMap(
+      (parcel) =>
+        parcel.payloads?.map((payload, at) => ({
+          action: dataOf(payload),
+          callers: [parcel.callers[at]!],
+        })) ?? parcel,
+    );
+    this.tell(this.parcels.shift()!.callers, alone);
+    this.lane = this.nextLane();
+    this.lane.lastSaved = { id: parseId(alone.id!, 0), seq: alone.seq };
+    for (const parcel of this.parcels)
+      this.send(parcel, this.outlet.draft(parcel.action, parcel.id, this.lane));
+  }
+
+  /** A copy of the oldest batch has landed after all, and so may those behind it. */
+  private async sendSameBytes(): Promise<void> {
+    const sent: (Uint8Array | undefined)[] = [];
+    for (const { sending } of this.parcels) sent.push((await sending!.catch(() => undefined))?.write);
+    this.parcels[0]!.payloads = undefined;
+    this.lane = this.nextLane();
+    // Nothing can land behind a write that was never signed.
+    const signed = sent.includes(undefined) ? sent.indexOf(undefined) : sent.length;
+    for (const [at, parcel] of this.parcels.entries()) {
+      const { action, id } = parcel;
+      this.send(
+        parcel,
+        at < signed ? this.outlet.submit(sent[at]!, this.lane) : this.outlet.draft(action, id, this.lane),
+      );
+    }
+  }
+}
