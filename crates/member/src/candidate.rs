@@ -8,6 +8,7 @@ use crate::checks::{self, Unchecked};
 use crate::host::Host;
 use crate::messages::batch::{Batch, Section};
 use crate::spaces::{Tip, WARM_WRITES};
+use crate::versions;
 use keelway_format::{Action, Era, Hash, Hashed, Item, Prefix, Receipt};
 use keelway_log::Decision;
 use keelway_marks::{mark, rule};
@@ -136,7 +137,7 @@ impl Candidate {
             Stage::Verified(writes) => writes,
         };
         if !host.make_room_for(writes.iter().flatten().map(|write| &write.write)) {
-            return Check::Invalid("it is of a later version");
+            return Check::Invalid(versions::TOO_NEW);
         }
         let sections = || {
             self.batch.sections().scan(writes.iter().flatten(), |rest, (section, at)| {

@@ -11,6 +11,9 @@ use keelway_marks::rule;
 use keelway_roster::version::{BATCHES, Version};
 use keelway_store::StoreError;
 
+/// Why a node that the stewards have left behind rejects a batch, if that comes before their entry.
+pub const TOO_NEW: &str = "it is of a later version: install a later release";
+
 impl Host {
     /// The version that every node must speak, as far as this one has heard.
     pub fn version(&self) -> Version {

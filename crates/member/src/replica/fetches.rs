@@ -163,7 +163,6 @@ impl Fetches {
             let sizes = BTreeMap::from_iter(gaps.iter().map(|gap| (gap.ns, gap.tree.size())));
             [&mut *spans, &mut self.unasked].into_iter().for_each(|spans| pass_over(spans, &sizes));
         }
-        let wanted = entries(spans);
         let fits = !(sections.is_empty() && gaps.is_empty())
             && sections.iter().all(|section| {
                 let Some(span) = spans.front_mut() else { return false };
@@ -175,7 +174,15 @@ impl Fetches {
         let left = entries(spans);
         let bytes = batch.data.len() + gaps.iter().map(Remains::encoded_len).sum::<usize>();
         let bytes = bytes + borsh::object_length(ends).unwrap_or_default();
-        let count = wanted.saturating_sub(left).saturating_add(passed);
+        let count =
+            sections.iter().fold(passed, |count, one| count.saturating_add(one.accepted.count.into()));
+        // An answer runs to the end of an atomic batch. A step that is out already brings that part again.
+        if let Some(last) = sections.last().filter(|_| fits)
+            && let Some(next) = self.unasked.front_mut().filter(|next| next.ns == last.ns)
+        {
+            next.from = next.from.max(last.end());
+            self.unasked.pop_front_if(|next| next.from > next.to);
+        }
         self.entry_bytes = Some(bytes.div_ceil(count.max(1) as usize));
         if left == 0 {
             let is_late = self.steps.pop_front().is_some_and(|step| step.is_late);
@@ -236,7 +243,11 @@ impl Fetches {
     fn recall(&mut self, lookahead: &mut Lookahead) {
         for mut step in self.steps.drain(..).chain(self.parts.drain(..)).rev() {
             lookahead.free(&mut step);
-            step.spans.into_iter().rev().for_each(|span| self.unasked.push_front(span));
+            for span in step.spans.into_iter().rev() {
+                // One answer to two spans that meet inside an atomic batch would hold its end twice.
+                let rest = self.unasked.pop_front_if(|next| next.ns == span.ns && next.from - 1 == span.to);
+                self.unasked.push_front(Span { to: rest.map_or(span.to, |rest| rest.to), ..span });
+            }
         }
     }
 }
