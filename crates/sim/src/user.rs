@@ -298,7 +298,10 @@ impl World {
                 let ns = written.write.as_ref().map(|write| write.body.ns).unwrap_or_default();
                 say!(self, Story, "u{user} #{} in {ns:?} {}", id.0, written.outcome);
                 let outcome = match written.outcome {
-                    Outcome::Saved(seq) => keelway_check::Outcome::Saved(seq),
+                    // A gathered write is told its own number, and the record wants its batch's first.
+                    Outcome::Saved(seq) => {
+                        keelway_check::Outcome::Saved(seq - written.place.map_or(0, u64::from))
+                    }
                     Outcome::Refused(why) => keelway_check::Outcome::Refused(why),
                     Outcome::NotYet(_) => keelway_check::Outcome::NotYet,
                     Outcome::Unknown(_) => keelway_check::Outcome::Unknown,
