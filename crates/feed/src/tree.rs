@@ -13,8 +13,9 @@ use keelway_format::{PublicKey, SealKey, Seq};
 use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
 
-/// Heavy pages go to this many relays at most, or to the square root of the gateways.
-const HEAVY_RELAYS: usize = 4;
+/// Heavy pages go to this many gateways, or to the square root of all. Fewer would spare the member's link, but each
+/// relay adds its own pauses to its leaves'.
+const HEAVY_RELAYS: usize = 5;
 /// While pages are heavy, only one relay that has failed and its leaf are served apart.
 const HEAVY_APART: usize = 2;
 
@@ -142,7 +143,7 @@ impl Tree {
         all.clone().for_each(|at| sites.entry(self.places[at].site).or_default().push(at));
         // Each site's first relay comes before any site's second.
         let of_site = |places: &Vec<usize>| {
-            Vec::from_iter(places.iter().copied().enumerate().take(places.len().isqrt()))
+            Vec::from_iter(places.iter().copied().enumerate().take(places.len().isqrt().max(HEAVY_RELAYS)))
         };
         let mut chosen = Vec::from_iter(sites.values().flat_map(of_site));
         chosen.sort_unstable();
@@ -185,7 +186,7 @@ mod tests {
 
     #[test]
     fn heavy_pages_enter_each_site_through_few_relays_and_reach_every_gateway() {
-        for (sites, expected) in [(&[7][..], 2), (&[7, 6], 4), (&[1, 1, 3], 3), (&[1; 12], 4), (&[240], 15)] {
+        for (sites, expected) in [(&[7][..], 5), (&[7, 6], 5), (&[1, 1, 4], 5), (&[1; 12], 5), (&[240], 15)] {
             let mut tree = Tree::default();
             let all = Vec::from_iter(
                 (0..).zip(sites).flat_map(|(site, count)| std::iter::repeat_n(SiteId(site), *count)),

@@ -111,6 +111,7 @@ pub enum Query {
     /// steadily could not be read from its floor, which would have aged out whenever it was asked for.
     ReadOn { from: Seq, limit: u32, read: u64 },
     /// As `Read`, for entries that a follow has been told of and lacks. The page's head need only cover the page.
+    /// With `limit` 0, just after a follow, it names that reader's cursor: live pages from there on may come before its answer.
     Fill { from: Seq, limit: u32 },
 }
 

@@ -85,6 +85,14 @@ pub(crate) struct Fills {
 }
 
 impl Fills {
+    pub fn may_make_pages(&self) -> bool {
+        self.made_bytes < MADE_BYTES_PER_POLL || !rule("gateway.a_poll_makes_few_pages")
+    }
+
+    pub fn made(&mut self, page: &Page) {
+        self.made_bytes += page.payload_bytes();
+    }
+
     /// The tag of the query that no other fill waits for, and when that left.
     pub fn query_only_for(&self, call: Call) -> Option<(Tag, Duration)> {
         let line = self.lines.get(self.line_of.get(&call)?).filter(|line| line.waiting.len() == 1)?;
@@ -213,10 +221,7 @@ impl Gateway {
                 (Some(page), _) if is_judged && first >= sent.first => {
                     let last = last.min(page.head.item.size);
                     let Follows { fills, recent, .. } = &mut self.follows;
-                    if fills.made_bytes >= MADE_BYTES_PER_POLL
-                        && !made.contains_key(&(first, last))
-                        && rule("gateway.a_poll_makes_few_pages")
-                    {
+                    if !fills.may_make_pages() && !made.contains_key(&(first, last)) {
                         Some(Reply::Declined { tag, why: Decline::Busy { retry_ms: BUSY_RETRY_MS } })
                     } else {
                         let make = || {
@@ -224,7 +229,7 @@ impl Gateway {
                                 recent.read(log_of(page), first..=last, limits::PAGE_BYTES, cx.now)
                             })??;
                             mark("gateway.filled_from_memory");
-                            fills.made_bytes += page.payload_bytes();
+                            fills.made(&page);
                             Some(page)
                         };
                         let kept = made.entry((first, last)).or_insert_with(make).clone();

@@ -9,6 +9,7 @@ use crate::digest::{Digest, join};
 use crate::fills::Fills;
 use crate::outbox::Outbox;
 use crate::recent::Recent;
+use crate::returns::Returns;
 use crate::sessions::{Call, Open};
 use crate::slices::Index;
 use crate::streams::Streams;
@@ -72,7 +73,10 @@ pub(crate) struct Follows {
     pub relays: BTreeMap<NsId, PublicKey>,
     pub recent: Recent,
     pub fills: Fills,
+    /// The members for which this gateway has been a relay, each with until when it is.
+    pub relays_for: HashMap<PublicKey, Duration>,
     pub streams: Streams,
+    pub returns: Returns,
     /// The cursors of the streams that have broken off, for the members that are asked to grant them again.
     untold: BTreeMap<Seat, BTreeMap<NsId, Seq>>,
 }
@@ -111,17 +115,24 @@ impl Follows {
             self.relays.remove(&ns);
             self.recent.forget(ns);
             self.streams.remove(ns);
+            self.returns.take_earliest(ns);
         }
         was_last
     }
 
     /// A follow that has been granted before goes to `member`. Unless another keeps its stream going, the cursor goes too.
     pub fn resume(&mut self, ns: NsId, member: Seat) {
-        if let Some(had) = self.streams.cursor(ns).filter(|_| !self.has_audience(ns))
+        if let Some(had) =
+            self.streams.cursor(ns).or(self.returns.earliest(ns)).filter(|_| !self.has_audience(ns))
             && rule("gateway.streams_resume_at_their_cursor")
         {
             self.untold.entry(member).or_default().insert(ns, had);
         }
+    }
+
+    /// Whether a follow or a scout has gone out under this tag, and its answer still counts.
+    pub fn awaits(&self, tag: Tag) -> bool {
+        self.sent.contains_key(&tag) || self.scouts.contains_key(&tag)
     }
 
     pub fn has_audience(&self, ns: NsId) -> bool {

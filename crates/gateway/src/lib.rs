@@ -10,6 +10,7 @@
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
+//! - `returns` takes a reader that comes back to its cursor.
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
 //! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
 
@@ -28,6 +29,7 @@ mod pages;
 mod passes;
 mod recent;
 mod relay;
+mod returns;
 mod route;
 mod routes;
 mod scrutiny;
@@ -226,7 +228,7 @@ impl Gateway {
     pub fn ask(&mut self, ask: Ask, cx: Context<'_>) {
         let call @ (session, tag) = (ask.asker.session, ask.tag);
         self.cancel(session, tag);
-        if !self.sessions.has(session) {
+        if !self.sessions.has(session) || self.takes_return(&ask, cx) {
             return;
         }
         let (order, committee) = (self.next_order(), cx.directory.owner(ask.ns()).committee);
@@ -317,8 +319,8 @@ impl Gateway {
                 self.on_page(from, &page, (terms, &part), outlook, cx)
             }
             ToGateway::Ended { ns, after, readers } => self.on_ended(from, ns, after, readers, cx),
-            ToGateway::Terms { ns, terms, key, resumes } => {
-                self.on_terms(from, ns, terms, (key, resumes), cx)
+            ToGateway::Terms { ns, terms, key, resumes, floor } => {
+                self.on_terms(from, ns, terms, (key, resumes, floor), cx)
             }
             ToGateway::Resent { ns, had, end } => self.on_resent(from, ns, had, end, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
@@ -400,6 +402,7 @@ impl Gateway {
         while let Some(ns) = self.follows.streams.pop_overdue(cx.now) {
             self.advance(ns, cx);
         }
+        self.end_returns();
         self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
@@ -461,7 +464,9 @@ impl Gateway {
             }
             return;
         };
-        if open.start.is_some() {
+        if open.start.is_some()
+            || (open.follower().is_some() && self.follows.returns.earliest(open.ask.ns()).is_some())
+        {
             self.follows.resume(open.ask.ns(), (open.committee, member));
         }
         let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
@@ -527,6 +532,7 @@ impl Gateway {
 
     fn end_follow(&mut self, open: &Open) {
         let (ns, committee) = (open.ask.ns(), open.committee);
+        self.drop_return(ns, open.call());
         if self.follows.remove(open, &mut self.out) {
             self.witnesses.end(ns, &mut self.out);
             if let Some(member) = open.sent_to {

@@ -44,7 +44,8 @@ impl Gateway {
         {
             return;
         }
-        let started = self.start_stream(from, &reply, cx);
+        let is_awaited = matches!(&reply, Reply::Page { tag, .. } if self.follows.awaits(*tag));
+        let started = is_awaited.then(|| self.start_stream(from, &reply, cx)).flatten();
         self.settle_grant(from, reply, cx);
         started.into_iter().for_each(|ns| self.advance(ns, cx));
     }
@@ -69,7 +70,8 @@ impl Gateway {
         self.heed(ns, from.1, era);
         let has_started = |call| self.sessions.get(call).is_some_and(|open| open.start.is_some());
         let resumes = self.follows.of(ns).any(has_started) && rule("gateway.streams_resume_at_their_cursor");
-        self.follows.streams.start(head, resumes, cx.now);
+        let wanted = self.follows.returns.take_earliest(ns);
+        self.follows.streams.start(head, resumes, wanted, cx.now);
         let had = self.follows.streams.cursor(ns).unwrap_or_default();
         if had < head.last() {
             self.time_gap(Stage::GapGrant, ns, cx);
@@ -114,6 +116,7 @@ impl Gateway {
         let is_granted = self.settle(from, call, Answer::Page(head.head.item.size), cx);
         if is_granted && !is_resumed {
             self.out.reply(session, Reply::Page { tag, page: head.clone() });
+            self.send_back(call, head, cx);
         }
         is_granted
     }
@@ -170,10 +173,11 @@ impl Gateway {
         outlook: Outlook,
         cx: Context<'_>,
     ) {
-        if self.is_source(from, page, cx) {
-            if let Part::Live(leaves) = part {
-                self.pass_on(page, terms, leaves, cx);
-            }
+        let is_source = self.is_source(from, page, cx);
+        if let Part::Live(leaves) = part {
+            self.pass_on((from, is_source), page, terms, leaves, cx);
+        }
+        if is_source {
             let stage = if matches!(part, Part::Missed) { Stage::PageResent } else { Stage::PageDirect };
             self.out.time_page(stage, page, cx.wall);
             self.take_page(page, terms, true, cx);
@@ -337,12 +341,12 @@ impl Gateway {
         from: PublicKey,
         ns: NsId,
         terms: Terms,
-        (key, resumes): (Option<SealKey>, Option<Seq>),
+        (key, resumes, floor): (Option<SealKey>, Option<Seq>, Option<Seq>),
         cx: Context<'_>,
     ) {
         if self.follows.has(ns) && self.routes.source_of(ns, cx) == Some(from) {
             let stream = self.heed(ns, from, terms.era);
-            (stream.key, stream.promised) = (key, resumes);
+            (stream.key, stream.promised, stream.floor) = (key, resumes, floor);
             if terms.is_public {
                 self.follows.crowds.entry(ns).or_default();
             }

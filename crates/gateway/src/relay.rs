@@ -12,16 +12,28 @@ use keelway_format::{NsId, Page, PublicKey, Seal, Seq};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Terms, ToGateway, ToMember};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How long a relay that has left its member still passes on its pages, which were dealt before the member heard.
+const NOTICE: Duration = Duration::from_secs(1);
 
 impl Gateway {
-    /// Passes the source's page to the leaves that come with it.
+    /// Passes a member's page to the leaves that come with it. No other node can have this one send copies.
     pub(crate) fn pass_on(
         &mut self,
+        (from, is_source): (PublicKey, bool),
         page: &Arc<Page>,
         terms: Terms,
         leaves: &[(PublicKey, Seal)],
         cx: Context<'_>,
     ) {
+        if is_source && !leaves.is_empty() {
+            self.follows.relays_for.insert(from, cx.now + NOTICE);
+        }
+        let has_just_left = self.follows.relays_for.get(&from).is_some_and(|until| cx.now < *until);
+        if !(is_source || (has_just_left && rule("gateway.relays_give_notice"))) {
+            return;
+        }
         for &(leaf, seal) in leaves.iter().filter(|(leaf, _)| cx.nodes.contains_key(leaf)) {
             self.out.tell_gateway(leaf, ToGateway::Relayed { page: page.clone(), terms, seal });
         }

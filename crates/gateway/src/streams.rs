@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How long a stream that is behind may stand still.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(2);
 /// What may wait behind the gaps of all streams.
 const MOST_HELD_BYTES: usize = 64 << 20;
 
@@ -30,6 +30,8 @@ pub(crate) struct Stream {
     pub key: Option<SealKey>,
     /// The entry after which the source sends what lies before its next grant, unasked.
     pub promised: Option<Seq>,
+    /// The first entry that the reader of its next grant may have, if it has said.
+    pub floor: Option<Seq>,
     /// The last entry that has gone to the readers. None until a follow is granted.
     cursor: Option<Seq>,
     behind: Option<Box<Behind>>,
@@ -48,6 +50,7 @@ struct Behind {
     vouched: Seq,
     /// The cursor when the source was asked, until it has answered.
     asked: Option<Seq>,
+    asks_once: bool,
     gives_up: bool,
     due: Duration,
 }
@@ -101,7 +104,7 @@ impl Streams {
 
     /// The stream comes from this source now. Its cursor holds for as long as the era does.
     pub fn heed(&mut self, ns: NsId, source: PublicKey, era: Era) -> &mut Stream {
-        let new = Stream { source, era, key: None, promised: None, cursor: None, behind: None };
+        let new = Stream { source, era, key: None, promised: None, floor: None, cursor: None, behind: None };
         let stream = self.all.entry(ns).or_insert(new);
         stream.cursor.take_if(|_| stream.era != era);
         (stream.source, stream.era) = (source, era);
@@ -124,16 +127,18 @@ impl Streams {
     }
 
     /// The stream's only granted follow starts at `head`. If it `resumes`, the entries since the cursor come first.
-    pub fn start(&mut self, head: &Arc<Page>, resumes: bool, now: Duration) {
+    /// Otherwise those after `wanted` do, as far as one question brings them, since other readers wait behind them.
+    pub fn start(&mut self, head: &Arc<Page>, resumes: bool, wanted: Option<Seq>, now: Duration) {
         let (ns, size) = (head.head.item.ns, head.last());
         let Some(stream) = self.all.get_mut(&ns) else { return };
-        let had = stream.cursor.filter(|_| resumes).map_or(size, |cursor| cursor.min(size));
+        let had = stream.cursor.filter(|_| resumes).or(wanted).map_or(size, |cursor| cursor.min(size));
         let promised = stream.promised.take();
         stream.cursor = Some(had);
         if had < size
             && let Some(behind) = self.fall_behind(ns, now)
         {
             behind.reach(head);
+            behind.asks_once = !resumes;
             behind.asked = promised.filter(|from| *from == had);
         }
     }
@@ -185,7 +190,7 @@ impl Streams {
     pub fn answered(&mut self, ns: NsId, had: Seq, end: Option<&Arc<Page>>) {
         if let Some(Stream { cursor, behind: Some(behind), .. }) = self.all.get_mut(&ns)
             && behind.asked.take_if(|asked| *asked == had).is_some()
-            && *cursor == Some(had)
+            && (*cursor == Some(had) || (behind.asks_once && behind.head.is_some()))
         {
             behind.gives_up = true;
             end.into_iter().for_each(|end| behind.reach(end));

@@ -145,8 +145,9 @@ pub enum ToGateway {
     /// From a member: these readers may have nothing past entry `after`.
     Ended { ns: NsId, after: Seq, readers: Vec<Reader> },
     /// From a member, before it grants a follow. `key` seals the pages that it has relayed. If it says that it `resumes`
-    /// after an entry, the rest follows as if the gateway had sent a [`ToMember::Resend`].
-    Terms { ns: NsId, terms: Terms, key: Option<SealKey>, resumes: Option<Seq> },
+    /// after an entry, the rest follows as if the gateway had sent a [`ToMember::Resend`]. A granted reader may have any entry
+    /// from `floor` on, which is None if entries age out.
+    Terms { ns: NsId, terms: Terms, key: Option<SealKey>, resumes: Option<Seq>, floor: Option<Seq> },
     /// From a member: a head that every relay should have passed on by now.
     Pulse(Arc<Page>),
     /// From a member that was asked to watch them: these namespaces have so many committed entries.

@@ -211,7 +211,7 @@ impl Client {
             }
         }
         self.writes.rewind();
-        self.reads.rewind();
+        self.reads.rewind(&mut self.link);
         if lost {
             self.look_for_leader();
         }

@@ -35,6 +35,8 @@ pub(crate) struct Reader {
     pub read: Read,
     /// The request that starts the read, and that a follow keeps open.
     pub opener: Option<Tag>,
+    /// The request that names its cursor to a new node. It asks for no gap until that is answered.
+    pub cursor: Option<Tag>,
     pub asked: BTreeMap<Tag, RangeInclusive<Seq>>,
     pub share: Share,
     pub window: Window,
@@ -78,6 +80,7 @@ impl Reader {
             wants_one_entry: read.to.map(Start::At) == Some(read.from),
             read,
             opener: None,
+            cursor: None,
             asked: BTreeMap::new(),
             share: Share::default(),
             window: Window::default(),
@@ -216,6 +219,14 @@ impl Reader {
 
     pub fn has_started(&self) -> bool {
         self.position.is_some()
+    }
+
+    /// Whether it has delivered all that it has heard of, and asks for nothing.
+    pub fn is_level(&self) -> bool {
+        self.is_announced
+            && self.position == Some(self.size)
+            && self.asked.is_empty()
+            && self.cursor.is_none()
     }
 
     pub fn is_done(&self) -> bool {
@@ -388,7 +399,7 @@ impl Reader {
     pub fn next_gap(&self, allowance: usize, link: &Link) -> Option<RangeInclusive<Seq>> {
         let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
         let at_once = if self.measured.is_some() && !link.is_thin() { self.window.pages } else { 1 };
-        if next > end || self.unconsumed_bytes >= allowance {
+        if next > end || self.cursor.is_some() || self.unconsumed_bytes >= allowance {
             return None;
         }
         let held = self.early.iter().map(|(first, opened)| (*first, opened.end.left.size()));

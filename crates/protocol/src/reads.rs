@@ -458,7 +458,8 @@ impl Reads {
     }
 
     /// The connection is gone. What it had brought and was not yet taken up is asked for again.
-    pub fn rewind(&mut self) {
+    pub fn rewind(&mut self, link: &mut Link) {
+        self.name_cursors(link);
         self.first_ticket += self.arrivals.len() as u64;
         self.arrivals.clear();
         self.opening_bytes = 0;
@@ -471,6 +472,20 @@ impl Reads {
                 && let Some(timeout) = self.readers.get(&id).and_then(|reader| reader.read.timeout)
             {
                 self.queries.calls.set_give_up(tag, call.give_up().max(fetched_at.saturating_add(timeout)));
+            }
+        }
+    }
+
+    /// Has each running follow that lacks nothing say where it is, so that the next node sends the rest with its grant.
+    fn name_cursors(&mut self, link: &mut Link) {
+        let is_alone = |ns| self.followers_of(ns).nth(1).is_none();
+        let running = self.followers.iter().filter(|(ns, id)| is_alone(*ns) && self.is_granted(*id));
+        for (ns, id) in Vec::from_iter(running.copied()) {
+            if let Some(reader) = self.readers.get_mut(&id).filter(|reader| reader.is_level()) {
+                let (query, access) =
+                    (Query::Fill { from: reader.delivered() + 1, limit: 0 }, reader.read.access.clone());
+                reader.cursor =
+                    Some(self.queries.ask(link, Open::new(Asker::Reader(id), ns, query, access), NEVER));
             }
         }
     }
@@ -673,6 +688,7 @@ impl Reads {
         } else {
             let waited = self.queries.calls.remove(tag).map_or(Duration::ZERO, |call| call.what.waited);
             reader.asked.remove(&tag);
+            reader.cursor.take_if(|cursor| *cursor == tag);
             reader.measure(&opened);
             // A follow must gain on its log, whatever waits behind it.
             if !(reader.read.follow || opened.entries.is_empty()) {
@@ -769,7 +785,7 @@ fn ask_for_policy(queries: &mut Queries, link: &mut Link, id: Id, reader: &Reade
 }
 
 fn cancel_queries(queries: &mut Queries, link: &mut Link, reader: &mut Reader) {
-    let single = [reader.opener.take(), reader.tracer.take()];
+    let single = [reader.opener.take(), reader.tracer.take(), reader.cursor.take()];
     for tag in single.into_iter().flatten().chain(std::mem::take(&mut reader.asked).into_keys()) {
         queries.cancel(link, tag);
     }

@@ -331,6 +331,7 @@ export class Feed {
         fail: (error) => (isLive ? this.fail(error) : reject(error)),
         hasRoom: () => share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
         grow: (height) => this.grow(height),
+        lost: () => this.nameCursor(),
       });
     });
   }
@@ -484,12 +485,29 @@ export class Feed {
     return { kind: this.span.follow ? "fill" : "read", from, limit };
   }
 
-  private ask(first: number, last: number): void {
-    const range: Ask = { first, last, release: this.reserve(last - first + 1) };
+  /** Says where the feed is, so that the next node sends the rest with its grant. No gap is asked for meanwhile. */
+  private nameCursor(): void {
+    const had = this.held.reduce(
+      (seq, { first, end }) => (first <= seq + 1 ? Math.max(seq, end.size) : seq),
+      this.place.seq,
+    );
+    if (
+      had === this.size &&
+      had > 0 &&
+      this.asked.size === 0 &&
+      this.number === undefined &&
+      !this.failure &&
+      !this.weighing
+    )
+      this.ask(had + 1, Infinity, 0);
+  }
+
+  private ask(first: number, last: number, limit = last - first + 1): void {
+    const range: Ask = { first, last, release: this.reserve(limit) };
     this.asked.add(range);
     range.cancel = this.queries.start({
       ns: this.ns,
-      query: this.range(first, last - first + 1),
+      query: this.range(first, limit),
       access: this.access,
       timeoutMs: this.span.follow ? Infinity : this.span.timeoutMs,
       // A namespace that cannot answer must not keep the reader's others from asking.

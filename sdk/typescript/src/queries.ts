@@ -91,6 +91,8 @@ export interface Question<Q extends Query = Query> {
   /** For a follow: whether it would keep a live page, and the height that it learns if not. */
   hasRoom?(): boolean;
   grow?(height: Height): void;
+  /** For a namespace's only follow: called when the node that had granted it is lost. */
+  lost?(): void;
 }
 
 interface OpenQuery {
@@ -244,6 +246,7 @@ export class Queries {
     this.granting.clear();
     this.waiting.clear();
     for (const open of this.open.values()) {
+      if (open.isGranted && this.follows.get(open.question.ns)?.size === 1) open.question.lost?.();
       clearTimeout(open.timer);
       [open.sentAt, open.declinedAt, open.floor, open.isGranted] = [undefined, undefined, undefined, false];
     }

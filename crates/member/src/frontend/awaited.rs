@@ -150,9 +150,17 @@ impl Awaited {
                         let grant = end.map(|(end, _)| Grant { end, terms, outlook, aged });
                         let resumes =
                             grant.and_then(|one| feed.backlogs.granted(gateway, one, host.now.elapsed));
-                        let key = feed.key_of(gateway, ns);
-                        host.out
-                            .send(gateway, Message::Gateway(ToGateway::Terms { ns, terms, key, resumes }));
+                        let (key, retention) = (feed.key_of(gateway, ns), &host.upkeep.retention);
+                        let floor = match feed.past(ns).and_then(|past| past.kept) {
+                            Some((floor, None)) if !retention.is_inherited(ns) => {
+                                Some(floor).max(retention.floor(ns))
+                            }
+                            _ => None,
+                        };
+                        host.out.send(
+                            gateway,
+                            Message::Gateway(ToGateway::Terms { ns, terms, key, resumes, floor }),
+                        );
                     }
                     let shows_entries =
                         matches!(query, Query::Read { limit: 1.., .. } | Query::Policy { .. });

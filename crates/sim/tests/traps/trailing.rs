@@ -267,3 +267,20 @@ fn the_leaves_of_a_frozen_relay_of_heavy_pages_soon_go_on() {
 fn the_leaves_of_a_killed_relay_go_on_at_once() {
     needs(FROM_MEMORY, GO_ON, || relay_fails(World::kill, 24));
 }
+
+#[test]
+fn a_relay_whose_last_reader_has_left_passes_on_the_pages_that_were_dealt_to_it() {
+    const NONE_MISSED: &str = "no leaf misses a page";
+    needs("gateway.relays_give_notice", NONE_MISSED, || {
+        let (mut stage, readers) = heavy_auction()?;
+        stage.take_letters();
+        bid_for(&mut stage, 1_000)?;
+        let relayed = stage.take_letters().into_iter().rfind(|letter| letter.kind == "Relayed");
+        let relay = relayed.ok_or(Failure::Unexpected("a gateway relays"))?.from;
+        stage.slow_down(relay, B, ms(30));
+        stage.cancel(readers[relay - GATEWAYS.start]);
+        bid_for(&mut stage, 300)?;
+        expect(count_sent(&mut stage, B, "Resent") == 0, NONE_MISSED)?;
+        stage.end()
+    });
+}
