@@ -8,6 +8,8 @@ from restorekit import *
 
 NEW = fieldnet.BIN
 use_binary(os.environ.get("KEELWAY_0_4_BIN") or setup_failed("set KEELWAY_0_4_BIN"))
+REFUSALS = {"departed": "has arrived here before", "old": "nothing shows that it is a whole copy"}
+
 with Network(3, ("--no-tickets", "--members", "3")) as net:
     net.create("orders")
     save(net, "early", 5)
@@ -23,15 +25,17 @@ with Network(3, ("--no-tickets", "--members", "3")) as net:
     def start_copies(source: str, *flags: str) -> None:
         for node in net.nodes:
             shutil.copytree(node.folder / source, node.folder / "data")
-            if not node.start(*flags) and "cannot arrive" not in node.log():
+            if not node.start(*flags) and REFUSALS[source] not in node.log():
                 setup_failed(f"{node.name} did not start: {node.log()[-300:]}")
 
     start_copies("departed", "--arrive")
     first = net.ok("write", "orders", "first", "--timeout", "30s")[0]["seq"]
-    cut_power(net.nodes)
-    for node in net.nodes:
-        shutil.rmtree(node.folder / "data")
-    start_copies("old", *["--arrive"] * (not CONTROL))
-    code, results, _ = net.run("write", "orders", "second", "--timeout", "15s")
-    second = None if code else results[0]["seq"]
-finish(second == first, f"one write was saved at {first}, and one on the old copies at {second}")
+    later = {}
+    for source in ["old"] if CONTROL else ["departed", "old"]:
+        cut_power(net.nodes)
+        for node in net.nodes:
+            shutil.rmtree(node.folder / "data")
+        start_copies(source, *["--arrive"] * (not CONTROL))
+        code, results, _ = net.run("write", "orders", "second", "--timeout", "15s")
+        later[source] = None if code else results[0]["seq"]
+finish(first in later.values(), f"one write was saved at {first}, and those on old copies at {later}")
