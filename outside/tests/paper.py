@@ -6,7 +6,7 @@ from witness import wire
 from witness.judge import Verdict, judge
 from witness.load.socket import Answer, attempt
 from witness.proofs import Entry, Tree
-from witness.record import Clock, Event, Floor, Founding, Head, Logged, Seen, Upgraded, Vouched, glimpse_of
+from witness.record import Clock, Event, Floor, Founding, Head, Seen, Upgraded, Vouched, glimpse_of, logged
 from witness.wire import Key, Role, Write, WriteId, blob, u32, u64
 
 OWNER, ALICE, BOB, DESK, READER, STRANGER, *NODES = (Key(bytes([n]) * 32) for n in range(9))
@@ -53,9 +53,11 @@ class Paper:
         write_id = WriteId.named(name, 9000 + number) if name else WriteId(9000, u64(number))
         return wire.sign(key, NS, write_id, action or wire.data(u64(number)), after, expect_seq)
 
-    def append(self, write: Write, time: int = 1000) -> int:
-        self.log.append(Entry(len(self.log) + 1, time, write))
-        return len(self.log)
+    def append(self, write: Write, time: int = 1000, parts: int | None = None) -> int:
+        """Returns its first number. `parts` is how many of a batch's entries land."""
+        first = len(self.log) + 1
+        self.log += (Entry(seq, time, part) for seq, part in enumerate(write.parts()[:parts], first))
+        return first
 
     def tell(self, write: Write, outcome: str, seq: int | None = None, reason: str = "", pipeline: str = "") -> None:
         told = attempt("socket", write, next(self.clock), Answer(outcome, reason, seq, CHARTER))
@@ -87,8 +89,7 @@ class Paper:
         self.events.append(Vouched(NS.hex(), root.hex(), certified.hex(), carried, 1))
 
     def verdict(self) -> Verdict:
-        logged = [Logged(NS.hex(), e.seq, e.time, e.write.raw.hex()) for e in self.log]
-        return judge([*self.events, *logged])
+        return judge([*self.events, *logged(NS, self.log)])
 
     def broken(self) -> set[str]:
         return {violation.promise for violation in self.verdict().violations}

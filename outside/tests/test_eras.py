@@ -7,6 +7,7 @@ from witness.record import Attempt, Banned, Disaster, Event, Glimpse, Seen, Undo
 
 NS = "lot"
 CREATED, KEPT, LOST, NEW = (1, 0, "owner", ""), (2, 1, "ann", "kept"), (3, 11, "ann", "lost"), (3, 21, "bob", "new")
+HALF = (4, 22, "ann", "0123456789abcdef of 4-5")
 DISASTER = Disaster(safe_until=10, recovered=20, spared=[])
 
 
@@ -34,6 +35,7 @@ SOUND: list[Event] = [
         ("saved-is-kept", DISASTER, [DISASTER._replace(spared=[NS])]),
         ("saved-is-kept", None, [sent((4, 22, "ann", "later"))]),
         ("exactly-once", None, [seen("final", (4, 22, "ann", "kept"))]),
+        ("whole-batches", None, [sent(HALF)._replace(outcome="unknown"), seen("final", HALF)]),
         ("nothing-invented", sent(NEW), []),
         ("refused-for-ever", sent(NEW), [sent(NEW)._replace(outcome="refused")]),
         ("in-order", None, [sent(NEW, "writer"), sent(KEPT, "writer")]),

@@ -42,11 +42,16 @@ NEEDED_OF = {
     "surges": [BY_FOLLOWERS["receipts"]],
     "oddities": ["refused: bad_signature", "not_yet: not_entitled", "changes: trim"],
     "lots": ["not_yet: over_rate", "not_yet: over_size", "bids that only an extension let in"],
+    "batches": [
+        *("atomic batches in final logs", "reads that began inside a batch", "trims inside a batch"),
+        *("not_yet: no_batches", "refused: malformed", "lines that an ordered writer gathered"),
+    ],
     "councils": ["changes: set_owners", "changes: delete", "refused: deleted", "floors set by a retention"],
 }
 NEEDED_OF_FAULT = {
     "overload": "unknown: busy",
     "fill": "not_yet: disk_full",
+    "hub": "counted by nodes: visitors of hubs that then failed",
     "clocks": "counted by nodes: clock_faults",
 }
 
@@ -62,6 +67,7 @@ def arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=os.environ.get("KEELWAY_BIN"), help="the keelway binary")
     add("--seed", type=int, default=1, help="picks the faults' order, targets and lengths")
     add("--rate", type=float, default=3000, help="steady writes a second, beside those of the races")
+    add("--rush", type=float, default=0, help="further writes a second to one namespace, at which the faults then aim")
     add("--sdks", type=words, default=",".join(SDKS), help="the SDKs to use too")
     add("--sideshows", type=words, default=",".join(SIDESHOWS), help="the further parts of the load")
     add("--record", type=Path, help="a new folder in which to keep the record; else only a failure's is kept")
@@ -72,7 +78,8 @@ def arguments() -> argparse.Namespace:
     add("--faults", type=words, help="the kinds of fault, if not all that the other flags allow")
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed, and disks fill up")
     add("--clock-jumps", action="store_true", help="with libfaketime: the nodes' clocks jump")
-    add("--hubs", action="store_true", help="gateways send through hubs, however few they are")
+    add("--hubs", action="store_true", help="gateways use hubs and steer clients, however few they are")
+    add("--relays", action="store_true", help="the hall's pages are so heavy that gateways pass them on")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
     add("--disasters", type=int, default=0, help="play an app's life through this many recoveries, as the load")
     add("--rounds", type=int, default=2, help="how often each kind comes")
@@ -83,14 +90,15 @@ def arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=60, help="how long to load it; undo every fault by then")
     args = parser.parse_args()
     usual = [fault.__name__ for fault in SURVIVABLE + ON_OWN_DISKS * args.power_cuts] + ["clocks"] * args.clock_jumps
+    usual += ["hub"] * bool(args.hubs and args.sdks)
     args.faults = [] if args.network else args.faults or usual
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
-    # An earlier release does not know the rules of lots.
-    args.extras = args.sdks + [one for one in args.sideshows if not (one == "lots" and args.upgrade_from)]
+    # An earlier release knows neither the rules of lots nor batches.
+    args.extras = args.sdks + [one for one in args.sideshows if not (one in ("lots", "batches") and args.upgrade_from)]
     if args.disasters:
-        args.extras = []
+        args.extras = [one for one in args.extras if one == "batches"]
     if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
         parser.error("give --binary or KEELWAY_BIN, and --network and --urls together or not at all")
     return args
@@ -115,6 +123,10 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             shared.RawArray("q", len(urls) if "hall" in args.extras else 0),
             old_binary=None if args.disasters else args.upgrade_from and args.upgrade_from.resolve(),
             pings=bool(args.network),
+            batches="batches" in args.extras,
+            hubs=args.hubs,
+            relays=args.relays,
+            rush=args.rush,
         )
 
     if args.network:
@@ -170,8 +182,9 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
     if "hall" in args.extras and not args.network and args.rounds > 1:
         needed.append(LATE_EXPIRIES)
     needed += ["counted by nodes: parcels_carried", "counted by nodes: hubs_lost"] * args.hubs
+    needed += ["counted by nodes: relayed_pages"] * args.relays
     if args.disasters:
-        needed = eras.NEEDED
+        needed = eras.NEEDED + ["entries of atomic batches in final logs"] * ("batches" in args.extras)
     if missing := [name for name in needed if not verdict.counts[name]]:
         print(f"NO EVIDENCE of {', '.join(missing)}")
     print(f"{broken.total()} violations", dict(broken) or "")

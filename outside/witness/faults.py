@@ -28,6 +28,7 @@ COUNTERS = [
     "busy_answers",
     "parcels_carried",
     "hubs_lost",
+    "relayed_pages",
 ]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
@@ -47,9 +48,11 @@ class Faults:
 
     async def run(self, kinds: Sequence[str], rounds: int) -> None:
         """Each round has every kind once, in an order that the seed picks."""
+        stage = self.client.stage
+        targets = ["rush"] if stage.rush else TARGETS + ["reel"] * 3 * stage.batches + ["hall"] * 9 * stage.relays
         for _ in range(rounds):
             for kind in self.random.sample(kinds, len(kinds)):
-                await self.strike(KINDS[kind], FIXED_TARGETS.get(kind) or self.random.choice(TARGETS))
+                await self.strike(KINDS[kind], FIXED_TARGETS.get(kind) or self.random.choice(targets))
 
     async def strike(self, kind: "Kind", name: str) -> None:
         """Aims one fault at the committee of the namespace with this name."""
@@ -274,6 +277,27 @@ async def followers(faults: Faults, target: Target) -> None:
         finally:
             faults.network.links.heal()
             node.start() if way == "kill" else node.thaw()
+        await faults.recover()
+
+
+async def hub(faults: Faults, _: Target) -> None:
+    """The node that most clients were steered to is killed, frozen, or cut off from all other nodes."""
+    for way in faults.random.sample(["kill", "freeze", "cut"], 3):
+        limit = now() + PROGRESS_LIMIT_S
+        while now() < limit:
+            statuses = await asyncio.gather(*(faults.admin(node, "/status") for node in faults.nodes))
+            visitors = [(status or {}).get("visitors", 0) for status in statuses]
+            if most := max(visitors):
+                node = faults.nodes[visitors.index(most)]
+                faults.client.record(Counted("visitors of hubs that then failed", most))
+                if way == "cut":
+                    faults.cut([node], faults.others([node]))
+                    await asyncio.sleep(faults.hold_s * 3)
+                    faults.network.links.heal()
+                else:
+                    await (_down if way == "kill" else _frozen)(faults, [node])
+                break
+            await asyncio.sleep(0.5)
         await faults.recover()
 
 
@@ -539,4 +563,4 @@ SURVIVABLE = [
 ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
 """These leave the old build's disks with moves, splits and copied data."""
-KINDS: dict[str, Kind] = {f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, clocks, upgrade, rollback)}
+KINDS: dict[str, Kind] = {f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, hub, clocks, upgrade, rollback)}

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from multiprocessing.process import BaseProcess
 
 from . import wire
-from .load import cast, cli, hall, retention
+from .load import batches, cast, cli, hall, retention
 from .load.client import PUBLIC, STANDING, Client, Stage, perform
 from .proofs import Directory
 from .record import PROGRESS_LIMIT_S, Attempt, Founding, Logged, load
@@ -20,7 +20,7 @@ async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> Non
     async def direct(client: Client) -> None:
         async with asyncio.timeout(PROGRESS_LIMIT_S):
             directory = await _prepare(client)
-        writers, followers = ([spawn(stage, part) for part in parts] for parts in cast.parts(extras, len(stage.seats)))
+        writers, followers = ([spawn(stage, part) for part in parts] for parts in cast.parts(extras, stage))
         try:
             for _ in (*writers, *followers):
                 if not await asyncio.to_thread(stage.arrivals.acquire, timeout=PROGRESS_LIMIT_S):
@@ -48,6 +48,9 @@ async def _prepare(client: Client) -> Directory:
     await client.change(client.stage.ns("auction"), wire.OWN_COMMITTEE)
     await hall.prepare(client)
     await retention.prepare(client)
+    await batches.prepare(client)
+    if client.stage.rush:
+        await client.change(client.stage.ns("rush"), wire.OWN_COMMITTEE)
     return Directory(founding)
 
 
@@ -73,12 +76,12 @@ async def _read_everything(client: Client) -> None:
         if isinstance(event, Attempt):
             on_record.setdefault(event.ns, 0)
         elif isinstance(event, Logged):
-            on_record[event.ns] = event.seq
+            on_record[event.ns] = event.seq + event.entries - 1
             if wire.read_write(wire.Cursor(bytes.fromhex(event.write))).action == wire.PolicyChange(wire.Change.DELETE):
                 deleted.add(event.ns)
     for ns, last in sorted(on_record.items()):
         await _read_log(client, bytes.fromhex(ns), None if ns in deleted else last + 1)
-    for name in ("door", "private", "ledger"):
+    for name in ("door", "private", "ledger", "reel"):
         for binary in filter(None, (stage.binary, stage.old_binary)):
             await cli.audit(client, stage.ns(name), binary)
 

@@ -211,6 +211,11 @@ class Entry:
     time: int
     write: Write
 
+    def span(self) -> tuple[int, int] | None:
+        """Its batch's first and last numbers."""
+        first, batch = self.seq - self.write.part, self.write.batch
+        return (first, first + batch.count - 1) if batch else None
+
 
 @dataclass(frozen=True, slots=True)
 class PolicyPage:
@@ -236,12 +241,18 @@ class Page:
     @staticmethod
     def read(cursor: Cursor) -> "Page":
         """Raises unless the entries lead to the head. The certificate is left to a `Directory`."""
-        tree, entries = Tree(cursor.int(8), cursor.many(cursor.hash)), []
+        tree, entries = Tree(cursor.int(8), cursor.many(cursor.hash)), list[Entry]()
         for _ in range(cursor.int(4)):
             time, count, writes = cursor.int(8), cursor.int(4), Cursor(cursor.blob())
-            for _ in range(count):
-                entries.append(entry := Entry(tree.size + 1, time, read_write(writes)))
-                tree.append(entry.write.leaf(entry.seq, time))
+            end = tree.size + count
+            while tree.size < end:
+                if (write := read_write(writes)).part and entries:
+                    raise Malformed("a batch begins in its middle, after a page's first entry")
+                for part in write.parts():
+                    entries.append(Entry(tree.size + 1, time, part))
+                    tree.append(part.leaf(tree.size + 1, time))
+            if tree.size != end:
+                raise Malformed("a run ends inside a batch")
         right, page = cursor.many(cursor.hash), Page.read_head(cursor, entries)
         for subtree, leaves in zip(right, subtree_sizes(tree.size, page.size), strict=False):
             tree.append(subtree, leaves)

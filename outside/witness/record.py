@@ -7,6 +7,7 @@ Bytes are hexadecimal.
 import json
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
@@ -42,19 +43,22 @@ class Attempt(NamedTuple):
     pipeline: str = ""
     """Names an ordered writer. Its attempts are recorded in the order in which they were given to it."""
     forged: bool = False
+    parts: Sequence[str] = ()
+    """The hashes of the payloads of an atomic batch that a client was given."""
 
 
 Glimpse = tuple[int, int, str, str]
-"""An entry as a reader saw it: number, time, signer and payload's hash, the last two cut short."""
+"""An entry as a reader saw it: number, time, signer, and payload's hash with its batch's numbers. Hashes are cut."""
 
 
-def glimpse(seq: int, time_ms: int, signer: str, payload: bytes | None) -> Glimpse:
-    return seq, time_ms, signer[:12], "" if payload is None else payload_hash(payload)[:8].hex()
+def glimpse(seq: int, time_ms: int, signer: str, payload: bytes | None, span: tuple[int, int] | None = None) -> Glimpse:
+    content = "" if payload is None else payload_hash(payload)[:8].hex()
+    return seq, time_ms, signer[:12], f"{content} of {span[0]}-{span[1]}" if span else content
 
 
 def glimpse_of(entry: Entry) -> Glimpse:
     payload = entry.write.action if isinstance(entry.write.action, bytes) else None
-    return glimpse(entry.seq, entry.time, entry.write.signer.hex(), payload)
+    return glimpse(entry.seq, entry.time, entry.write.signer.hex(), payload, entry.span())
 
 
 class Seen(NamedTuple):
@@ -130,12 +134,19 @@ class Chain(NamedTuple):
 
 
 class Logged(NamedTuple):
-    """An entry of the final log, read after everything has healed, or just before it was trimmed."""
+    """A write in the final log, read after everything has healed, or just before it was trimmed."""
 
     ns: str
     seq: int
     time: int
     write: str
+    entries: int = 1
+    """How many numbers in a row it has there."""
+
+
+def logged(ns: bytes, entries: Iterable[Entry]) -> Iterator[Logged]:
+    for _, (first, *rest) in groupby(entries, lambda one: (one.write.hash, one.time, one.seq - one.write.part)):
+        yield Logged(ns.hex(), first.seq, first.time, first.write.raw.hex(), 1 + len(rest))
 
 
 class Fault(NamedTuple):

@@ -6,6 +6,7 @@ import struct
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
+from functools import reduce
 from typing import Any, TypeVar
 
 from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
@@ -13,6 +14,7 @@ from nacl.exceptions import BadSignatureError
 
 T = TypeVar("T")
 INVITATION_VERSION_1 = 1 << 48
+BATCH_ENTRIES = 1024
 
 
 class Malformed(Exception):
@@ -156,6 +158,13 @@ class WriteId:
         return WriteId(deadline, digest(14, blob(text.encode()))[:16])
 
     @staticmethod
+    def printed(text: str) -> "WriteId":
+        """From the form that clients take and print. A name gets the deadline 0."""
+        if not text.startswith("auto-"):
+            return WriteId.named(text, 0)
+        return WriteId(int(text[5:21], 16), bytes.fromhex(text[21:37])[::-1])
+
+    @staticmethod
     def read(cursor: Cursor) -> "WriteId":
         size = 16 if cursor.int(1) else 8
         return WriteId(cursor.int(8), cursor.take(size))
@@ -168,11 +177,6 @@ class WriteId:
         if len(self.unique) == 16:
             return self.unique.hex()
         return f"auto-{self.deadline:016x}{self.unique[::-1].hex()}"
-
-
-def identity_of(printed: str) -> str:
-    """The identity of an ID in the form that clients take and print."""
-    return printed if printed.startswith("auto-") else WriteId.named(printed, 0).identity()
 
 
 @dataclass(frozen=True, slots=True)
@@ -216,6 +220,42 @@ class FirstPolicy:
 
 
 @dataclass(frozen=True, slots=True)
+class Batch:
+    """An atomic batch's payloads from `index` on, and the link of its chain that stands for those before."""
+
+    count: int
+    index: int
+    link: bytes
+    payloads: Sequence[bytes]
+
+    @staticmethod
+    def read(cursor: Cursor) -> "Batch":
+        count, index, link, inner = cursor.int(4), cursor.int(4), cursor.hash(), Cursor(cursor.blob())
+        payloads = []
+        while inner.more():
+            payloads.append(inner.blob())
+        if not 2 <= count <= BATCH_ENTRIES or not 0 < len(payloads) == count - index:
+            raise Malformed(f"a batch of {count} has {len(payloads)} payloads from {index} on")
+        return Batch(count, index, link, payloads)
+
+    def encode(self) -> bytes:
+        """As an action."""
+        return (
+            b"\0\2" + u32(self.count) + u32(self.index) + self.link + blob(b"".join(map(blob, self.payloads))) + b"\0"
+        )
+
+    def link_after(self, count: int) -> bytes:
+        return reduce(lambda link, payload: digest(70, link, blob(payload)), self.payloads[:count], self.link)
+
+    def content(self) -> bytes:
+        return digest(71, u32(self.count), self.link_after(len(self.payloads)))
+
+    def skip(self, count: int) -> "Batch":
+        """It has the same content, and so the same signature."""
+        return Batch(self.count, self.index + count, self.link_after(count), self.payloads[count:])
+
+
+@dataclass(frozen=True, slots=True)
 class Write:
     raw: bytes
     ns: bytes
@@ -231,10 +271,21 @@ class Write:
     signatures: list[bytes]
     digest: bytes
     hash: bytes
+    batch: Batch | None = None
+    part: int = 0
+    """Which of its batch's entries it stands for. `action` is that entry's payload."""
     forged: bool = False
-    """Set by the load, on a write that it knows to have a bad signature."""
+    """Set by the load, on a write that it knows to have a bad signature or form."""
+
+    def parts(self) -> list["Write"]:
+        """One for each number that it takes."""
+        if not self.batch:
+            return [self]
+        return [replace(self, action=one, part=at) for at, one in enumerate(self.batch.payloads, self.batch.index)]
 
     def leaf(self, seq: int, time: int) -> bytes:
+        if self.batch:
+            return digest(72, u64(seq), u64(time), self.hash, u32(self.part))
         return digest(0, u64(seq), u64(time), self.hash)
 
 
@@ -256,6 +307,7 @@ def _read_setting(cursor: Cursor) -> tuple[str, object]:
         *[("max_age_ms", number(8)), ("max_bytes", number(8)), ("own_committee", flag), ("members", number(1))],
         *[("sites", lambda: cursor.many(cursor.blob)), ("max_payload", number(4)), ("writes_per_key", rate)],
         *[("bytes_per_key", rate), ("extend_ms", number(8)), ("close_by", number(8)), ("app", hashed)],
+        ("batches", flag),
     ]
     if (kind := cursor.int(1)) >= len(kinds):
         raise Malformed(f"a setting of kind {kind}")
@@ -324,12 +376,13 @@ def read_write(cursor: Cursor) -> Write:
     after, expect_seq = _read_predecessor(cursor), cursor.maybe(lambda: cursor.int(8))
     action_at = cursor.at
     action: bytes | FirstPolicy | PolicyChange
-    invitation, invitation_bytes = None, b"\0"
+    invitation, invitation_bytes, batch = None, b"\0", None
     if (kind := cursor.int(1)) == 0:
-        if cursor.int(1) != 0:
+        if (form := cursor.int(1)) not in (0, 2):
             raise Malformed("a hash in place of a payload")
-        action = cursor.blob()
-        content, invitation_at = payload_hash(action), cursor.at
+        batch = Batch.read(cursor) if form else None
+        action = batch.payloads[0] if batch else cursor.blob()
+        content, invitation_at = batch.content() if batch else payload_hash(action), cursor.at
         if cursor.int(1):
             invitation = Invitation.read(cursor)
             invitation_bytes = data[invitation_at : cursor.at]
@@ -346,6 +399,8 @@ def read_write(cursor: Cursor) -> Write:
     return Write(
         *(data[start : cursor.at], ns, write_id, after, expect_seq, action, invitation),
         *(content, signer, keys, signatures, signed, whole),
+        batch=batch,
+        part=batch.index if batch else 0,
     )
 
 
@@ -377,6 +432,17 @@ def forge(write: Write, old: bytes, new: bytes) -> Write:
 
 def data(payload: bytes, invitation: bytes | None = None) -> bytes:
     return b"\0\0" + blob(payload) + maybe(invitation)
+
+
+def batch(key: Key, ns: bytes, write_id: WriteId, payloads: Sequence[bytes]) -> Batch:
+    """With the salt that every client derives, so that a named one can be signed again."""
+    timeless = replace(write_id, deadline=0) if len(write_id.unique) == 16 else write_id
+    fingerprint = digest(7, b"\0\0", key.public, timeless.encode())[:16]
+    return Batch(len(payloads), 0, digest(73, key.sign(b"salts", digest(74, ns, fingerprint))), payloads)
+
+
+def allow_batches(allowed: bool) -> bytes:
+    return bytes([2, Change.SET]) + u32(1) + bytes([15, allowed])
 
 
 def first_policy(network: bytes, name: str, owners: Sequence[bytes], threshold: int = 1) -> bytes:

@@ -40,7 +40,7 @@ def judge(events: Iterable[Event]) -> Verdict:
                 copies[event.stream, event.ns].append(event)
                 counts["times that a reader was told to undo"] += 1
             case Attempt():
-                attempts.append(event)
+                attempts += _each_entry(event)
                 counts[
                     f"saved via {event.via}" if event.outcome == "saved" else f"{event.outcome}: {event.reason}"
                 ] += 1
@@ -58,9 +58,23 @@ def judge(events: Iterable[Event]) -> Verdict:
     writes = Writes(logs, attempts, disasters)
     found += [*writes.outcomes(), *writes.order(), *writes.bans(bans)]
     counts["saved writes that a recovery lost"] = len({a.content for a in attempts if writes.is_lost(a)})
+    for ns, log in logs.items():
+        spans = Counter(span for *_, content in log if (span := content.partition(" of ")[2]))
+        counts["entries of atomic batches in final logs"] += spans.total()
+        for span, count in spans.items():
+            first, last = map(int, span.split("-"))
+            if count != last - first + 1:
+                found.append(Trouble("whole-batches", f"{ns[:12]} has {count} entries of the batch {span}"))
     for (via, ns), told in copies.items():
         found += (Trouble(promise, f"{via} of {ns[:12]} {what}") for promise, what in _copy(via, told, logs[ns]))
     return Verdict(found, counts, [])
+
+
+def _each_entry(attempt: Attempt) -> list[Attempt]:
+    each = (
+        attempt._replace(content=part, seq=attempt.seq and attempt.seq + at) for at, part in enumerate(attempt.parts)
+    )
+    return list(each) or [attempt]
 
 
 class Writes:
@@ -72,7 +86,7 @@ class Writes:
         for ns, log in logs.items():
             for seq, _, _, content in log:
                 if content:
-                    self.numbers.setdefault((ns, content), []).append(seq)
+                    self.numbers.setdefault((ns, content[:16]), []).append(seq)
 
     def number(self, attempt: Attempt) -> int | None:
         return next(iter(self.numbers.get((attempt.ns, attempt.content[:16]), [])), None)

@@ -9,8 +9,8 @@ const fences = Array(64).fill(0);
 const print = (line) => console.log(JSON.stringify(line));
 
 function take(batch) {
-  const entries = batch.entries.map(({ ns, seq, time, kind, signer, data }) => {
-    return { ns, seq, time, kind, signer, data_b64: Buffer.from(data ?? []).toString("base64") };
+  const entries = batch.entries.map(({ ns, seq, time, kind, signer, data, batch }) => {
+    return { ns, seq, time, kind, signer, batch, data_b64: Buffer.from(data ?? []).toString("base64") };
   });
   print({ entries });
   for (const [ns, cursor] of batch.cursors ?? []) cursors.set(ns, cursor);

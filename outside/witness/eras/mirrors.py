@@ -45,7 +45,7 @@ class Mirror:
 
     def take_python(self, entries: Iterable[Any]) -> None:
         self.take(
-            (e.ns, glimpse(e.seq, round(e.time * 1000), e.signer, e.data if e.kind == "data" else None))
+            (e.ns, glimpse(e.seq, round(e.time * 1000), e.signer, e.data if e.kind == "data" else None, e.batch))
             for e in entries
         )
 

@@ -70,6 +70,7 @@ async def _prepare(client: Client, network: Network) -> None:
     await cli.make_profile(client)
     for name in (*LOTS, LEDGER):
         flags = ["--app", APP] * (name in LOTS) + ["--public", "--own-committee"] * (name == "mixed")
+        flags += ["--batches"] * client.stage.batches
         await demand(client, "ns", "create", name, *flags, binary=binary)
         await demand(client, "grant", name, client.writers[0].public.hex(), binary=binary)
         await _write(client, client.stage.ns(name).hex(), binary=binary)

@@ -79,7 +79,8 @@ def judge(events: Iterable[Event]) -> Verdict:
                 clock_ms = event.ms
             case Logged():
                 histories[event.ns].logged.append(event)
-                counts["entries in final logs"] += 1
+                counts["entries in final logs"] += event.entries
+                counts["atomic batches in final logs"] += event.entries > 1
             case Vouched():
                 vouched[event] = None
             case Chain():
@@ -112,6 +113,11 @@ def judge(events: Iterable[Event]) -> Verdict:
         if close_at := namespace.policy.settings.get("close_at"):
             late = (entry.time >= close_at for entry in namespace.log if isinstance(entry.write.action, bytes))
             counts["bids that only an extension let in"] += sum(late)
+        reads = (seen for seen in history.seen if seen.via == "socket" and seen.entries)
+        counts["reads that began inside a batch"] += sum(namespace.cuts_batch(seen.entries[0][0]) for seen in reads)
+        lines = (namespace.landed_at(attempt) for attempt in history.attempts if attempt.pipeline)
+        counts["lines that an ordered writer gathered"] += sum(namespace.cuts_batch(seq) for seq in lines if seq)
+        counts["trims inside a batch"] += sum(namespace.cuts_batch(floor) for _, floor in namespace.policy.trims)
         if namespace.policy.retentions:
             counts["floors set by a retention"] += len({floor.seq for floor in history.floors})
         expelled = (seen for seen in history.seen if bytes.fromhex(seen.reader) in namespace.policy.revoked_at)

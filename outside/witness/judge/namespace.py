@@ -9,7 +9,7 @@ from math import inf
 
 from ..proofs import Entry, Tree
 from ..record import Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
-from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, read_write
+from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, payload_hash, read_write
 from .parallel import map_all
 from .rights import Policy
 
@@ -47,10 +47,16 @@ def signed_soundly(raw: bytes) -> bool:
 class Namespace:
     def __init__(self, network: str, ns: str, history: History, clock_ms: float = inf) -> None:
         self.network, self.ns, self.history, self.clock_ms = network, ns, history, clock_ms
-        self.log = [Entry(e.seq, e.time, read_write(Cursor(bytes.fromhex(e.write)))) for e in sorted(history.logged)]
+        self.log = [
+            Entry(seq, one.time, part)
+            for one in sorted(history.logged)
+            for seq, part in enumerate(read_write(Cursor(bytes.fromhex(one.write))).parts()[: one.entries], one.seq)
+        ]
         self.policy = Policy()
         self._spells: dict[bytes, list[tuple[float, float]]] = {}
         self.seq_of: dict[Identity, int] = {}
+        self._seq_in_batch: dict[tuple[Identity, str], int] = {}
+        """By the batch's identity and the payload's hash."""
         self.tries: dict[Identity, list[Attempt]] = defaultdict(list)
         for attempt in history.attempts:
             self.tries[attempt.signer, attempt.id].append(attempt)
@@ -71,9 +77,21 @@ class Namespace:
     def entry(self, seq: int | None) -> Entry | None:
         return self.log[seq - 1] if seq and 1 <= seq <= len(self.log) else None
 
+    def cuts_batch(self, seq: int) -> bool:
+        """Whether this entry and the one before it are of one batch."""
+        return bool((entry := self.entry(seq)) and entry.write.part)
+
+    def landed_at(self, attempt: Attempt) -> int | None:
+        """The number of its write, or of its payload in the batch that an ordered writer gathered it into."""
+        entry = self.entry(self.seq_of.get((attempt.signer, attempt.id)))
+        if entry and attempt.content in ("", entry.write.content.hex()):
+            return entry.seq
+        return self._seq_in_batch.get(((attempt.signer, attempt.id), attempt.content)) if attempt.pipeline else None
+
     def judge(self) -> Iterator[Trouble]:
         for check in (
             self._log,
+            self._batches,
             self._origins,
             self._outcomes,
             self._pipelines,
@@ -85,35 +103,61 @@ class Namespace:
                 yield Trouble(promise, f"{self.ns[:12]}: {what}")
 
     def _log(self) -> Iterator[tuple[str, str]]:
-        time, are_signed = 0, map_all(signed_soundly, [entry.write.raw for entry in self.log])
+        time, raws = 0, list(dict.fromkeys(entry.write.raw for entry in self.log))
+        is_signed = dict(zip(raws, map_all(signed_soundly, raws), strict=True))
         for place, entry in enumerate(self.log, 1):
             write, name = entry.write, f"entry {entry.seq}"
             if entry.seq != place:
                 yield "gap-free", f"the final log has {name} in place {place}"
             network = write.action.network.hex() if isinstance(write.action, FirstPolicy) else self.network
-            if (write.ns.hex(), network) != (self.ns, self.network) or not are_signed[place - 1]:
+            if (write.ns.hex(), network) != (self.ns, self.network) or not is_signed[write.raw]:
                 yield "authorised", f"{name} is not signed for this namespace and network"
             if revoked := [self.policy.revoked_at[key] for key in write.keys if key in self.policy.revoked_at]:
                 yield "revoked", f"{name} carries a key revoked at {revoked[0]}"
             elif objection := self.policy.objection(entry):
                 yield "authorised", f"{name} is {objection}"
-            if write.expect_seq not in (None, entry.seq):
+            if write.expect_seq not in (None, entry.seq - write.part):
                 yield "expect-seq", f"{name} asked for number {write.expect_seq}"
             if write.after and (write.signer.hex(), write.after.identity()) not in self.seq_of:
                 yield "in-order", f"{name} came before the write that it names as its predecessor"
             if not time <= entry.time <= write.id.deadline:
                 yield "time", f"{name}'s time stamp goes back, or is past its deadline"
-            if (first := self.seq_of.setdefault(identity(write), entry.seq)) != entry.seq:
+            if (first := self.seq_of.setdefault(identity(write), entry.seq)) != entry.seq and not write.part:
                 yield "exactly-once", f"{name} has the signer and ID of entry {first}"
+            if write.batch and isinstance(write.action, bytes):
+                self._seq_in_batch[identity(write), payload_hash(write.action).hex()] = entry.seq
             time = entry.time
             self.policy.apply(entry)
 
+    def _batches(self) -> Iterator[tuple[str, str]]:
+        """A batch's entries are all there, in a row and with one time stamp, and no head falls among them."""
+        due: tuple[bytes, int, int] | None = None
+        for entry in self.log:
+            write = entry.write
+            if due != ((write.hash, write.part, entry.time) if write.part else None):
+                yield "whole-batches", f"a batch is split at entry {entry.seq}"
+            due = (
+                (write.hash, write.part + 1, entry.time) if write.batch and write.part + 1 < write.batch.count else None
+            )
+        if due:
+            yield "whole-batches", "the final log ends inside a batch"
+        for head in self.history.heads:
+            if self.cuts_batch(head.size + 1):
+                yield "whole-batches", f"a head is inside a batch: {head}"
+
     def _origins(self) -> Iterator[tuple[str, str]]:
         """Each entry was sent by somebody who was not told `refused`, and is after all that was known then."""
+        tries_at: dict[int | None, list[Attempt]] = defaultdict(list)
+        for attempt in self.history.attempts:
+            tries_at[self.landed_at(attempt)].append(attempt)
         for entry in self.log:
-            content, whole = entry.write.content.hex(), entry.write.hash.hex()
-            tries = self.tries.get(identity(entry.write), [])
-            tries = [a for a in tries if a.content in ("", content) and a.hash in ("", whole)]
+            write, first = entry.write, self.seq_of[identity(entry.write)]
+            content, whole = write.content.hex(), write.hash.hex()
+            tries = [a for a in tries_at.get(entry.seq, ()) if a.content != content] if write.batch else []
+            of_write = tries_at.get(first, []) if write.batch else self.tries.get(identity(write), [])
+            tries += (a for a in of_write if a.content in ("", content) and a.hash in ("", whole))
+            # A batch that lacks its first payloads has the whole one's hash, and is refused for its form alone.
+            tries = [a for a in tries if not (write.batch and a.forged)]
             refused = [a for a in tries if a.outcome == "refused"]
             if not tries:
                 yield "nothing-invented", f"nobody sent entry {entry.seq}"
@@ -125,8 +169,9 @@ class Namespace:
     def _outcomes(self) -> Iterator[tuple[str, str]]:
         for attempt in self.history.attempts:
             seq = self.seq_of.get((attempt.signer, attempt.id))
+            if landed := (place := self.landed_at(attempt)) is not None:
+                seq = place
             entry = self.entry(seq)
-            landed = entry is not None and attempt.content in ("", entry.write.content.hex())
             if attempt.forged:
                 if attempt.outcome == "saved":
                     yield "authorised", f"a forgery was called saved: {attempt}"
@@ -172,7 +217,7 @@ class Namespace:
         last: dict[str, int | None] = {}
         for attempt in self.history.attempts:
             if attempt.pipeline:
-                before, seq = last.get(attempt.pipeline, 0), self.seq_of.get((attempt.signer, attempt.id))
+                before, seq = last.get(attempt.pipeline, 0), self.landed_at(attempt)
                 if seq is not None and (before is None or seq <= before):
                     yield "in-order", f"entry {seq} follows a write that is at {before}: {attempt}"
                 last[attempt.pipeline] = seq

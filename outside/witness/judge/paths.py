@@ -30,5 +30,6 @@ def count_paths(vouched: Iterable[Vouched], histories: Mapping[str, History]) ->
             statement = Certificate.read(Cursor(bytes.fromhex(one.certificate))).statement
             certificates[one.carried, statement].add(one.certificate)
     counts = Counter(BY_FOLLOWERS[carried] for (carried, _), made in certificates.items() if len(made) > 1)
+    counts["writes in a namespace's busiest second"] = max(rates.values(), default=0)
     counts[BUSY_BATCHES] = sum(carried == "receipts" for carried, _ in certificates)
     return counts

@@ -12,7 +12,7 @@ Spell = tuple[int, float]
 NONE, INVITER, ADMIN, OWNER = range(4)
 RANKS = {Role.READER: NONE, Role.WRITER: NONE, Role.INVITER: INVITER, Role.ADMIN: ADMIN}
 BY_ADMINS = (Change.CLOSE, Change.CLOSE_AT, Change.SET_PLACEMENT)
-OWNERS_SETTINGS = {"public", "open", "recovery", "max_age_ms", "max_bytes"}
+OWNERS_SETTINGS = {"public", "open", "recovery", "max_age_ms", "max_bytes", "batches"}
 OF_CLOSING = {"close_at", "extend_ms", "close_by"}
 
 
@@ -127,6 +127,8 @@ class Policy:
             return f"data after the close at {self.closed_at}"
         if entry.time >= self.closing_time():
             return "data after the closing time"
+        if write.batch and not (self.settings.get("batches") and write.signer and not write.invitation):
+            return "of a batch that is not allowed"
         if (most := self.settings.get("max_payload")) is not None and len(action) > most:
             return f"data of over {most} bytes"
         if invitation := write.invitation:

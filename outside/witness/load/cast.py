@@ -2,10 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from math import ceil
 from typing import Any
 
-from . import cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
+from . import batches, cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
+
+RUSH_PER_PROCESS = 2500
+ROAMERS = 3
 
 Part = Callable[[Client], list[Awaitable[None]]]
 Follower = Callable[[Client, bytes, Place], Coroutine[Any, Any, None]]
@@ -91,6 +95,33 @@ def governors(client: Client) -> list[Awaitable[None]]:
     return [council.councils(client), retention.retention(client)]
 
 
+def batchers(client: Client) -> list[Awaitable[None]]:
+    return [batches.steady(client, name) for name in batches.STEADY]
+
+
+def racing_batchers(client: Client) -> list[Awaitable[None]]:
+    races = (batches.conflicts, batches.expected_numbers, batches.revocations, batches.switches)
+    return [race(client) for race in (*races, batches.forgers, batches.reel)]
+
+
+class Rusher:
+    """One process's share of the rush."""
+
+    def __init__(self, number: int, rate: float) -> None:
+        self.rate, self.__name__ = rate, f"rusher-{number}"
+
+    def __call__(self, client: Client) -> list[Awaitable[None]]:
+        return [writers.steady(client, "rush", self.rate)]
+
+
+def rush_races(client: Client) -> list[Awaitable[None]]:
+    return [writers.revocations(client, "rush")]
+
+
+def rush_follower(client: Client) -> list[Awaitable[None]]:
+    return [_follow(client, "rush", cli.follower)]
+
+
 def python_writers(client: Client) -> list[Awaitable[None]]:
     from . import python_sdk
 
@@ -101,6 +132,16 @@ def python_followers(client: Client) -> list[Awaitable[None]]:
     from . import python_sdk
 
     return [_follow(client, name, python_sdk.follower) for name in ("auction", "mixed", "hall")]
+
+
+def python_roamers(client: Client) -> list[Awaitable[None]]:
+    from . import python_sdk
+
+    return [python_sdk.roamer(client) for _ in range(ROAMERS * client.stage.hubs)]
+
+
+def typescript_roamers(client: Client) -> list[Awaitable[None]]:
+    return [typescript_sdk.roamer(client) for _ in range(ROAMERS * client.stage.hubs)]
 
 
 def typescript_writers(client: Client) -> list[Awaitable[None]]:
@@ -114,8 +155,8 @@ def typescript_followers(client: Client) -> list[Awaitable[None]]:
 Parts = tuple[list[Part], list[Part]]
 """The parts that end when the faults do, and those that then read on to the last entry."""
 SDKS: dict[str, Parts] = {
-    "python": ([python_writers], [python_followers]),
-    "typescript": ([typescript_writers], [typescript_followers]),
+    "python": ([python_writers], [python_followers, python_roamers]),
+    "typescript": ([typescript_writers], [typescript_followers, typescript_roamers]),
 }
 SIDESHOWS: dict[str, Parts] = {
     "hall": ([hall_writers, ushers], []),
@@ -123,12 +164,15 @@ SIDESHOWS: dict[str, Parts] = {
     "lots": ([bidders_of_lots], []),
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
+    "batches": ([batchers, racing_batchers], []),
 }
 
 
-def parts(extras: Sequence[str], seats: int) -> Parts:
+def parts(extras: Sequence[str], stage: Stage) -> Parts:
     chosen: list[Parts] = [([bids, rooms, races], [followers]), *((SDKS | SIDESHOWS)[name] for name in extras)]
-    chosen.append(([], [Seat(node) for node in range(seats)]))
+    chosen.append(([], [Seat(node) for node in range(len(stage.seats))]))
+    if count := ceil(stage.rush / RUSH_PER_PROCESS):
+        chosen.append(([rush_races, *(Rusher(n, stage.rush / count) for n in range(count))], [rush_follower]))
     return [part for first, _ in chosen for part in first], [part for _, last in chosen for part in last]
 
 

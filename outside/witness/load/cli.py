@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..record import Attempt, Head, Seen, Trouble, now
-from ..wire import identity_of, payload_hash
+from ..wire import WriteId, batch, payload_hash
 from .client import Client, Place
 from .http import LINE_BYTES, glimpse_of_json
 
@@ -66,21 +66,27 @@ def note_result(
     client: Client,
     via: str,
     ns: bytes,
-    payload: bytes,
+    payload: bytes | list[bytes],
     sent: float,
     result: dict[str, Any],
     pipeline: str = "",
 ) -> None:
-    """Records a write by `KEY`, from a result in the form of `write --json`."""
+    """Records a write by `KEY`, from a result in the form of `write --json`. A list is an atomic batch."""
     if result["id"] is not None:
+        key, write_id = client.writers[0], WriteId.printed(result["id"])
+        content = payload_hash(payload) if isinstance(payload, bytes) else batch(key, ns, write_id, payload).content()
+        parts = [] if isinstance(payload, bytes) else [payload_hash(one).hex() for one in payload]
+        count = len(parts) or 1
+        if result["seq"] and (result.get("last_seq") or result["seq"]) != result["seq"] + count - 1:
+            client.record(Trouble("whole-batches", f"{via} says of {count} entries: {result}"))
         client.record(
             Attempt(
-                *(via, ns.hex(), client.writers[0].public.hex(), identity_of(result["id"])),
-                *(payload_hash(payload).hex(), sent, now()),
+                *(via, ns.hex(), key.public.hex(), write_id.identity(), content.hex(), sent, now()),
                 outcome=result["outcome"],
                 seq=result["seq"],
                 reason=result["reason"] or "",
                 pipeline=pipeline,
+                parts=parts,
             )
         )
 
@@ -89,12 +95,13 @@ async def writer(client: Client) -> None:
     """Writes, repeats with the ID that was printed or given, and reads the entry back from any node."""
     ns = client.stage.ns("mixed")
     while client.running():
-        payload, write_id = client.payload(), client.random.choice([None, client.unique()])
+        payload, write_id = client.payload_or_batch(), client.random.choice([None, client.unique()])
+        stdin, flags = (payload, []) if isinstance(payload, bytes) else (b"\n".join(payload), ["--batch"])
         verdicts, seq = 0, None
         while verdicts < 2:
-            words = ["write", ns.hex(), "--key", KEY, *(["--id", write_id] if write_id else [])]
+            words = ["write", ns.hex(), "--key", KEY, *flags, *(["--id", write_id] if write_id else [])]
             sent = now()
-            code, results = await run(client, *words, *_through(client), stdin=payload)
+            code, results = await run(client, *words, *_through(client), stdin=stdin)
             for result in results:
                 note_result(client, "cli", ns, payload, sent, result)
                 if code != EXIT_CODES[result["outcome"]]:
@@ -116,7 +123,7 @@ async def lines(client: Client) -> None:
     ns = client.stage.ns("mixed")
     while client.running():
         pipeline, sent = client.unique(), now()
-        payloads = [client.unique().encode() for _ in range(150)]
+        payloads = [client.unique().encode() for _ in range(client.burst() or 150)]
         words = ["write", ns.hex(), "--lines", "--key", KEY, *_through(client)]
         _, results = await run(client, *words, stdin=b"\n".join(payloads))
         for payload, result in zip(payloads, results, strict=False):

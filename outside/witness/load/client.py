@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import aiohttp
 
 from .. import wire
-from ..record import PROGRESS_LIMIT_S, Logged, Recorder, Trouble, clock_ms, now
+from ..record import PROGRESS_LIMIT_S, Recorder, Trouble, clock_ms, logged, now
 from ..wire import Key, Write, WriteId
 from .socket import Answer, Socket
 
@@ -25,10 +25,11 @@ TOKEN_LIFE_MS = 1_800_000
 INVITATION_LIFE_MS = 600_000
 WRITERS = 64
 PAGE_ENTRIES = 2000
+BURST_WRITES = 1500
 PAST_THE_END = 1 << 40
 ROOMS = [f"room-{number}" for number in range(6)]
 PUBLIC = ["auction", "contest", "door", "mixed", *ROOMS]
-STANDING = [*PUBLIC, "private", "hall", "ledger"]
+STANDING = [*PUBLIC, "private", "hall", "ledger", "reel", "rush"]
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,14 @@ class Stage:
     """The build that the network starts as. Its command line and its kind of invitation then carry the load."""
     pings: bool
     """Silent follows ping. Only other machines need that: this one's kernel closes a dead node's connections."""
+    batches: bool = False
+    """The load has atomic batches, so its sockets name the version that reads them."""
+    hubs: bool = False
+    """Gateways steer the writers of a busy committee, so the SDKs also write to the busiest namespace."""
+    relays: bool = False
+    """The hall's pages are so heavy that gateways pass them on."""
+    rush: float = 0
+    """Further writes a second, all to one namespace."""
 
     def key(self, name: str) -> Key:
         return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
@@ -65,6 +74,9 @@ class Stage:
 
     def ns(self, name: str) -> bytes:
         return wire.digest(2, self.policy(name))
+
+    def busiest(self) -> bytes:
+        return self.ns("rush" if self.rush else "auction")
 
 
 class Stuck(Exception):
@@ -82,7 +94,7 @@ class Client:
         self._healed_at: float | None = None
 
     def dial(self, url: str) -> Socket:
-        return Socket(self.http, url, self.record, self.name, self.stage.pings)
+        return Socket(self.http, url, self.record, self.name, self.stage.pings, self.stage.batches)
 
     def any_socket(self) -> Socket:
         return self.random.choice(self.sockets)
@@ -100,6 +112,15 @@ class Client:
         """Never the same twice. Most are small text, and a few are large or not UTF-8."""
         size = self.random.choices([0, 100, 5000, 300_000], [5000, 1000, 20, 1])[0]
         return self.unique().encode() + self.random.randbytes(size)
+
+    def payload_or_batch(self) -> bytes | list[bytes]:
+        if self.stage.batches and self.random.random() < 0.5:
+            return [self.unique().encode() for _ in range(self.random.randint(2, 9))]
+        return self.payload()
+
+    def burst(self) -> int:
+        """Now and then, so many writes as an ordered writer that is given them at once will gather. Otherwise 0."""
+        return BURST_WRITES * (self.stage.batches and self.random.random() < 0.25)
 
     def token(self, key: Key, ns: bytes, life_ms: int = TOKEN_LIFE_MS) -> bytes:
         return key.token(ns, clock_ms() + life_ms)
@@ -171,8 +192,8 @@ class Client:
         name, token = ns.hex()[:12], self.token(self.owner, ns)
         while True:
             page = await self.insist(f"reading {name}", lambda s: s.read(ns, start, PAGE_ENTRIES, token))  # noqa: B023
-            for entry in page.entries:
-                self.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
+            for event in logged(ns, page.entries):
+                self.record(event)
             start += len(page.entries)
             if start > page.size:
                 return start
@@ -183,16 +204,25 @@ class Client:
         """The same for a log that has only changes from `start` on, which may be below the floor."""
         token = self.token(self.owner, ns)
         page = await self.insist(f"the policy of {ns.hex()[:12]}", lambda socket: socket.policy(ns, start, token))
-        for entry in page.entries:
-            self.record(Logged(ns.hex(), entry.seq, entry.time, entry.write.raw.hex()))
+        for event in logged(ns, page.entries):
+            self.record(event)
         return page.head.size + 1
 
-    async def follow_to_end(self, ns: bytes, who: str, follower: Coroutine[Any, Any, None], at: "Place") -> None:
-        """Runs a follower until it has the last entry that the load wrote."""
+    async def follow_to_end(
+        self,
+        ns: bytes,
+        who: str,
+        follower: Coroutine[Any, Any, None],
+        at: "Place",
+        has_written: asyncio.Event | None = None,
+    ) -> None:
+        """Runs a follower until it has the last entry that the load wrote, and any writes of its own have ended."""
         async with asyncio.TaskGroup() as group:
             task = group.create_task(follower)
             while not self.stage.written.is_set():
                 await asyncio.sleep(0.1)
+            if has_written:
+                await asyncio.wait_for(has_written.wait(), PROGRESS_LIMIT_S)
             size, limit = await self.size(ns), now() + PROGRESS_LIMIT_S
             while at.last < size:
                 if now() > limit:

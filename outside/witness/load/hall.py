@@ -9,6 +9,8 @@ from .client import PAGE_ENTRIES, Client, Place, Stage
 
 COPIES_BYTES_PER_S = 14 << 20
 """To all readers' nodes together."""
+RELAYED_BYTES_PER_S = 6 << 20
+"""To each reader's node. Three such copies are more than a member sends itself."""
 SHARE_OF_RATE = 0.4
 RANGES_AT_ONCE = 10
 """Of 1 MiB each."""
@@ -29,8 +31,9 @@ async def prepare(client: Client) -> None:
 
 
 async def speakers(client: Client) -> None:
-    rate = client.stage.rate * SHARE_OF_RATE
-    await writers.steady(client, "hall", rate, round(COPIES_BYTES_PER_S / (len(client.stage.urls) - 1) / rate))
+    stage, rate = client.stage, client.stage.rate * SHARE_OF_RATE
+    bytes_per_s = RELAYED_BYTES_PER_S if stage.relays else COPIES_BYTES_PER_S / (len(stage.urls) - 1)
+    await writers.steady(client, "hall", rate, round(bytes_per_s / rate))
 
 
 async def seated(client: Client, node: int, at: Place) -> None:

@@ -23,7 +23,8 @@ def glimpse_of_json(entry: dict[str, Any]) -> Glimpse:
     payload = None
     if entry["kind"] == "data":
         payload = base64.b64decode(entry["data_b64"]) if "data_b64" in entry else entry["data"].encode()
-    return glimpse(entry["seq"], entry["time"], entry["signer"], payload)
+    span = (entry["batch"]["first"], entry["batch"]["last"]) if entry.get("batch") else None
+    return glimpse(entry["seq"], entry["time"], entry["signer"], payload, span)
 
 
 async def _post(client: Client, write: Write) -> Answer:

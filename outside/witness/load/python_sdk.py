@@ -26,16 +26,18 @@ async def result_of(write: Awaitable[Any]) -> dict[str, Any]:
         saved = await write
     except keelway.WriteError as error:
         return {"outcome": OUTCOMES[type(error)], "seq": None, "reason": error.reason, "id": error.id}
-    return {"outcome": "saved", "seq": saved.seq, "reason": None, "id": saved.id}
+    last_seq = getattr(saved, "last_seq", None)  # An earlier release's client has none.
+    return {"outcome": "saved", "seq": saved.seq, "last_seq": last_seq, "reason": None, "id": saved.id}
 
 
 async def _single(client: Client, sdk: Any, ns: bytes) -> None:
     while client.running():
-        payload, write_id = client.payload(), client.random.choice([None, client.unique()])
+        payload, write_id = client.payload_or_batch(), client.random.choice([None, client.unique()])
         verdicts = 0
         while verdicts < 2:
             sent = now()
-            result = await result_of(sdk.write(ns.hex(), payload, id=write_id))
+            write = sdk.write if isinstance(payload, bytes) else sdk.write_batch
+            result = await result_of(write(ns.hex(), payload, id=write_id))
             note_result(client, "python", ns, payload, sent, result)
             write_id = result["id"] or write_id
             verdicts += result["outcome"] in ("saved", "refused")
@@ -48,13 +50,13 @@ async def _single(client: Client, sdk: Any, ns: bytes) -> None:
 
 async def _ordered(client: Client, sdk: Any, ns: bytes) -> None:
     while client.running():
-        pipeline, writes = client.unique(), []
+        pipeline, writes, burst = client.unique(), [], client.burst()
         with suppress(keelway.WriteError):
             async with sdk.writer(ns.hex()) as writer:
-                for _ in range(200):
+                for _ in range(burst or 200):
                     payload, sent = client.payload(), now()
                     writes.append((payload, sent, await writer.write(payload)))
-                    await client.pause(0.01)
+                    await client.pause(0 if burst else 0.01)
         for payload, sent, pending in writes:
             note_result(client, "python", ns, payload, sent, await result_of(pending), pipeline)
 
@@ -65,14 +67,26 @@ async def writers(client: Client) -> None:
         await asyncio.gather(_single(client, sdk, ns), _ordered(client, sdk, ns))
 
 
-async def follower(client: Client, ns: bytes, at: Place) -> None:
+async def _follow(client: Client, sdk: Any, ns: bytes, at: Place) -> None:
     stream, reader = client.unique(), client.writers[0].public.hex()
+    try:
+        async for entry in await sdk.read(ns.hex(), follow=True):
+            payload = entry.data if entry.kind == "data" else None
+            seen = glimpse(entry.seq, round(entry.time * 1000), entry.signer, payload, getattr(entry, "batch", None))
+            client.record(Seen("python", ns.hex(), reader, stream, 1, now(), [seen]))
+            at.last = entry.seq
+    except keelway.ReadError as error:
+        client.record(Trouble("progress", f"the Python client's follow ended at {at.last}: {error!r}"))
+
+
+async def follower(client: Client, ns: bytes, at: Place) -> None:
     async with await connect(client) as sdk:
-        try:
-            async for entry in await sdk.read(ns.hex(), follow=True):
-                payload = entry.data if entry.kind == "data" else None
-                seen = glimpse(entry.seq, round(entry.time * 1000), entry.signer, payload)
-                client.record(Seen("python", ns.hex(), reader, stream, 1, now(), [seen]))
-                at.last = entry.seq
-        except keelway.ReadError as error:
-            client.record(Trouble("progress", f"the Python client's follow ended at {at.last}: {error!r}"))
+        await _follow(client, sdk, ns, at)
+
+
+async def roamer(client: Client) -> None:
+    """Writes to a busy namespace, which gets it steered to a hub, and follows a private one on the same connection."""
+    auction, private, at = client.stage.busiest(), client.stage.ns("hall"), Place()
+    async with await connect(client) as sdk:
+        following = client.follow_to_end(private, "Python roamer", _follow(client, sdk, private, at), at)
+        await asyncio.gather(_single(client, sdk, auction), _ordered(client, sdk, auction), following)

@@ -16,6 +16,8 @@ ANSWER_WAIT_S = 2.0
 REDIAL_WAIT_S = 0.2
 PING_AFTER_S = 1.0
 MESSAGE_BYTES = 8 << 20
+READS_BATCHES = b"\2" + u64((1 << 52) + 3)
+"""The request that names a client's version."""
 
 # Each variant's name, and the size of the number that it carries.
 REFUSALS = [
@@ -27,6 +29,8 @@ NOT_YETS = [
     *[("no_namespace", 0), ("not_writer", 0), ("not_entitled", 0), ("seq_ahead", 8)],
     *[("predecessor_missing", 0), ("deadline_too_far", 8), ("no_ticket", 0), ("over_quota", 0)],
     *[("blocked", 0), ("disk_full", 0), ("other_era", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
+    *[("closes_early", 8), ("unplaceable", 0), ("forgotten", 0), ("ticket_lapsed", 0), ("outdated", 0)],
+    *[("no_batches", 0), ("over_burst", 8), ("network_outdated", 0)],
 ]
 DECLINES = [
     ("busy", 4),
@@ -77,7 +81,16 @@ def _read_decline(cursor: Cursor) -> Answer:
 class Socket:
     """A connection to one node, dialled again when it is next used."""
 
-    def __init__(self, http: aiohttp.ClientSession, url: str, record: Recorder, name: str, pings: bool) -> None:
+    def __init__(
+        self,
+        http: aiohttp.ClientSession,
+        url: str,
+        record: Recorder,
+        name: str,
+        pings: bool,
+        reads_batches: bool = False,
+    ) -> None:
+        self.reads_batches = reads_batches
         self.http, self.url, self.record, self.name, self.pings = http, url, record, name, pings
         self.answer_wait_s: float | None = ANSWER_WAIT_S
         """With None, a request waits for as long as its connection lasts."""
@@ -193,6 +206,8 @@ class Socket:
 
     async def _send(self, ws: aiohttp.ClientWebSocketResponse) -> None:
         with suppress(aiohttp.ClientError, OSError):
+            if self.reads_batches:
+                await ws.send_bytes(READS_BATCHES)
             while True:
                 message = bytearray(await self._outbox.get())
                 while not self._outbox.empty() and len(message) < MESSAGE_BYTES // 2:
