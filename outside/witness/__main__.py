@@ -25,6 +25,8 @@ from .proofs import Directory
 from .record import Clock, Trouble, clock_ms, load, now
 
 EXAMPLES_SHOWN = 3
+STEERING_NODES = 18
+"""Gateways steer nobody unless their site has four nodes beside its members."""
 NEEDED = [
     *(f"saved via {via}" for via in ("socket", "http", "cli")),
     *(f"entries read via {via}" for via in ("socket", "http", "events", "cli")),
@@ -90,7 +92,7 @@ def arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=60, help="how long to load it; undo every fault by then")
     args = parser.parse_args()
     usual = [fault.__name__ for fault in SURVIVABLE + ON_OWN_DISKS * args.power_cuts] + ["clocks"] * args.clock_jumps
-    usual += ["hub"] * bool(args.hubs and args.sdks)
+    usual += ["hub"] * bool(args.hubs and args.sdks and args.nodes >= STEERING_NODES)
     args.faults = [] if args.network else args.faults or usual
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:

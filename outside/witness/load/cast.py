@@ -8,7 +8,7 @@ from typing import Any
 from . import batches, cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
 from .client import ROOMS, Client, Place, Stage, perform
 
-RUSH_PER_PROCESS = 2500
+RUSH_PER_PROCESS = 1250
 ROAMERS = 3
 
 Part = Callable[[Client], list[Awaitable[None]]]

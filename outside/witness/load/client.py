@@ -28,8 +28,8 @@ PAGE_ENTRIES = 2000
 BURST_WRITES = 1500
 PAST_THE_END = 1 << 40
 ROOMS = [f"room-{number}" for number in range(6)]
-PUBLIC = ["auction", "contest", "door", "mixed", *ROOMS]
-STANDING = [*PUBLIC, "private", "hall", "ledger", "reel", "rush"]
+PUBLIC = ["auction", "contest", "door", "mixed", "rush", *ROOMS]
+STANDING = [*PUBLIC, "private", "hall", "ledger", "reel"]
 
 
 @dataclass(frozen=True)
