@@ -234,6 +234,18 @@ def test_a_stream_says_why_it_cannot_start(network: Network) -> None:
         assert "read from 3" in proxy.http.get("/v1/ns/room/entries?from=2").json()["error"]
 
 
+def test_a_read_starts_at_the_last_data_and_a_follow_takes_the_newest(network: Network) -> None:
+    for command in "ns create lot", "write lot 1", "write lot 2", "ns close lot":
+        network.cli(*command.split())
+    with running(network) as proxy:
+        page = proxy.http.get("/v1/ns/lot/page", params={"from": "last-data"}).json()
+        assert page["entries"][0] == network.cli("read", "lot")[2]
+        assert proxy.http.get("/v1/ns/lot/entries", params={"latest_ms": 50}).status_code == 400
+        watch = {"latest_ms": "50", "follow": "true", "from": "2"}
+        with proxy.http.stream("GET", "/v1/ns/lot/entries", params=watch) as lines:
+            assert json.loads(next(lines.iter_lines())) == page["entries"][0] | {"skipped": 1}
+
+
 def test_a_worker_rejects_an_entry_and_learns_of_the_close(network: Network) -> None:
     for command in "ns create lot", "ns create dead", "write lot bad", "write lot bid", "ns close lot":
         network.cli(*command.split())

@@ -152,6 +152,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Each HTTP request is a client](http-api.md)
 - [The proxy as a whole client, and dated receipts](proxy.md)
 - [Groups of workers](groups.md)
+- [Starting at the right place, and watching a price](watching-a-price.md)
 - [Seeing the whole network from one node](console.md)
 - [Health checks that try the committee](health-checks.md)
 - [Upgrading one node at a time](rolling-upgrades.md)

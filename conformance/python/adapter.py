@@ -35,6 +35,13 @@ def seq(pending: keelway.Pending | None) -> int | None:
     return None
 
 
+def in_seconds(options: Json) -> Json:
+    names = {"since": "since", "latest_ms": "latest"}
+    return {
+        names.get(name, name): value / 1000 if name in names else value for name, value in options.items()
+    }
+
+
 def notice(told: keelway.Notice) -> Json:
     fields = told._asdict() | {"time": told.time and round(told.time * 1000)}
     return {name: value for name, value in fields.items() if value is not None}
@@ -144,7 +151,7 @@ class Adapter:
         return {"seqs": seqs, "ids": ids}
 
     def open(self, ns: str, **options: Any) -> Json:
-        self.readers[ns] = self.client.read(ns, **options)
+        self.readers[ns] = self.client.read(ns, **in_seconds(options))
         return {}
 
     def policy(self, key: keelway.Key, ns: str) -> Json:
@@ -178,7 +185,7 @@ class Adapter:
         return {}
 
     def read_app(self, ns: str, **options: Any) -> Json:
-        self.source = self.client.read_app(ns, on_error=self.failed.append, **options)
+        self.source = self.client.read_app(ns, on_error=self.failed.append, **in_seconds(options))
         return {"cursor": self.source.cursor}
 
     def join(self, ns: str, lease_ms: int, places: list[str] | None = None, **options: Any) -> Json:
@@ -243,7 +250,7 @@ class Adapter:
             | ({"batch": {"first": e.batch[0], "last": e.batch[1]}} if e.batch else {})
             for e in islice(self.readers[ns], count)
         ]
-        return {"entries": entries, "cursor": self.readers[ns].cursor}
+        return {"entries": entries, "cursor": self.readers[ns].cursor, "skipped": self.readers[ns].skipped}
 
 
 def main() -> None:

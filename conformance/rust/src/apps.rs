@@ -1,7 +1,7 @@
 //! The calls on whole apps and on groups.
 
 use anyhow::{Context, Result};
-use keelway_client::format::{NsId, SecretKey};
+use keelway_client::format::{NsId, SecretKey, Time};
 use keelway_client::{
     AppBatch, AppReader, Client, Cursor, Group, GroupError, Read, ReadError, Start, Turn, Worker,
 };
@@ -14,6 +14,7 @@ pub enum Op {
     ReadApp {
         follow: Option<bool>,
         resume: Option<String>,
+        since: Option<u64>,
         start: Option<String>,
     },
     Join {
@@ -57,15 +58,20 @@ impl Op {
         open: &mut Option<Batches>,
     ) -> Result<Value> {
         match self {
-            Self::ReadApp { follow, resume, start } => {
+            Self::ReadApp { follow, resume, start, since } => {
                 let start = match start.as_deref() {
                     Some("next") => Start::Next,
                     Some("last") => Start::Last,
+                    Some("last-data") => Start::LastData,
                     _ => Start::Earliest,
                 };
                 let places =
                     resume.unwrap_or_default().lines().map(str::parse).collect::<Result<Vec<_>, _>>()?;
-                let read = Read { follow: follow.unwrap_or(false), ..Read::new(app).key(key?).start(start) };
+                let read = Read {
+                    since: since.map(Time),
+                    follow: follow.unwrap_or(false),
+                    ..Read::new(app).key(key?).start(start)
+                };
                 let reader = client.read_app(read, places).await?;
                 let cursor = Vec::from_iter(reader.cursors().map(|cursor| cursor.to_string())).join("\n");
                 *open = Some(Batches::App(reader.into()));

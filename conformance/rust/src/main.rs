@@ -95,6 +95,8 @@ enum Op {
         follow: Option<bool>,
         resume: Option<String>,
         token: Option<String>,
+        since: Option<u64>,
+        latest_ms: Option<u64>,
     },
     Take {
         count: usize,
@@ -251,11 +253,12 @@ impl Adapter {
                 let entries = client.policy(ns, key()?.into()).await?.entries;
                 json!({"kinds": entries.iter().map(|entry| entry.write.body.action.kind()).collect::<Vec<_>>()})
             }
-            Op::Open { start, to, follow, resume, token } => {
+            Op::Open { start, to, follow, resume, token, since, latest_ms } => {
                 let start = match (resume, start) {
                     (Some(cursor), _) => Start::After(cursor.parse()?),
                     (_, Some(start)) if start == "earliest" => Start::Earliest,
                     (_, Some(start)) if start == "last" => Start::Last,
+                    (_, Some(start)) if start == "last-data" => Start::LastData,
                     (_, Some(start)) if start == "next" => Start::Next,
                     (_, start) => Start::At(start.and_then(|start| start.as_u64()).unwrap_or(1)),
                 };
@@ -264,7 +267,8 @@ impl Adapter {
                     (_, Some(key)) => Read::new(ns).key(key),
                     _ => Read::new(ns),
                 };
-                let read = Read { to, follow: follow.unwrap_or(false), ..read.start(start) };
+                let (since, latest) = (since.map(Time), latest_ms.map(Duration::from_millis));
+                let read = Read { to, since, latest, follow: follow.unwrap_or(false), ..read.start(start) };
                 self.readers.insert(ns, client.read(read).await?);
                 json!({})
             }
@@ -273,7 +277,7 @@ impl Adapter {
                 let taken: Vec<_> = reader.by_ref().take(count).collect().await;
                 let entries =
                     taken.into_iter().map(|taken| taken.map(entry)).collect::<Result<Vec<_>, _>>()?;
-                json!({"entries": entries, "cursor": reader.cursor().to_string()})
+                json!({"entries": entries, "cursor": reader.cursor().to_string(), "skipped": reader.skipped()})
             }
         })
     }

@@ -103,6 +103,9 @@ impl Client {
         places: impl IntoIterator<Item = Cursor>,
     ) -> Result<AppReader, ReadError> {
         let mut places: HashMap<_, _> = places.into_iter().map(|cursor| (cursor.ns, cursor)).collect();
+        if let (Start::At(..=1), Some(_)) = (read.from, read.since) {
+            read.from = Start::Earliest;
+        }
         let is_fixed = matches!(read.from, Start::At(_) | Start::After(_));
         if !is_fixed && !places.is_empty() {
             read.from = Start::Earliest;
@@ -153,7 +156,7 @@ impl AppReader {
             mark_id: read.ns,
             shared: Shared::new(
                 client.clone(),
-                Read { group, wait: false, ..read },
+                Read { group, wait: false, latest: None, ..read },
                 catalog.listers.clone(),
                 rules,
             ),

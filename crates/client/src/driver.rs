@@ -35,7 +35,8 @@ pub(crate) enum Message {
 pub(crate) enum Listener {
     Write(Callback),
     Answer(oneshot::Sender<Result<Answer, ReadError>>),
-    Read(mpsc::UnboundedSender<ReadEvent>),
+    /// Boxed, since a channel takes room for 32 at once, and a client may have 65,536.
+    Read(mpsc::UnboundedSender<Box<ReadEvent>>),
 }
 
 /// The machine bounds how many of these are under way.
@@ -291,7 +292,7 @@ impl Driver {
 
     fn tell_reader(&self, id: Id, event: ReadEvent) {
         if let Some(Listener::Read(reader)) = self.listeners.get(&id) {
-            drop(reader.send(event));
+            drop(reader.send(event.into()));
         }
     }
 

@@ -17,6 +17,9 @@ pub struct Reader {
     feed: Feed,
     head: Certified<Head>,
     place: Place,
+    /// The last entry of the last batch, and how many lay between that batch and the one before.
+    last: Seq,
+    skipped: Seq,
     /// What is left of the batch that is being yielded entry by entry.
     rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>, Lineage)>,
 }
@@ -26,22 +29,30 @@ pub struct Reader {
 struct Feed {
     client: Client,
     id: Id,
-    events: mpsc::UnboundedReceiver<ReadEvent>,
+    events: mpsc::UnboundedReceiver<Box<ReadEvent>>,
     /// The next event, if it has been looked at. It still counts against the budget.
     peeked: Option<Box<ReadEvent>>,
     unreported_bytes: usize,
+    /// Whether it follows only the newest entry, and so asks for the next only when its consumer does.
+    is_paced: bool,
     ended: bool,
 }
 
 impl Reader {
     pub(crate) async fn open(client: Client, read: Read) -> Result<Self, ReadError> {
         let (id, (sender, events)) = (client.id(), mpsc::unbounded_channel());
+        let is_paced = read.latest.is_some();
         client.command(id, Command::Read(read), Some(Listener::Read(sender)));
-        let mut feed = Feed { client, id, events, peeked: None, unreported_bytes: 0, ended: false };
-        match feed.events.recv().await {
-            Some(ReadEvent::Started(head, cursor)) => {
-                Ok(Self { feed, head: *head, place: Place::new(cursor), rest: None })
-            }
+        let mut feed = Feed { client, id, events, peeked: None, unreported_bytes: 0, is_paced, ended: false };
+        match feed.events.recv().await.map(|event| *event) {
+            Some(ReadEvent::Started(head, cursor)) => Ok(Self {
+                feed,
+                head: *head,
+                place: Place::new(cursor),
+                last: cursor.seq,
+                skipped: 0,
+                rest: None,
+            }),
             Some(ReadEvent::Ended(Err(error))) => Err(error),
             _ => Err(ReadError::Stopped),
         }
@@ -50,6 +61,19 @@ impl Reader {
     /// The namespace's head when the read started.
     pub fn head(&self) -> &Certified<Head> {
         &self.head
+    }
+
+    /// How many entries it passed over just before the last batch, as one that follows the [latest](Read::latest) does.
+    pub fn skipped(&self) -> Seq {
+        self.skipped
+    }
+
+    fn poll_feed(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
+        self.feed.poll_batch(cx).map_ok(|batch| {
+            self.skipped = batch.entries[0].seq.saturating_sub(self.last + 1);
+            self.last = batch.entries[batch.entries.len() - 1].seq;
+            batch
+        })
     }
 
     /// The place after the last entry yielded. [`crate::Start::After`] resumes from it.
@@ -66,7 +90,7 @@ impl Reader {
     /// Waits until [`Reader::next_batch`] has an answer, and gives the size of that batch's head, or 0 at the end.
     pub(crate) async fn peek_size(&mut self) -> Seq {
         if self.feed.peeked.is_none() && !self.feed.ended {
-            self.feed.peeked = self.feed.events.recv().await.map(Box::new);
+            self.feed.peeked = self.feed.events.recv().await;
         }
         if let Some(ReadEvent::Entries(batch)) = self.feed.peeked.as_deref() {
             batch.page.head.item.size
@@ -79,7 +103,7 @@ impl Reader {
     pub fn poll_at_hand(&mut self, cx: &mut Context) -> Poll<Option<Result<(), ReadError>>> {
         while self.size_hint().0 == 0 {
             self.rest = None;
-            let Some(batch) = ready!(self.feed.poll_batch(cx)?) else { return Poll::Ready(None) };
+            let Some(batch) = ready!(self.poll_feed(cx)?) else { return Poll::Ready(None) };
             self.place.descend(batch.lineage);
             self.rest = Some((batch.entries.into_iter(), batch.page, batch.lineage));
         }
@@ -95,7 +119,7 @@ impl Reader {
     pub fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
         let next = match self.rest.take().filter(|(entries, ..)| entries.len() > 0) {
             Some((entries, page, lineage)) => Some(Ok(Batch { entries: entries.collect(), page, lineage })),
-            None => ready!(self.feed.poll_batch(cx)),
+            None => ready!(self.poll_feed(cx)),
         };
         if let Some(Ok(Batch { entries, page, lineage })) = &next
             && let Some(last) = entries.last()
@@ -122,21 +146,29 @@ impl Stream for Reader {
 }
 
 impl Feed {
+    fn report(&mut self) {
+        let bytes = std::mem::take(&mut self.unreported_bytes);
+        self.client.command(self.id, Command::Consumed { bytes }, None);
+    }
+
     fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
         if self.ended {
             return Poll::Ready(None);
+        } else if self.is_paced && self.unreported_bytes > 0 {
+            self.report();
         }
         let event = match self.peeked.take() {
-            Some(event) => Some(*event),
+            Some(event) => Some(event),
             None => ready!(self.events.poll_recv(cx)),
         };
-        let end = match event {
+        let end = match event.map(|event| *event) {
             Some(ReadEvent::Entries(batch)) => {
                 self.unreported_bytes += batch.weight();
                 // It is reported in steps, so that a small live page costs no message.
-                if self.unreported_bytes >= self.client.tuning().least_read_ahead_bytes() / 2 {
-                    let bytes = std::mem::take(&mut self.unreported_bytes);
-                    self.client.command(self.id, Command::Consumed { bytes }, None);
+                if !self.is_paced
+                    && self.unreported_bytes >= self.client.tuning().least_read_ahead_bytes() / 2
+                {
+                    self.report();
                 }
                 return Poll::Ready(Some(Ok(batch)));
             }

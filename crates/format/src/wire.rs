@@ -58,6 +58,12 @@ pub enum Request {
         tag: Tag,
         call: Box<Call>,
     },
+    /// Has the granted follow under this tag send no more live pages but one: its last entry, as soon as that is later
+    /// than `after`. If the node no longer has it, the follow is declined as busy.
+    Newest {
+        tag: Tag,
+        after: Seq,
+    },
 }
 
 impl Request {

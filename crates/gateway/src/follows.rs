@@ -13,6 +13,7 @@ use crate::returns::Returns;
 use crate::sessions::{Call, Open};
 use crate::slices::Index;
 use crate::streams::Streams;
+use crate::watchers::Watchers;
 use crate::witnesses::Seat;
 use crate::{Context, Way};
 use foldhash::HashMap;
@@ -75,6 +76,7 @@ pub(crate) struct Follows {
     pub fills: Fills,
     /// The members for which this gateway has been a relay, each with until when it is.
     pub relays_for: HashMap<PublicKey, Duration>,
+    pub watchers: Watchers,
     pub streams: Streams,
     pub returns: Returns,
     /// The cursors of the streams that have broken off, for the members that are asked to grant them again.
@@ -108,6 +110,7 @@ impl Follows {
         self.set(open, false);
         self.all.remove(&(ns, open.call()));
         self.refused.remove(&(ns, open.call()));
+        self.watchers.remove(ns, open.call());
         let was_last = !self.has(ns);
         if was_last {
             self.disband(ns, out);
@@ -227,7 +230,10 @@ impl Follows {
     fn send(&mut self, pages: &[Arc<Page>], out: &mut Outbox) -> usize {
         let Some(last) = pages.last() else { return 0 };
         let (mut parts, mut indexes, mut copies) = (BTreeMap::new(), BTreeMap::new(), 0);
-        for (session, start) in self.audience(last.head.item.ns) {
+        let ns = last.head.item.ns;
+        let is_watched = self.watchers.stir(ns);
+        let only_watches = |session| is_watched && self.watchers.are(ns, self.of_session(ns, session));
+        for (session, start) in self.audience(ns).filter(|(session, _)| !only_watches(*session)) {
             let start = if rule("gateway.follows_get_no_earlier_pages") { start } else { 0 };
             let start = start.max(pages[0].left.size());
             let part = || {

@@ -36,6 +36,7 @@ mod scrutiny;
 mod sessions;
 mod slices;
 mod streams;
+mod watchers;
 mod witnesses;
 
 pub use api::{Context, Counters, Limits, Output};
@@ -407,6 +408,7 @@ impl Gateway {
         self.follows.recent.thin(cx.now);
         self.send_scouts(cx);
         self.follows.poll(&mut self.out, cx.now);
+        self.serve_watchers(cx.now);
         self.out.send_bundles(cx.now);
     }
 

@@ -28,6 +28,12 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<
     Option::<String>::deserialize(deserializer)?.map(|text| parse(&text).map_err(wrong)).transpose()
 }
 
+/// A time with its offset, as in `2030-01-05T18:00:00Z`. One before 1970 counts as that.
+pub fn parse_time(text: &str) -> Option<keelway_format::Time> {
+    let time: jiff::Timestamp = text.parse().ok()?;
+    Some(keelway_format::Time(time.as_millisecond().try_into().unwrap_or(0)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -38,6 +38,7 @@ mod reader;
 mod reads;
 mod receipt;
 mod rhythm;
+mod search;
 mod stewards;
 mod trust;
 mod view;

@@ -4,7 +4,7 @@ use crate::cursor::Cursor;
 use crate::eras::Recovery;
 use crate::lineage::Lineage;
 use crate::outcome::Doubt;
-use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, Run, SecretKey, Seq, Token, limits};
+use keelway_format::{Entry, Era, Frontier, NotYet, NsId, Page, Run, SecretKey, Seq, Time, Token, limits};
 use keelway_log::{
     TrailError,
     audit::{Evidence, Fork},
@@ -39,6 +39,8 @@ pub enum Start {
     Next,
     /// The entry after a cursor's. It is an error if the log is shorter than the cursor, or differs.
     After(Cursor),
+    /// The last data entry that is kept when the read starts, or the next entry if there is none.
+    LastData,
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +62,11 @@ pub struct Read {
     /// Whether a follow ends as busy when the node has no room for it, or when a follow that does not give way needs
     /// its room. Its consumer then reads without following.
     pub gives_way: bool,
+    /// Entries that are stamped before this are passed over. A read from the start searches for the first other one,
+    /// among those that are kept.
+    pub since: Option<Time>,
+    /// Has a follow give only the newest data entry, at most this often. From the start, it begins with the last data.
+    pub latest: Option<Duration>,
 }
 
 impl Read {
@@ -69,6 +76,9 @@ impl Read {
 
     /// A read that is more entries than this behind has a backlog, and takes turns with the other such reads of its group.
     pub const BACKLOG: Seq = 256;
+
+    /// No log reaches this entry. It is the largest number that JavaScript holds exactly.
+    pub(crate) const NOTHING_YET: Seq = (1 << 53) - 1;
 
     /// All entries that exist now, of a public namespace.
     pub fn new(ns: NsId) -> Self {
@@ -83,6 +93,8 @@ impl Read {
             timeout: None,
             group: None,
             gives_way: false,
+            since: None,
+            latest: None,
         }
     }
 
@@ -114,6 +126,17 @@ impl Read {
     #[must_use]
     pub fn follow(self) -> Self {
         Self { follow: true, ..self }
+    }
+
+    #[must_use]
+    pub fn since(self, time: Time) -> Self {
+        Self { since: Some(time), ..self }
+    }
+
+    /// Follows only the newest data entry, at most this often.
+    #[must_use]
+    pub fn latest(self, every: Duration) -> Self {
+        Self { latest: Some(every), follow: true, ..self }
     }
 
     #[must_use]

@@ -7,6 +7,8 @@
 //! When a later era begins, the reader goes back to where it was before its first head, with a cursor at the last
 //! entry that it delivered. So a running read is checked against the recovered log just as a resumed one is.
 
+mod jumps;
+
 use crate::cursor::Cursor;
 use crate::eras::Height;
 use crate::job::Opened;
@@ -14,7 +16,9 @@ use crate::lineage::Lineage;
 use crate::link::Link;
 use crate::read::{Batch, Read, ReadError, Start, counted_bytes, rest_of, tree_after, weight, weight_of};
 use crate::read_ahead::Share;
+use crate::search::Search;
 use crate::window::Window;
+use jumps::Pace;
 use keelway_format::wire::Tag;
 use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
 use keelway_log::Eras;
@@ -51,6 +55,8 @@ pub(crate) struct Reader {
     /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
     pub tracer: Option<Tag>,
     wants_one_entry: bool,
+    search: Option<Box<Search>>,
+    pace: Option<Box<Pace>>,
     /// That of the entries up to `position`. It is empty at first if the read began in the middle of a recovered log.
     lineage: Lineage,
     /// The last entry delivered. None until the first head has come.
@@ -78,6 +84,8 @@ impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
             wants_one_entry: read.to.map(Start::At) == Some(read.from),
+            search: None,
+            pace: Pace::of(&read),
             read,
             opener: None,
             cursor: None,
@@ -110,7 +118,7 @@ impl Reader {
         match self.read.from {
             Start::At(seq) => Some(seq.max(1)),
             Start::After(cursor) => Some(cursor.seq.saturating_add(1)),
-            Start::Earliest | Start::Last | Start::Next => None,
+            Start::Earliest | Start::Last | Start::LastData | Start::Next => None,
         }
     }
 
@@ -120,7 +128,7 @@ impl Reader {
         self.position = Some(match self.read.from {
             Start::After(cursor) => cursor.seq,
             Start::At(seq) => seq.saturating_sub(1),
-            Start::Earliest => 0,
+            Start::Earliest | Start::LastData => 0,
             Start::Last => size - 1,
             Start::Next => size,
         });
@@ -134,13 +142,14 @@ impl Reader {
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
+        self.search_start(size);
         self.unannounced = (!self.is_announced).then(|| Box::new(head.clone()));
     }
 
     /// Whether the start may yet move past trimmed entries.
     pub fn is_seeking(&self) -> bool {
         self.unannounced.is_some()
-            && matches!(self.read.from, Start::Earliest | Start::Last)
+            && (matches!(self.read.from, Start::Earliest | Start::Last) || self.seeks_last_data())
             && self.delivered() < self.size.min(self.last())
             && self.early.first_key_value().is_none_or(|(first, _)| first - 1 > self.delivered())
     }
@@ -158,6 +167,9 @@ impl Reader {
 
     /// Moves the start up to `floor`, if it may move, and returns whether it did.
     pub fn skip_to(&mut self, floor: Seq) -> bool {
+        if let Some(search) = &mut self.search {
+            return search.skip_to(floor);
+        }
         let moves = self.is_seeking() && floor > self.delivered() + 1;
         if moves {
             (self.position, self.has_moved) = (Some(self.size.min(floor - 1)), true);
@@ -183,6 +195,7 @@ impl Reader {
 
     /// Forgets all that it has not delivered, so that it can be opened again from there.
     pub fn go_back(&mut self) {
+        self.stop_jumping();
         if let Some(seq) = self.position.take().filter(|_| self.is_announced) {
             let cursor = Cursor { ns: self.read.ns, seq, root: None, era: self.era, lineage: self.lineage };
             self.read.from = match (self.witness.take(), self.read.from) {
@@ -224,6 +237,7 @@ impl Reader {
     /// Whether it has delivered all that it has heard of, and asks for nothing.
     pub fn is_level(&self) -> bool {
         self.is_announced
+            && !self.is_paced()
             && self.position == Some(self.size)
             && self.asked.is_empty()
             && self.cursor.is_none()
@@ -313,6 +327,7 @@ impl Reader {
     }
 
     fn keep(&mut self, opened: Opened) {
+        let Some(opened) = self.offer(opened) else { return };
         let first = opened.page.first();
         // An empty page ahead of the reader proves nothing that the pages before it won't.
         let useful = !opened.entries.is_empty() || first <= self.delivered().saturating_add(1);
@@ -361,6 +376,7 @@ impl Reader {
             self.position = Some(end.left.size());
             self.has_moved &= end.left.size() < self.size;
             self.witness = Some(end);
+            self.pass_older(&mut entries);
             if !entries.is_empty() {
                 self.unconsumed_bytes += weight(&page);
                 if !self.lineage.is_empty() {
@@ -397,6 +413,9 @@ impl Reader {
 
     /// The next range to ask for: the start of the first gap, if there is room for it.
     pub fn next_gap(&self, allowance: usize, link: &Link) -> Option<RangeInclusive<Seq>> {
+        if self.is_searching() || self.is_paced() {
+            return self.search.as_ref().filter(|_| self.asked.is_empty())?.next();
+        }
         let (next, end) = (self.position?.checked_add(1)?, self.size.min(self.last()));
         let at_once = if self.measured.is_some() && !link.is_thin() { self.window.pages } else { 1 };
         if next > end || self.cursor.is_some() || self.unconsumed_bytes >= allowance {

@@ -17,7 +17,7 @@ use crate::read::{Read, ReadError, Start, weight};
 use crate::read_ahead::Budget;
 use crate::reader::{PAGE_WEIGHT, Reader};
 use crate::view::View;
-use keelway_format::wire::{Query, Tag};
+use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Certified, Decline, Era, Head, NsId, Page, PolicyPage, ProofError, challenge};
 use keelway_log::Eras;
 use keelway_marks::{mark, rule};
@@ -66,13 +66,16 @@ pub(crate) struct Reads {
     /// The ticket of the first arrival. The rest count up from it.
     first_ticket: u64,
     opening_bytes: usize,
+    /// When the follows that want only the newest entry may ask for the next.
+    alarms: BTreeSet<(Duration, Id)>,
     audit_at: Option<Duration>,
     /// The follow that was audited last, and whether its answer is still to come.
     audited: Option<(Id, bool)>,
 }
 
 impl Reads {
-    pub fn open(&mut self, link: &mut Link, id: Id, mut read: Read) {
+    pub fn open(&mut self, link: &mut Link, id: Id, read: Read) {
+        let mut read = read.settled();
         if let Start::After(cursor) = read.from
             && cursor.ns != read.ns
         {
@@ -271,6 +274,7 @@ impl Reads {
         let mut reader = self.readers.remove(&id)?;
         self.followers.remove(&(reader.read.ns, id));
         self.giving_way.remove(&id);
+        reader.alarm().inspect(|at| _ = self.alarms.remove(&(*at, id)));
         if self.followers.is_empty() {
             self.audit_at = None;
         }
@@ -384,6 +388,10 @@ impl Reads {
 
     /// Lets the reads ask that have waited for room in the budget.
     pub fn take_turns(&mut self, link: &mut Link) {
+        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= link.now.elapsed) {
+            self.alarms.pop_first();
+            self.advance(link, id);
+        }
         while let Some(id) = self.groups.next_turn(self.budget.has_room(&link.tuning)) {
             self.advance(link, id);
         }
@@ -516,7 +524,7 @@ impl Reads {
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep
     /// them back and answer pings.
     pub fn audit(&mut self, link: &mut Link) {
-        if link.now.elapsed < self.deadline() {
+        if link.now.elapsed < self.audit_at.unwrap_or(NEVER) {
             return;
         }
         self.audit_at = Some(link.after(link.tuning.audit_every));
@@ -541,7 +549,7 @@ impl Reads {
     }
 
     pub fn deadline(&self) -> Duration {
-        self.audit_at.unwrap_or(NEVER)
+        self.audit_at.unwrap_or(NEVER).min(self.alarms.first().map_or(NEVER, |(at, _)| *at))
     }
 
     fn allowance(&self, link: &Link, reader: &Reader) -> usize {
@@ -551,8 +559,9 @@ impl Reads {
     fn has_room(&self, link: &Link, id: Id) -> bool {
         let may_hold = |group: &Group| group.used_bytes == 0 || self.budget.has_room(&link.tuning);
         self.readers.get(&id).is_some_and(|reader| {
-            reader.has_room(self.allowance(link, reader))
-                && self.groups.get(reader.read.group).is_none_or(may_hold)
+            reader.is_asking()
+                || (reader.has_room(self.allowance(link, reader))
+                    && self.groups.get(reader.read.group).is_none_or(may_hold))
         })
     }
 
@@ -667,7 +676,7 @@ impl Reads {
                 // All of a namespace that does not exist yet is new.
                 match reader.read.from {
                     Start::Next if reader.read.follow => reader.read.from = Start::At(1),
-                    Start::Last if reader.read.follow => reader.read.from = Start::Earliest,
+                    Start::Last | Start::LastData if reader.read.follow => reader.read.from = Start::Earliest,
                     _ => {}
                 }
                 self.queries.calls.set(tag, Stage::Resting(link.after(link.tuning.poll_every)));
@@ -681,9 +690,11 @@ impl Reads {
         let mut withheld = false;
         if is_follows_opener {
             self.queries.calls.keep_open(tag);
+            reader.granted();
             if self.audited == Some((id, true)) {
                 self.audited = Some((id, false));
-                withheld = size > reader.height().size && !reader.lively;
+                withheld =
+                    size > reader.height().size && !reader.lively && reader.is_asking() == reader.is_paced();
             }
         } else {
             let waited = self.queries.calls.remove(tag).map_or(Duration::ZERO, |call| call.what.waited);
@@ -712,6 +723,7 @@ impl Reads {
     /// Delivers what can be delivered, and asks for what is missing.
     fn advance(&mut self, link: &mut Link, id: Id) {
         let Some(reader) = self.readers.get_mut(&id) else { return };
+        reader.conclude_search();
         if let Some((head, cursor)) = reader.announce() {
             link.emit(Event::Started(id, head, cursor));
             if reader.read.group.is_some() && !self.budget.has_room(&link.tuning) {
@@ -732,7 +744,20 @@ impl Reads {
         if reader.tracer.is_none() && reader.lacks_lineage() {
             reader.tracer = Some(ask_for_policy(&mut self.queries, link, id, reader));
         }
+        if reader.is_paced() {
+            self.keep_pace(link, id);
+        }
         self.ask_for_gaps(link, id);
+    }
+
+    fn keep_pace(&mut self, link: &mut Link, id: Id) {
+        let is_granted = self.is_granted(id);
+        let Some(reader) = self.readers.get_mut(&id) else { return };
+        let wants = reader.wants(link.now.elapsed, is_granted);
+        self.alarms.extend(wants.wake_at.map(|at| (at, id)));
+        if let Some((tag, after)) = reader.opener.zip(wants.after) {
+            link.send(Request::Newest { tag, after });
+        }
     }
 
     fn ask_for_gaps(&mut self, link: &mut Link, id: Id) {
@@ -755,7 +780,7 @@ impl Reads {
                 };
                 if !group.may_ask(line, self.budget.has_room(&link.tuning)) {
                     return group.wait(id, line);
-                } else if is_seeking {
+                } else if is_seeking && !reader.is_searching() {
                     range = *range.start()..=*range.start();
                 }
                 group.went(line);

@@ -100,6 +100,7 @@ impl World {
         for app in apps {
             let log = self.final_log(user, app)?;
             rooms = rooms.and(self.judge_room(app.ns, &log));
+            self.await_watchers(app.ns, &log)?;
             checker.whole_log(app.ns, log);
         }
         for ns in
@@ -231,7 +232,11 @@ impl World {
     /// Every read ends, and every follow that is still open gets the last entry.
     fn await_followers(&mut self, heads: &[Head]) -> Result<(), Failure> {
         let lagging = |world: &Self| {
-            let mut open = world.calls.readings.iter().filter(|(_, reading)| reading.end.is_none());
+            let mut open = world
+                .calls
+                .readings
+                .iter()
+                .filter(|(_, reading)| reading.end.is_none() && reading.watcher.is_none());
             let size = |ns| heads.iter().find(|head| head.ns == ns).map_or(0, |head| head.size);
             open.find(|(_, reading)| !reading.follows || reading.at < size(reading.ns)).map(|(id, _)| *id)
         };
@@ -242,6 +247,15 @@ impl World {
         self.run_until(PATIENCE + self.plan.client.audit_every * audits, |world| lagging(world).is_none())?;
         lagging(self).map_or(Ok(()), |id| {
             Err(self.stuck(&format!("reader #{} stays at {}", id.0, self.reading(id).at)))
+        })
+    }
+
+    /// Every follow of the newest entry that is still open gets the last data entry.
+    fn await_watchers(&mut self, ns: keelway_format::NsId, log: &[Entry]) -> Result<(), Failure> {
+        let last = log.iter().rfind(|entry| entry.write.payload().is_some()).map_or(0, |entry| entry.seq);
+        self.insist("every watcher has the last data", |world| {
+            let mut open = world.calls.readings.values().filter(|reading| reading.end.is_none());
+            open.all(|reading| reading.ns != ns || reading.watcher.is_none() || reading.at >= last)
         })
     }
 

@@ -59,6 +59,8 @@ pub struct Reading {
     pub eras: Vec<Era>,
     pub end: Option<Result<(), ReadError>>,
     reader: ReaderId,
+    /// If it follows only the newest entry, its key. Each entry is then judged as a read of its own.
+    pub(crate) watcher: Option<Option<keelway_format::PublicKey>>,
 }
 
 /// What users have asked for, and what has come of it.
@@ -138,7 +140,7 @@ impl World {
                 let from = match read.from {
                     Start::At(seq) => Some(seq),
                     Start::After(cursor) => Some(cursor.seq + 1),
-                    Start::Earliest | Start::Last | Start::Next => None,
+                    Start::Earliest | Start::Last | Start::LastData | Start::Next => None,
                 };
                 let (ns, follows) = (read.ns, read.follow && read.to.is_none());
                 let reader = self.record.reader(EVERYONE, ns, key, from);
@@ -152,6 +154,7 @@ impl World {
                     eras: Vec::new(),
                     end: None,
                     reader,
+                    watcher: read.latest.map(|_| key),
                 };
                 self.calls.readings.insert(id, reading);
                 self.calls.asks.insert(id, self.record.ask(EVERYONE, ns));
@@ -320,6 +323,14 @@ impl World {
                 let era = batch.page.head.certificate.statement.era();
                 batch.entries.iter().for_each(|entry| self.judge_kept(era, entry, true));
                 let reading = self.calls.readings.get_mut(&id).expect("it is a read");
+                if let Some(key) = reading.watcher {
+                    let is_newer = |entry: &Entry| entry.seq > reading.at && entry.write.payload().is_some();
+                    assert!(
+                        matches!(&batch.entries[..], [entry] if is_newer(entry)),
+                        "it is no newer data entry"
+                    );
+                    reading.reader = self.record.reader(EVERYONE, reading.ns, key, None);
+                }
                 self.record.read(reading.reader, &batch.entries);
                 reading.at = batch.entries.last().map_or(reading.at, |entry| entry.seq);
                 reading.entries.extend(batch.entries);

@@ -64,10 +64,8 @@ export const hammer = (client: Client, { bids }: Room): Promise<number> =>
 /** `seq` is the namespace's last number, which may be that of a later change of policy. */
 async function lastPrice(client: Client, room: Room): Promise<{ price: Price; seq: number; era: number }> {
   const { lastSeq: seq, era } = await client.head(room.prices);
-  for (let at = seq; at > 0; at--) {
-    for await (const { kind, text } of await client.read(room.prices, { from: at, to: at }))
-      if (kind === "data") return { price: JSON.parse(text) as Price, seq, era };
-  }
+  for await (const { text } of await client.read(room.prices, { from: "last-data", to: seq }))
+    return { price: JSON.parse(text) as Price, seq, era };
   throw new Error("the lot has no price: open it first");
 }
 

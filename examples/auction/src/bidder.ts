@@ -5,6 +5,8 @@ import { type Bid, bidId, type Price, type Venue } from "./rules.js";
 
 /** How long a bid may take to arrive. Nobody wants one to land long after it was made. */
 export const BID_LIFETIME_MS = 30_000;
+/** A page gets a new price no more often than this, however fast they are published. */
+const PRICE_EVERY_MS = 200;
 const RESEND_MS = 500;
 /** How far this client's reckoning of the network's time may be ahead of the committee's. */
 const CLOCK_SLACK_MS = 2_000;
@@ -43,12 +45,9 @@ export class Bidder {
     private isAdmitted = false,
   ) {}
 
-  /** The latest price, and then each new one until the lot is closed. */
+  /** The newest price, again and again until the lot is closed. */
   async *prices(): AsyncGenerator<Price> {
-    const reader = await this.follow();
-    for await (const entries of reader.batches()) {
-      const entry = entries.findLast(({ kind }) => kind === "data");
-      if (!entry) continue;
+    for await (const entry of await this.follow()) {
       const price = JSON.parse(entry.text) as Price;
       this.through = price.closed ? Infinity : price.through;
       yield price;
@@ -60,7 +59,7 @@ export class Bidder {
   private async follow(): ReturnType<Client["read"]> {
     for (;;) {
       try {
-        return await this.client.read(this.venue.prices, { from: "last", follow: true });
+        return await this.client.read(this.venue.prices, { follow: true, latestMs: PRICE_EVERY_MS });
       } catch (error) {
         if (!isStall(error)) throw error;
       }

@@ -14,6 +14,8 @@ import { dollars, parseBid } from "../src/rules.js";
 import { serve } from "../src/server.js";
 import { test } from "./limited.js";
 
+/** The first byte of a request for the newest entry. */
+const NEWEST = 7;
 const MARKUP = "<img src=x onerror=alert(1)><b>Bidder";
 
 const { options, nodes } = await startDevnet(7);
@@ -84,6 +86,33 @@ test("a late bid extends the lot, and the page shows the new time and then the c
   saved(await auditor.set(house.room.bids, { extendMs: 1000 }));
   await page.locator("#clock", { hasText: "Closed" }).waitFor();
   assert.equal((await house.result).leads[0]?.amount, 500);
+});
+
+test("the page asks for the newest price only, and shows the sale once the lot has closed by itself", async (t) => {
+  const house = await openHouse(options, 600, 0);
+  t.after(house.close);
+  const page = await visit(t, house.url, "Bidder A");
+  // The page comes back to a price that has a grant after it.
+  for (let amount = 400; amount < 550; amount += 10)
+    saved(await auditor.write(house.room.bids, JSON.stringify({ name: "Rival", amount })));
+  await page.locator("#price", { hasText: dollars(540) }).waitFor();
+  saved(await auditor.grant(house.room.prices, (await Key.generate()).public, { role: "reader" }));
+  const asked: unknown[] = [];
+  page.on("websocket", (socket) => socket.on("framesent", ({ payload }) => asked.push(payload[0])));
+  await page.reload();
+  await page.locator("#price", { hasText: dollars(540) }).waitFor();
+
+  await page.getByLabel("Your name").fill("Bidder A");
+  await bid(page, 600);
+  await numberOf(page, 600);
+  saved(await auditor.set(house.room.bids, { closeAt: auditor.time() + 1000 }));
+  await page.getByText("You won").waitFor();
+  assert.deepEqual(await Promise.all(["#caption", "#price"].map((id) => page.innerText(id))), [
+    "Sold for",
+    "$600",
+  ]);
+  assert.equal((await house.result).leads[0]?.amount, 600);
+  assert.ok(asked.includes(NEWEST));
 });
 
 test("a bid that is on its way survives a reload, with a wrong clock, and counts once", async (t) => {

@@ -370,9 +370,12 @@ impl Connection {
         key: Option<&Key>,
         places: Option<&Places>,
         start: Place,
+        since: Option<f64>,
         follow: bool,
     ) -> PyResult<Task> {
-        let read = Read { access: access(key, None)?, from: start.try_into()?, follow, ..Read::new(app.ns) };
+        let since = since.map(crate::key::time).transpose()?;
+        let read =
+            Read { access: access(key, None)?, from: start.try_into()?, since, follow, ..Read::new(app.ns) };
         let (places, session) = (places.map(Places::all).unwrap_or_default(), self.0.clone());
         self.0.ask(|client| async move {
             let reader =
@@ -422,13 +425,26 @@ impl Connection {
         places: Option<&Places>,
         range: Range,
     ) -> PyResult<Task> {
-        let (Range(start, to, follow, wait), access) = (range, access(key, token)?);
-        let start = start.try_into()?;
+        let (Range(start, to, follow, wait, since, latest), access) = (range, access(key, token)?);
+        let (start, since) = (start.try_into()?, since.map(crate::key::time).transpose()?);
+        let latest = latest
+            .map(|seconds| Duration::try_from_secs_f64(seconds).ok().filter(|_| follow && to.is_none()));
+        let why = "`latest` is a number of seconds, for a follow with no end";
+        let latest = latest.map(|every| every.ok_or_else(|| PyValueError::new_err(why))).transpose()?;
         let group = matches!(subjects, Subjects::Many(_)).then(|| LISTS.fetch_add(1, Ordering::Relaxed));
         let open = |subject: Subject| {
             let from = places.and_then(|places| places.get(subject.ns)).map_or(start, Start::After);
-            let read =
-                Read { access: access.clone(), from, to, follow, wait, group, ..Read::new(subject.ns) };
+            let read = Read {
+                access: access.clone(),
+                from,
+                to,
+                follow,
+                wait,
+                group,
+                since,
+                latest,
+                ..Read::new(subject.ns)
+            };
             Source::open(self.0.clone(), subject, read)
         };
         let (is_lone, opening) = match subjects {
@@ -451,9 +467,9 @@ enum Subjects {
     Many(Vec<Subject>),
 }
 
-/// Start, end, follow and wait.
+/// `start`, `to`, `follow`, `wait`, `since` and `latest`.
 #[derive(FromPyObject)]
-struct Range(Place, Option<u64>, bool, bool);
+struct Range(Place, Option<u64>, bool, bool, Option<f64>, Option<f64>);
 
 #[derive(FromPyObject)]
 enum Place {
@@ -468,9 +484,12 @@ impl TryFrom<Place> for Start {
             Place::Seq(seq) => Self::At(seq),
             Place::Text(text) if text == "earliest" => Self::Earliest,
             Place::Text(text) if text == "last" => Self::Last,
+            Place::Text(text) if text == "last-data" => Self::LastData,
             Place::Text(text) if text == "next" => Self::Next,
             Place::Text(_) => {
-                return Err(PyValueError::new_err("start is a number, 'earliest', 'last' or 'next'"));
+                return Err(PyValueError::new_err(
+                    "start is a number, 'earliest', 'last', 'last-data' or 'next'",
+                ));
             }
         })
     }

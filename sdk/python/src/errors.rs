@@ -68,7 +68,7 @@ fn write_error_saying(text: String, outcome: Outcome, id: Option<String>) -> PyE
 pub struct Subject {
     #[pyo3(from_py_with = ns_id)]
     pub ns: NsId,
-    given: String,
+    pub given: String,
 }
 
 fn ns_id(text: &Bound<PyAny>) -> PyResult<NsId> {

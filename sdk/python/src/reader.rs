@@ -151,7 +151,6 @@ impl Source {
 /// The entries of any number of sources. One source's failure leaves the others running.
 #[pyclass(frozen, module = "keelway._native")]
 pub struct Feed {
-    sources: Vec<Arc<Source>>,
     turns: Arc<Mutex<Turns>>,
 }
 
@@ -159,21 +158,49 @@ pub struct Feed {
 struct Turns {
     all: SelectAll<BoxStream<'static, Result<Arc<Source>, Raised>>>,
     current: Option<Arc<Source>>,
+    /// Each with its number, in the order in which they were added.
+    sources: HashMap<NsId, (usize, Arc<Source>)>,
+    added: usize,
+    /// Whether it waits for more sources when it has none left.
+    stays_open: bool,
+    waiter: AtomicWaker,
 }
 
 impl Turns {
     fn poll_page(&mut self, cx: &mut Context) -> Poll<Result<bool, Raised>> {
+        self.waiter.register(cx.waker());
         self.current = ready!(self.all.poll_next_unpin(cx)).transpose()?;
-        Poll::Ready(Ok(self.current.is_some()))
+        if self.current.is_none() && self.stays_open {
+            Poll::Pending
+        } else {
+            Poll::Ready(Ok(self.current.is_some()))
+        }
+    }
+
+    fn add(&mut self, source: Arc<Source>) {
+        self.added += 1;
+        self.sources.insert(source.subject.ns, (self.added, source.clone()));
+        self.all.push(poll_fn(move |cx| source.poll_page(cx).map_ok(|()| source.clone())).boxed());
+        self.waiter.wake();
     }
 }
 
 impl Feed {
     pub fn new(sources: Vec<Arc<Source>>) -> Self {
-        let pages =
-            |source: Arc<Source>| poll_fn(move |cx| source.poll_page(cx).map_ok(|()| source.clone())).boxed();
-        let all = sources.iter().cloned().map(pages).collect();
-        Self { sources, turns: Arc::new(Mutex::new(Turns { all, current: None })) }
+        let (all, current, known, added, stays_open, waiter) = Default::default();
+        let mut turns = Turns { all, current, sources: known, added, stays_open, waiter };
+        sources.into_iter().for_each(|source| turns.add(source));
+        Self { turns: Arc::new(turns.into()) }
+    }
+
+    fn turns(&self) -> MutexGuard<'_, Turns> {
+        self.turns.lock().expect("no holder panics")
+    }
+
+    fn sources(&self) -> Vec<Arc<Source>> {
+        let mut sources = Vec::from_iter(self.turns().sources.values().cloned());
+        sources.sort_by_key(|(number, _)| *number);
+        sources.into_iter().map(|(_, source)| source).collect()
     }
 }
 
@@ -181,12 +208,39 @@ impl Feed {
 impl Feed {
     #[staticmethod]
     fn merge(feeds: Vec<PyRef<Self>>) -> PyResult<Self> {
-        let sources: Vec<_> = feeds.iter().flat_map(|feed| feed.sources.clone()).collect();
-        let mut seen = HashSet::new();
+        let (sources, mut seen) =
+            (Vec::from_iter(feeds.iter().flat_map(|feed| feed.sources())), HashSet::new());
         match sources.iter().map(|source| source.subject.ns).find(|ns| !seen.insert(*ns)) {
             Some(ns) => Err(PyValueError::new_err(format!("two of the readers read {ns}: merge only one"))),
             None => Ok(Self::new(sources)),
         }
+    }
+
+    /// A namespace whose read has ended may be added again.
+    fn add(&self, other: &Self) -> PyResult<()> {
+        let (sources, mut turns) = (other.sources(), self.turns());
+        let runs = |ns| turns.sources.get(ns).is_some_and(|(_, old)| matches!(*old.state(), State::Open(_)));
+        if let Some(ns) = sources.iter().map(|source| &source.subject.ns).find(|ns| runs(*ns)) {
+            return Err(PyValueError::new_err(format!("the reader has {ns} already: drop it first")));
+        }
+        sources.into_iter().for_each(|source| turns.add(source));
+        Ok(())
+    }
+
+    /// `given` is an ID, or the name that the namespace was read by.
+    fn drop(&self, given: &str) {
+        let mut turns = self.turns();
+        let by_name =
+            || turns.sources.iter().find(|(_, (_, one))| one.subject.given == given).map(|(ns, _)| *ns);
+        if let Some((_, source)) =
+            given.parse().ok().or_else(by_name).and_then(|ns| turns.sources.remove(&ns))
+        {
+            source.close();
+        }
+    }
+
+    fn stay_open(&self) {
+        self.turns().stays_open = true;
     }
 
     fn __iter__(this: Py<Self>) -> Py<Self> {
@@ -204,17 +258,25 @@ impl Feed {
         Task::new(std::future::poll_fn(move |cx| turns.lock().expect("no holder panics").poll_page(cx)))
     }
 
+    fn skipped(&self) -> u64 {
+        let Some(source) = self.turns().current.clone() else { return 0 };
+        if let State::Open(reader) = &*source.state() { reader.skipped() } else { 0 }
+    }
+
     fn cursors(&self) -> Vec<String> {
         let cursor = |source: &Arc<Source>| match &mut *source.state() {
             State::Open(reader) => Some(reader.cursor()),
             State::Ended(cursor, _) => cursor.as_deref().copied(),
         };
-        self.sources.iter().filter_map(cursor).map(|cursor| cursor.to_string()).collect()
+        self.sources().iter().filter_map(cursor).map(|cursor| cursor.to_string()).collect()
     }
 
     fn close(&self) {
         if !is_forked() {
-            self.sources.iter().for_each(|source| source.close());
+            self.sources().iter().for_each(|source| source.close());
+            let mut turns = self.turns();
+            turns.stays_open = false;
+            turns.waiter.wake();
         }
     }
 }

@@ -142,3 +142,24 @@ def test_a_worker_that_is_closed_while_it_loads_its_places_just_ends(client: kee
 
     worker = client.join("g", app=client.create("closed house"), follow=True, places=places)
     assert list(worker) == []
+
+
+def test_a_reader_adds_and_drops_namespaces_while_its_loop_waits(client: Client) -> None:
+    left, kept = client.create("left"), client.create("kept")
+    with ThreadPoolExecutor() as threads, client.read("room", "next", follow=True) as reader:
+        reader.drop("room")
+        waiting = threads.submit(next, reader)
+        reader.add(client.read("left", "next", follow=True))
+        client.write("room", "unwanted")
+        client.write("left", "one")
+        assert waiting.result().data == b"one"
+        with pytest.raises(ValueError, match="drop it first"):
+            reader.add(client.read("left"))
+
+        client.write("left", "unwanted")
+        client.write("kept", "earlier")
+        reader.drop(left)
+        reader.add(client.read("kept", "last-data", follow=True))
+        assert (next(reader).data, reader.cursor[:66]) == (b"earlier", f"{kept}:2")
+        rest = threads.submit(list, reader)
+    assert rest.result() == []

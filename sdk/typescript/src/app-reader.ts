@@ -58,6 +58,7 @@ export interface Rules {
 export interface Plan {
   rules?: Rules | undefined;
   from: From;
+  since?: number | undefined;
   follow: boolean;
   /** `goesOn` says whether the namespace is tried again. */
   onError: (error: ReadError, goesOn: boolean) => void;
@@ -194,7 +195,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
     if (mark) places.set(this.markId, catalog.movedByHand(mark, places.get(catalog.ns)));
     const lacking = mark ? [] : catalog.listed.filter((ns) => !places.has(ns));
-    const starts = await looks.starts(plan.from, lacking, catalog.time, hasRun);
+    const starts = await looks.starts(plan.from, lacking, catalog.time, hasRun, plan.since);
     for (const start of starts) {
       places.set(start.ns, start.place);
       leeways.set(start.ns, start);
@@ -494,6 +495,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
         to: Infinity,
         follow,
         givesWay: true,
+        since: plan.since,
         wait: false,
         timeoutMs: looks.timeoutMs,
       };

@@ -15,13 +15,14 @@ import { ReadError } from "./outcome.js";
 import { fetchPolicy } from "./policy.js";
 import { type Access, TIME } from "./queries.js";
 import { Reader } from "./reader.js";
+import { search } from "./search.js";
 import type { Session } from "./session.js";
 
 /** How many namespaces are looked at at once. */
 export const LOOKS_IN_FLIGHT = 1024;
 export const NO_ANSWER: ReadError["code"][] = ["timeout", "busy", "unavailable"];
 
-export type From = "earliest" | "last" | "next";
+export type From = "earliest" | "last" | "last-data" | "next";
 
 /** How far a start may still move before its first entry is given. */
 export interface Leeway {
@@ -80,10 +81,11 @@ export class Looks {
     namespaces: string[],
     now: number,
     hasRun: boolean,
+    since?: number,
   ): Promise<({ ns: string; place: Place } & Leeway)[]> {
     return lookAtEach(namespaces, async (ns) => {
       try {
-        const { place, older } = await this.start(from, ns);
+        const { place, older } = await this.start(from, ns, since);
         return hasRun && place.seq < older && (place.seq === 0 || !(await this.hasAged(ns)))
           ? { ns, place: bare(0, place.era), older: 0 }
           : { ns, place, older };
@@ -92,7 +94,7 @@ export class Looks {
         // One that does not exist yet will all be new, and its read reports any other trouble.
         const start = { ns, place: bare(0), older: 0 };
         return from !== "earliest" && NO_ANSWER.includes(error.code)
-          ? { ...start, asOf: { time: now, hasLast: from === "last", isLate: false } }
+          ? { ...start, asOf: { time: now, hasLast: from !== "next", isLate: false } }
           : start;
       }
     });
@@ -156,7 +158,7 @@ export class Looks {
     );
   }
 
-  private async start(from: From, ns: string): Promise<{ place: Place } & Leeway> {
+  private async start(from: From, ns: string, since?: number): Promise<{ place: Place } & Leeway> {
     let trimmed = 0;
     const { head, era } = await this.page(ns, from === "earliest" ? 1 : undefined)
       .catch((error: unknown) => {
@@ -170,7 +172,15 @@ export class Looks {
         return { head: head.item, era: eraOf(head.certificate.statement) };
       });
     const { size } = head;
-    const seq = { earliest: Math.min(trimmed, size), last: Math.max(0, size - 1), next: size }[from];
+    let seq = from === "earliest" ? Math.min(trimmed, size) : from === "next" ? size : Math.max(0, size - 1);
+    const goal = from === "last-data" ? from : from === "earliest" ? since : undefined;
+    const read = (from: number, limit: number) =>
+      this.session.queries.ask(ns, { kind: "read", from, limit }, this.access, this.timeoutMs);
+    try {
+      if (goal !== undefined) seq = ((await search(goal, [0, size], read))?.seq ?? size + 1) - 1;
+    } catch (error) {
+      if (!isError(error, "not_reader", "frozen")) throw error;
+    }
     return {
       place: { seq, root: from === "next" && size > 0 ? toHex(head.root) : undefined, era },
       older: size,

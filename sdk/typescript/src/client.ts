@@ -92,7 +92,13 @@ export interface AccessOptions {
 
 export interface ReadOptions extends AccessOptions {
   /** The first entry: 1 by default. `earliest` passes over what was trimmed, and `next` is the one after the last. */
-  from?: number | "earliest" | "last" | "next";
+  from?: number | "earliest" | "last" | "last-data" | "next";
+  /** Passes over the entries from before this time, in milliseconds since the Unix epoch. */
+  since?: number;
+  /** Has a follow give only the newest data entry, at most this often. From the start, it begins with the last data. */
+  latestMs?: number;
+  /** Is told of a namespace that cannot be read, and the others go on. Without it, the read throws. */
+  onError?: (error: ReadError) => void;
   /** The last entry wanted. */
   to?: number;
   /** Goes on past the present end. */
@@ -105,9 +111,9 @@ export interface ReadOptions extends AccessOptions {
   savedAs?: string;
 }
 
-export interface AppOptions extends Pick<ReadOptions, "key" | "timeoutMs" | "follow" | "resume"> {
+export interface AppOptions extends Pick<ReadOptions, "key" | "timeoutMs" | "follow" | "resume" | "since"> {
   /** Where the first read, with no `resume`, starts in each namespace. All of a later namespace is new. */
-  from?: "earliest" | "last" | "next";
+  from?: "earliest" | "last" | "last-data" | "next";
   /** Is told of each namespace that cannot be read. The default is `console.warn`. If it throws, the loop does. */
   onError?: (error: ReadError) => void;
 }
@@ -415,17 +421,54 @@ export class Client {
 
   /** Reads one namespace or several, with no gap or repeat. Resolves once the range is fixed. Throws `ReadError`. */
   async read(ns: string | string[], options: ReadOptions = {}): Promise<Reader> {
-    only(options, ...ACCESS, "from", "to", "follow", "wait", "resume", "savedAs");
-    const { from = 1, to = Infinity, follow = false, wait = false, resume = "", savedAs } = options;
+    only(
+      options,
+      ...ACCESS,
+      "from",
+      "to",
+      "follow",
+      "wait",
+      "resume",
+      "savedAs",
+      "since",
+      "latestMs",
+      "onError",
+    );
+    const { spans, access, keptIn } = await this.plan(ns, options);
+    return Reader.open(this.session, spans, access, keptIn, {
+      follows: options.follow === true,
+      onError: options.onError,
+      id: (ns) => this.id(ns),
+      plan: (ns, own) => this.plan(ns, { ...options, ...own }),
+    });
+  }
+
+  private async plan(ns: string | string[], options: ReadOptions) {
+    const {
+      from = 1,
+      to = Infinity,
+      follow = false,
+      wait = false,
+      resume = "",
+      savedAs,
+      since,
+      latestMs,
+    } = options;
     const isNumber = (seq: unknown) => Number.isSafeInteger(seq) && (seq as number) >= 0;
     if (
-      !(isNumber(from) || from === "earliest" || from === "last" || from === "next") ||
+      !(isNumber(from) || ["earliest", "last", "last-data", "next"].includes(from as string)) ||
       !(isNumber(to) || to === Infinity)
     ) {
       throw new RangeError(
-        '`from` and `to` are whole numbers, and `from` may be "earliest", "last" or "next"',
+        '`from` and `to` are whole numbers, and `from` may be "earliest", "last", "last-data" or "next"',
       );
     }
+    checkSince(since);
+    if (
+      latestMs !== undefined &&
+      !(typeof latestMs === "number" && latestMs >= 0 && follow && to === Infinity)
+    )
+      throw new RangeError("`latestMs` is a number of milliseconds, for a follow with no end");
     const { store } = this.options;
     if (savedAs !== undefined && !store) throw new TypeError("`savedAs` needs a store: connect with one");
     const keptIn = store && savedAs !== undefined ? { store, name: `cursor-${savedAs}` } : undefined;
@@ -434,7 +477,11 @@ export class Client {
     const places = kept ? parseCursor(new TextDecoder().decode(kept), keptIn!.name) : given;
     // A recovery's cursor is the way on from a saved one that has diverged.
     for (const [id, place] of given) if (place.era! > (places.get(id)?.era ?? -1)) places.set(id, place);
-    const start = typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
+    let start: Span["from"] =
+      typeof from === "number" ? { seq: Math.max(0, from - 1), root: undefined } : from;
+    const isWhole = from === 0 || from === 1 || from === "earliest";
+    if (latestMs !== undefined && (isWhole || from === "last")) start = "last-data";
+    else if (since !== undefined && isWhole) start = "earliest";
     const spans = new Map<string, Span>();
     for (const id of [ns].flat().map((ns) => this.id(ns))) {
       const place = places.get(id);
@@ -444,15 +491,18 @@ export class Client {
         to,
         follow,
         wait,
+        since,
+        latestMs,
         timeoutMs: this.timeout(options),
       });
     }
-    return Reader.open(this.session, spans, this.access(options), keptIn);
+    return { spans, access: this.access(options), keptIn };
   }
 
   /** Reads every namespace that an app's catalog lists, in batches. A follow takes up later ones too. */
   async readApp(app: string, options: AppOptions = {}): Promise<AppReader> {
-    only(options, ...BASIC, "from", "follow", "resume", "onError");
+    only(options, ...BASIC, "from", "follow", "resume", "since", "onError");
+    checkSince(options.since);
     const places = parseCursor(options.resume ?? "", "the cursor");
     const from = places.size > 0 ? "earliest" : options.from;
     return this.appReader({ ns: this.id(app), isApp: true }, { ...options, from }, (reader) =>
@@ -587,7 +637,7 @@ export class Client {
     const catalog = await Catalog.open(this, source, options);
     const reader = new AppReader(
       this.looks(options),
-      { from, follow, onError, rules: options.rules },
+      { from, follow, onError, since: options.since, rules: options.rules },
       catalog,
     );
     try {
@@ -680,6 +730,11 @@ export class Client {
     const id = this.id(ns);
     return this.session.parts.draft(id, changes, this.terms(id, options), this.timeout(options));
   }
+}
+
+function checkSince(since: unknown): void {
+  if (since !== undefined && !(typeof since === "number" && since >= 0))
+    throw new RangeError("`since` is a time in milliseconds since the Unix epoch: use getTime() for a Date");
 }
 
 function onlyForGroup(options: GroupOptions, ...others: (keyof WorkerOptions)[]): void {

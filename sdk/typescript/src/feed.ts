@@ -13,9 +13,11 @@ import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
 import { type Lineage, lineageAfter, ORIGINAL, printLineage, sharedEntries, upTo } from "./lineage.js";
+import { Newest } from "./newest.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
 import { type Access, type Queries, TIME } from "./queries.js";
+import { type Found, search } from "./search.js";
 import type { Height } from "./view.js";
 
 /** The most pages that are asked for at once. */
@@ -53,7 +55,7 @@ export function printPlace(ns: string, { seq, root, era, lineage = [], isAhead, 
 }
 
 export interface Span {
-  from: Place | "earliest" | "last" | "next";
+  from: Place | "earliest" | "last" | "last-data" | "next";
   /** What a cursor says the namespace has reached. */
   floor: Height | undefined;
   to: number;
@@ -61,6 +63,10 @@ export interface Span {
   wait: boolean;
   /** Whether a follow fails as `busy` when there is no room for it. */
   givesWay?: boolean;
+  /** Entries that are stamped before this are passed over. A read from `earliest` searches for the first other one. */
+  since?: number | undefined;
+  /** Has a follow give only the newest data entry, at most this often. */
+  latestMs?: number | undefined;
   timeoutMs: number;
 }
 
@@ -124,6 +130,10 @@ export class Feed {
   /** The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries. */
   private cutOff: Error | undefined;
   private failure: Error | undefined;
+  private readonly newest: Newest | undefined;
+  private askForNewest: ((after: number) => void) | undefined;
+  /** The entry that a jump has gone to, until it is handed on. */
+  private sought: number | undefined;
 
   constructor(
     private readonly queries: Queries,
@@ -137,6 +147,14 @@ export class Feed {
     const floor = queries.view.takeTrim(ns, bare);
     if (floor) this.span = { ...span, floor };
     this.mayMove = span.from === "earliest" || span.from === "last";
+    if (span.latestMs === undefined) return;
+    this.newest = new Newest(span.latestMs, {
+      position: () => this.place.seq,
+      search: (end, page) => this.search("last-data", this.place.seq, end, page),
+      ask: (after) => this.askForNewest?.(after),
+      wake: () => owner.wake(this),
+      fail: (error) => this.fail(error),
+    });
   }
 
   get isDone(): boolean {
@@ -175,7 +193,13 @@ export class Feed {
     const { follow, wait } = this.span;
     let { from } = this.span;
     // All of a namespace that does not exist yet is new. Only a read gets a head that proves it absent.
-    if ((from === "next" || from === "last") && follow && wait && (await this.open(false)).head.size === 0)
+    if (
+      typeof from === "string" &&
+      from !== "earliest" &&
+      follow &&
+      wait &&
+      (await this.open(false)).head.size === 0
+    )
       from = from === "next" ? { seq: 0, root: undefined } : "earliest";
     let page: OpenPage;
     const { floor } = this.span;
@@ -190,17 +214,83 @@ export class Feed {
     const { seq, root, lineage }: Place =
       typeof from === "object"
         ? from
-        : { seq: { earliest: 0, last: size - 1, next: size }[from], root: undefined };
+        : { seq: { earliest: 0, "last-data": 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
     this.era = page.era;
     this.place = isOutlived(page)
       ? { seq, root, lineage, era: floor!.era }
       : { seq, root: root ?? rootIn(page, seq), lineage, era: page.era, isAhead: seq > size };
-    if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
+    const goal = from === "last-data" ? from : from === "earliest" ? this.span.since : undefined;
+    if (goal !== undefined) await this.owner.inTurn(() => this.searchStart(goal, Math.min(size, this.to)));
+    else if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
+    if (this.newest && goal === undefined) this.newest.begin(undefined);
     this.measure(page);
     this.hold(page);
     await this.weighing;
     if (isOutlived(page)) this.throwIfFailed();
+    this.newest?.offer(page);
+    if (this.newest?.isAsking) this.newest.ask();
+  }
+
+  private async searchStart(goal: "last-data" | number, end: number): Promise<void> {
+    const { era } = this;
+    const found = await this.search(goal, 0, end);
+    // A start that was found in another era means nothing now.
+    if (era < Math.max(this.era, found?.page.era ?? 0)) {
+      const { head, era } = await this.queries.ask(
+        this.ns,
+        { kind: "read", from: 1, limit: 0 },
+        this.access,
+        this.span.timeoutMs,
+      );
+      this.grow({ era, size: head.size });
+      return this.searchStart(goal, Math.min(head.size, this.to));
+    }
+    const seq = found ? found.seq - 1 : end;
+    this.place = { seq, root: found && rootIn(found.page, seq), era };
+    this.mayMove = false;
+    if (this.newest) this.newest.begin(found);
+    else if (found) this.hold(found.page);
+  }
+
+  private search(
+    goal: "last-data" | number,
+    low: number,
+    high: number,
+    page?: OpenPage,
+  ): Promise<Found | undefined> {
+    const timeoutMs = page ? Infinity : this.span.timeoutMs;
+    const read = (from: number, limit: number) =>
+      this.failure
+        ? Promise.reject(this.failure)
+        : this.queries.ask(this.ns, this.range(from, limit), this.access, timeoutMs);
+    return search(goal, [low, high], read, page);
+  }
+
+  /**
+   * Goes to the newest data entry, if that is known. A jump loses the root that ties one page to the next, so after a
+   * recovery only the policy says whether the entries that were handed on remain.
+   */
+  private jump(newest: Newest): void {
+    while (!this.weighing && !this.failure && this.held.length === 0) {
+      const result = newest.take();
+      if (!result) return;
+      const [{ end, found }, { lineage }, { era }] = [result, this.place, this];
+      if (found && found.page.era !== this.era) {
+        this.grow({ era: found.page.era, size: found.page.head.size });
+        continue;
+      }
+      const isKnown = lineage?.at(-1)?.era === this.era;
+      this.place = {
+        seq: found ? found.seq - 1 : end,
+        root: undefined,
+        era,
+        lineage: isKnown ? lineage : undefined,
+      };
+      if (!found) continue;
+      [this.held, this.sought] = [[found.page], found.seq];
+      this.count(found.page.bytes);
+    }
   }
 
   /** Moves the start past what was trimmed, so that no cursor names a place that cannot be resumed. */
@@ -222,6 +312,7 @@ export class Feed {
 
   /** The entries that come next, if they are here. Otherwise it asks for them. */
   next(): Batch | undefined {
+    if (this.newest) this.jump(this.newest);
     while (!this.weighing && this.held[0] && this.held[0].first <= this.place.seq + 1) {
       const { seq, root } = this.place;
       const known = lineageAt(this.place);
@@ -242,7 +333,7 @@ export class Feed {
         if (this.isFromEarlierEra) return void this.weigh();
         throw new ReadError(this.hasHandedOn ? "broken_promise" : "diverged", this.ns, { at: seq });
       }
-      const last = Math.max(seq, Math.min(page.end.size, this.to));
+      const last = Math.max(seq, Math.min(page.end.size, this.sought ?? this.to));
       if (!known && this.isFromEarlierEra) {
         // Its entries are in the recovered log, whose policy can now speak for them.
         this.place = { ...this.place, era: page.era };
@@ -254,11 +345,16 @@ export class Feed {
       this.place = { seq: last, root: toHex(page.rootAt(last)), era: page.era, lineage };
       this.hasHandedOn = true;
       if (last >= this.size) this.number = undefined;
-      if (last > seq) {
+      const { since = 0 } = this.span;
+      if ((entries.at(-1)?.time ?? -1) >= since) {
         this.mayMove = false;
         this.fillGaps();
-        return { page, entries };
+        return {
+          page,
+          entries: entries[0]!.time < since ? entries.filter(({ time }) => time >= since) : entries,
+        };
       }
+      if (this.newest) this.jump(this.newest);
     }
     if (!this.isDone && !this.cutOff && isCut(this.failure)) this.turnAway(this.failure);
     if (!this.isDone && !(this.cutOff && this.weighing)) this.throwIfFailed();
@@ -329,9 +425,12 @@ export class Feed {
           resolve(page);
         },
         fail: (error) => (isLive ? this.fail(error) : reject(error)),
-        hasRoom: () => share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES,
+        hasRoom: () =>
+          this.newest?.isAsking ??
+          (share.mayHold && this.heldBytes < HELD_BYTES && this.held.length < HELD_PAGES),
+        granted: this.newest && ((ask) => (this.askForNewest = ask)(this.newest!.after)),
         grow: (height) => this.grow(height),
-        lost: () => this.nameCursor(),
+        lost: () => (this.newest ? undefined : this.nameCursor()),
       });
     });
   }
@@ -341,8 +440,10 @@ export class Feed {
       [this.era, this.size, this.promised] = [era, 0, this.span.follow ? 0 : this.to];
       this.cancelAsks();
       this.dropHeld();
+      this.newest?.begin(undefined);
     }
     this.size = Math.max(this.size, size);
+    if (this.newest && this.isFromEarlierEra) this.place = { ...this.place, root: undefined };
     const { seq, root } = this.place;
     if (
       this.isFromEarlierEra &&
@@ -423,12 +524,14 @@ export class Feed {
         this.weighing = undefined;
         // Another era may have begun meanwhile.
         this.grow({ era: this.era, size: this.size });
+        if (this.newest?.isAsking) this.newest.ask();
       });
   }
 
   private hold(page: OpenPage, size = page.head.size): void {
     if (page.era < this.era) return;
     this.grow({ era: page.era, size });
+    if (this.newest) return this.weighing ? undefined : this.newest.offer(page);
     // An empty page ahead of the feed proves nothing that the pages before it won't.
     const isUseful = page.entries.length > 0 || (page.first <= this.place.seq + 1 && this.held.length === 0);
     if (isUseful) {
@@ -459,6 +562,7 @@ export class Feed {
   }
 
   private fillGaps(): void {
+    if (this.newest) return;
     const end = Math.min(this.size, this.to);
     const next = this.place.seq + 1;
     const held = this.held.map((page) => ({ first: page.first, last: page.end.size }));
@@ -548,6 +652,7 @@ export class Feed {
     if (this.failure) return;
     this.failure = error;
     this.withdraw?.();
+    this.newest?.stop();
     this.cancelAsks();
     this.owner.wake(this);
   }

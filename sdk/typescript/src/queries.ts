@@ -93,6 +93,8 @@ export interface Question<Q extends Query = Query> {
   grow?(height: Height): void;
   /** For a namespace's only follow: called when the node that had granted it is lost. */
   lost?(): void;
+  /** For a follow of the newest entry: called at each grant, with the way to ask the node for one after a number. */
+  granted?: ((ask: (after: number) => void) => void) | undefined;
 }
 
 interface OpenQuery {
@@ -409,7 +411,8 @@ export class Queries {
     const wasWithheld =
       this.audited?.open === open &&
       height.era === this.audited.height.era &&
-      head.size > this.audited.height.size;
+      head.size > this.audited.height.size &&
+      (!open.question.granted || open.question.hasRoom?.());
     if (this.audited?.open === open) this.audited = undefined;
     this.settle(open, answer);
     if (wasWithheld) this.link.leave("the node kept entries back");
@@ -603,6 +606,9 @@ export class Queries {
       this.open.delete(open.tag);
     }
     open.question.answer(answer);
+    open.question.granted?.((after) => {
+      if (open.isGranted && this.open.has(open.tag)) this.link.send({ kind: "newest", tag: open.tag, after });
+    });
   }
 
   private end(open: OpenQuery, error: Error): void {

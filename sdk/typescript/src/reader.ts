@@ -1,11 +1,14 @@
 /** The entries of one or more namespaces, each in its own order, and the cursor that resumes them. */
 
 import type { Budget } from "./budget.js";
+import type { ReadOptions } from "./client.js";
 import { Feed, type Place, printPlace, type Span } from "./feed.js";
 import { toBytes } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { parseLineage } from "./lineage.js";
+import { only } from "./options.js";
+import { ReadError } from "./outcome.js";
 import type { Access, Queries } from "./queries.js";
 import { Rota } from "./rota.js";
 import { type Store, update } from "./store.js";
@@ -32,20 +35,41 @@ export function parseCursor(text: string, where: string): Map<string, Place> {
   return places;
 }
 
-/** The last entry that the consumer was given, and the page from which the root up to it is worked out. */
+/** How far the consumer has come in one namespace. */
 interface Progress {
-  seq: number;
-  page: OpenPage;
+  /** Where it was told to go on, until the feed has started. */
+  place?: Place;
+  feed?: Feed;
+  /** The last entry that it was given, and the page from which the root up to that is worked out. */
+  seq?: number;
+  page?: OpenPage;
+}
+
+/** What a reader needs to take up other namespaces, and to outlast one. */
+export interface More {
+  follows: boolean;
+  onError: ((error: ReadError) => void) | undefined;
+  id(ns: string): string;
+  plan(ns: string, options: ReadOptions): Promise<{ spans: Map<string, Span>; access: Access }>;
 }
 
 export class Reader implements AsyncIterable<Entry> {
-  /** A feed has no progress until it has handed on entries. */
-  private readonly progress = new Map<Feed, Progress | undefined>();
+  private readonly progress = new Map<string, Progress>();
   private readonly running = new Set<Feed>();
 
+  /** By namespace, also while they start. */
+  private readonly feeds = new Map<string, Feed>();
+  /** Whether it waits for more namespaces when it has none left. */
+  private staysOpen = false;
+  private isClosed = false;
+  /** With `latestMs`, how many of its namespace's entries were passed over before the last one given. */
+  skipped = 0;
+
   private constructor(
+    private readonly queries: Queries,
     private readonly rota: Rota,
     private readonly keptIn: { store: Store; name: string } | undefined,
+    private readonly more: More | undefined,
   ) {}
 
   /** @internal */
@@ -54,24 +78,83 @@ export class Reader implements AsyncIterable<Entry> {
     spans: Map<string, Span>,
     access: Access,
     keptIn: Reader["keptIn"],
+    more?: More,
   ): Promise<Reader> {
-    const reader = new Reader(new Rota(budget), keptIn);
-    for (const [ns, span] of spans) reader.running.add(new Feed(queries, ns, access, span, reader.rota));
+    const reader = new Reader(queries, new Rota(budget), keptIn, more);
+    reader.staysOpen = spans.size === 0 && !!more?.follows;
     try {
-      await Promise.all([...reader.running].map((feed) => feed.start()));
+      await Promise.all(
+        Array.from(spans, ([ns, span]) =>
+          reader.start(ns, span, access).catch((error: unknown) => reader.report(error)),
+        ),
+      );
     } catch (error) {
       reader.close();
       throw error;
     }
-    for (const feed of reader.running) reader.progress.set(feed, undefined);
     return reader;
+  }
+
+  /**
+   * Reads one more namespace, also while the loop waits. It takes the reader's options, unless these replace them, and
+   * throws if it cannot start. From now on the loop ends only with `close`.
+   */
+  async add(
+    ns: string,
+    options: Pick<ReadOptions, "from" | "since" | "resume" | "key" | "token"> = {},
+  ): Promise<void> {
+    only(options, "from", "since", "resume", "key", "token");
+    this.staysOpen = true;
+    const [id, { spans, access }] = [this.more!.id(ns), await this.more!.plan(ns, options)];
+    if (this.isClosed) throw new ReadError("stopped", id);
+    if (this.feeds.has(id)) throw new TypeError(`the reader has ${id} already: drop it first`);
+    await this.start(id, spans.get(id)!, access);
+  }
+
+  /** Gives nothing more of a namespace, and forgets its place. From now on the loop ends only with `close`. */
+  drop(ns: string): void {
+    const id = this.more!.id(ns);
+    this.staysOpen = true;
+    this.progress.delete(id);
+    this.end(this.feeds.get(id));
+  }
+
+  private async start(ns: string, span: Span, access: Access): Promise<void> {
+    const feed = new Feed(this.queries, ns, access, span, this.rota);
+    this.feeds.set(ns, feed);
+    // A place that was given is kept, also if the read never starts.
+    if (typeof span.from === "object" && span.floor) this.progress.set(ns, { place: span.from });
+    else this.progress.set(ns, {});
+    try {
+      await feed.start();
+    } catch (error) {
+      this.end(feed);
+      throw error;
+    }
+    if (this.feeds.get(ns) !== feed) return;
+    this.progress.set(ns, { feed, seq: feed.place.seq });
+    this.running.add(feed);
+    this.rota.wake(feed);
+  }
+
+  private end(feed: Feed | undefined): void {
+    if (!feed) return;
+    feed.close();
+    this.running.delete(feed);
+    if (this.feeds.get(feed.ns) === feed) this.feeds.delete(feed.ns);
+  }
+
+  /** Throws, unless the error is one namespace's and the caller has asked to go on with the others. */
+  private report(error: unknown): void {
+    if (!(error instanceof ReadError) || error.code === "stopped" || !this.more?.onError) throw error;
+    this.more.onError(error);
   }
 
   /** Leaving the loop closes the reader. */
   async *[Symbol.asyncIterator](): AsyncGenerator<Entry, void> {
     for await (const { entries, progress } of this.turns()) {
       for (const entry of entries) {
-        if (this.running.size === 0) return;
+        if (!this.running.has(progress.feed)) break;
         progress.seq = entry.seq;
         yield entry;
       }
@@ -88,12 +171,21 @@ export class Reader implements AsyncIterable<Entry> {
 
   /** Text for `resume`, which goes on after the last entry that this reader has given, on any node. */
   cursor(): string {
-    const line = ([{ ns, place }, progress]: [Feed, Progress | undefined]) => {
-      if (!progress) return printPlace(ns, place);
-      const { seq, page } = progress;
-      return printPlace(ns, { seq, root: toHex(page.rootAt(seq)), era: page.era, lineage: place.lineage });
-    };
-    return [...this.progress].map(line).join("\n");
+    return [...this.lines().values()].join("\n");
+  }
+
+  private lines(): Map<string, string> {
+    const lines = new Map<string, string>();
+    for (const [ns, { feed, place = feed?.place, seq, page }] of this.progress) {
+      const reached = page && {
+        seq: seq!,
+        root: toHex(page.rootAt(seq!)),
+        era: page.era,
+        lineage: place?.lineage,
+      };
+      if (place) lines.set(ns, printPlace(ns, reached ?? place));
+    }
+    return lines;
   }
 
   /**
@@ -103,41 +195,46 @@ export class Reader implements AsyncIterable<Entry> {
   save(): Promise<void> {
     if (!this.keptIn) throw new TypeError("this reader has no name to save under: read with `savedAs`");
     const { store, name } = this.keptIn;
-    const cursor = this.cursor();
-    const own = new Set([...this.progress.keys()].map(({ ns }) => ns));
+    const own = this.lines();
     return update(store, name, (kept) => {
       const old = new TextDecoder().decode(kept).split("\n");
       const others = old.filter(
         (line) => line.trim() !== "" && !own.has(line.trim().slice(0, 64).toLowerCase()),
       );
-      return toBytes([cursor, ...others].join("\n"));
+      return toBytes([...own.values(), ...others].join("\n"));
     });
   }
 
   /** Ends the loop, even while it waits. */
   close(): void {
-    for (const feed of this.running) feed.close();
-    this.running.clear();
+    for (const feed of this.feeds.values()) this.end(feed);
+    this.isClosed = true;
     this.rota.wake();
   }
 
   private async *turns() {
     try {
-      while (this.running.size > 0) {
+      while (!this.isClosed && (this.staysOpen || this.running.size > 0)) {
         const feed = this.rota.next();
         if (!feed) {
           await this.rota.sleep();
           continue;
         }
-        const batch = this.running.has(feed) ? feed.next() : undefined;
+        if (!this.running.has(feed)) continue;
+        let batch;
+        try {
+          batch = feed.next();
+        } catch (error) {
+          this.end(feed);
+          this.report(error);
+        }
         if (batch) {
-          const progress = { seq: batch.entries[0]!.seq - 1, page: batch.page };
-          this.progress.set(feed, progress);
+          const progress = { feed, seq: batch.entries[0]!.seq - 1, page: batch.page };
+          this.skipped = progress.seq - this.progress.get(feed.ns)!.seq!;
+          this.progress.set(feed.ns, progress);
           this.rota.wake(feed);
           yield { entries: batch.entries, progress };
-        } else if (feed.isDone && this.running.delete(feed)) {
-          feed.close();
-        }
+        } else if (feed.isDone) this.end(feed);
       }
     } finally {
       this.close();

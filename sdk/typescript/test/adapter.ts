@@ -5,7 +5,7 @@ import { connect, type Entry, invite, Key, ReadError, type Reader, type ReadOpti
 import { WriteError } from "keelway";
 import type { AppBatch, Claim, Notice, Point, Role, Settings, Worker, Writer, Written } from "keelway";
 
-interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
+interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token" | "since"> {
   op: string;
   seed?: string;
   key: Key;
@@ -30,6 +30,7 @@ interface Call extends Pick<ReadOptions, "to" | "follow" | "resume" | "token"> {
   group: string;
   lease_ms?: number;
   places?: string[];
+  latest_ms?: number;
   tries?: number;
   dead_letter?: string;
   skip_trimmed?: boolean;
@@ -168,8 +169,8 @@ const ops: Record<string, (call: Call) => unknown> = {
     if (!watches.has(ns)) watches.set(ns, client.closing(ns, { key }));
     return { closed: (await watches.get(ns)!.next()).value!.closed };
   },
-  async open({ ns, key, token, start: from, to, follow, resume }: Call) {
-    const reader = await client.read(ns, { key, token, from, to, follow, resume });
+  async open({ ns, key, token, start: from, to, follow, resume, since, latest_ms: latestMs }: Call) {
+    const reader = await client.read(ns, { key, token, from, to, follow, resume, since, latestMs });
     readers.set(ns, { reader, entries: reader[Symbol.asyncIterator]() });
     return {};
   },
@@ -192,8 +193,15 @@ const ops: Record<string, (call: Call) => unknown> = {
       return { outcome: error.written.outcome, reason: error.written.reason, id: null, ns: error.ns };
     }
   },
-  async read_app({ ns, key, follow, resume, start }: Call) {
-    const reader = await client.readApp(ns, { key, follow, resume, from: start as "last" | "next", onError });
+  async read_app({ ns, key, follow, resume, start, since }: Call) {
+    const reader = await client.readApp(ns, {
+      key,
+      follow,
+      resume,
+      since,
+      from: start as "last" | "next",
+      onError,
+    });
     batches = reader[Symbol.asyncIterator]();
     return { cursor: reader.cursor() };
   },
@@ -261,7 +269,7 @@ const ops: Record<string, (call: Call) => unknown> = {
       const { seq, time, kind, signer, data, batch } = next.value;
       taken.push({ seq, time, kind, signer, data: hex(data), batch });
     }
-    return { entries: taken, cursor: reader.cursor() };
+    return { entries: taken, cursor: reader.cursor(), skipped: reader.skipped };
   },
 };
 

@@ -196,3 +196,46 @@ test("readers that save under one name at once keep each other's places", async 
   const kept = new TextDecoder().decode(await store.get("cursor-ledger")).split("\n");
   assert.deepEqual(kept.sort(), readers.map((reader) => reader.cursor()).sort());
 });
+
+test("a reader adds and drops namespaces, and outlasts the loss of one", async (t) => {
+  const bus = await client(t);
+  const [lost, left, kept] = (await Promise.all([1, 2, 3].map((n) => bus.create(`${t.name} ${n}`)))) as [
+    string,
+    string,
+    string,
+  ];
+  const errors: string[] = [];
+  const reader = await bus.read([lost, "absent"], {
+    follow: true,
+    from: "next",
+    onError: ({ code }) => errors.push(code),
+  });
+  const entries = reader[Symbol.asyncIterator]();
+  const next = async () => (await entries.next()).value?.text;
+
+  let waiting = next();
+  saved(await bus.change(lost, { kind: "delete" }));
+  await reader.add(left);
+  saved(await bus.write(left, "one"));
+  // The deletion is an entry, if the reader gets that before its end.
+  while ((await waiting) !== "one") waiting = next();
+  await assert.rejects(reader.add(left), TypeError);
+  await assert.rejects(reader.add("absent"), { code: "no_namespace" });
+
+  saved(await bus.write(left, "unwanted"));
+  saved(await bus.write(kept, "earlier"));
+  reader.drop(left);
+  waiting = next();
+  await reader.add(kept, { from: "last-data" });
+  while ((await waiting) === "") waiting = next();
+  assert.equal(await waiting, "earlier");
+  assert.deepEqual(
+    [left, kept].map((ns) => reader.cursor().includes(ns)),
+    [false, true],
+  );
+  waiting = next();
+  while (errors.length < 2) await sleep(10);
+  assert.deepEqual(errors, ["no_namespace", "deleted"]);
+  reader.close();
+  assert.ok(!(await waiting));
+});

@@ -57,7 +57,7 @@ impl Client {
                 Ok((cursor, size)) => return Ok((cursor, Leeway::Older(size))),
                 Err(ReadError::Stopped) => return Err(ReadError::Stopped),
                 Err(ReadError::Timeout(_)) if read.from != Start::Earliest => {
-                    Leeway::AsOf { time: now, has_last: read.from == Start::Last, is_late: false }
+                    Leeway::AsOf { time: now, has_last: read.from != Start::Next, is_late: false }
                 }
                 // One that does not exist yet will all be new, and its read reports any other trouble.
                 Err(_) => Leeway::Older(0),
@@ -92,10 +92,22 @@ impl Client {
             head = Ok(any);
         }
         let head = head?;
+        if read.from == Start::LastData || (read.from == Start::Earliest && read.since.is_some()) {
+            match self
+                .read(Read { follow: false, latest: None, group: Some(LOOKS_GROUP), ..read.clone() })
+                .await
+            {
+                Ok(mut reader) => {
+                    return Ok((Cursor { root: None, ..reader.cursor() }, reader.head().item.size));
+                }
+                Err(ReadError::NotReader | ReadError::Frozen { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
         let (Head { size, root, .. }, era) = (head.item, head.certificate.statement.era());
         let cursor = match read.from {
             Start::Next if size > 0 => Cursor { root: Some(root), ..Cursor::bare(ns, size, era) },
-            Start::Last => Cursor::bare(ns, size.saturating_sub(1), era),
+            Start::Last | Start::LastData => Cursor::bare(ns, size.saturating_sub(1), era),
             _ => Cursor::bare(ns, trimmed.min(size), era),
         };
         Ok((cursor, size))
@@ -110,7 +122,9 @@ impl Client {
         let first = match from {
             Start::At(seq) => seq,
             Start::After(cursor) => cursor.seq.saturating_add(1),
-            Start::Earliest | Start::Last | Start::Next => unreachable!("the start is fixed"),
+            Start::Earliest | Start::Last | Start::LastData | Start::Next => {
+                unreachable!("the start is fixed")
+            }
         };
         let one = Read {
             access: read.access.clone(),

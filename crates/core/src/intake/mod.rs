@@ -271,7 +271,11 @@ fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
                     (tag, Plan::Query(Arc::new(Question { ns, token, query })))
                 }
                 Request::Cancel { tag } => (tag, Plan::Cancel),
-                Request::Founding | Request::Ping | Request::Ticket(_) | Request::Recover { .. } => continue,
+                Request::Founding
+                | Request::Ping
+                | Request::Ticket(_)
+                | Request::Recover { .. }
+                | Request::Newest { .. } => continue,
             };
             plans.push((Asker { session, ..asker }, tag, plan, committee, bytes, came_at, is_spared));
         }

@@ -73,6 +73,9 @@ impl Node {
             }
             request if request == Request::STEWARDS => Desk::show_stewards(session, host),
             request if request == Request::HELD => edge.gateway.tell_what_is_held(session),
+            Request::Newest { tag, after } => {
+                edge.gateway.ask_for_newest(session, tag, after, host.now.elapsed)
+            }
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }

@@ -81,7 +81,9 @@ pub fn read(
     };
     let (ns, era) = (summary.head.ns, summary.era);
     let to = to.map(|to| values::number_in(to, ns, era, &summary.resumed)).transpose()?;
+    let since = from.since();
     let from = match from {
+        First::Since(_) => Start::Earliest,
         First::Plain(start) => start,
         First::InEra(seq, of) => {
             Start::At(values::number_in(Point::Number { seq, era: Some(of) }, ns, era, &summary.resumed)?)
@@ -90,11 +92,22 @@ pub fn read(
     let first = match from {
         Start::Earliest => summary.first,
         Start::Last => summary.last,
+        Start::LastData => {
+            file.rewind()?;
+            audit::pages(network, &mut file)?.try_fold(Seq::MAX, |last, page| {
+                let is_it =
+                    |entry: &&Entry| entry.write.payload().is_some() && entry.seq <= to.unwrap_or(Seq::MAX);
+                anyhow::Ok(page?.iter().rfind(is_it).map_or(last, |entry| entry.seq))
+            })?
+        }
         Start::At(seq) if seq >= summary.first => seq,
         Start::At(_) => {
             bail!(Exit::NotYet.because(format_args!("the export starts at entry {}", summary.first)))
         }
-        _ => bail!(Exit::Usage.because("in an export, --from is a number, `earliest` or `last`")),
+        _ => bail!(
+            Exit::Usage
+                .because("in an export, --from is a number, `earliest`, `last`, `last-data` or a time")
+        ),
     };
     if summary.first > 1 || summary.last < summary.head.size {
         print::note(format_args!(
@@ -109,7 +122,9 @@ pub fn read(
     file.rewind()?;
     for page in audit::pages(network, file)? {
         let mut entries = page?;
-        entries.retain(|entry| (first..=to.unwrap_or(Seq::MAX)).contains(&entry.seq));
+        entries.retain(|entry| {
+            (first..=to.unwrap_or(Seq::MAX)).contains(&entry.seq) && Some(entry.time) >= since
+        });
         show(&Vec::from_iter(entries.into_iter().map(with_era)))?;
     }
     Ok(Exit::Done)

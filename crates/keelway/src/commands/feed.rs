@@ -7,7 +7,7 @@ use keelway_client::{
     AppBatch, AppReader, Batch, Claim, Client, Cursor, Notice, ParseCursorError, Read, Reader, Start, Turn,
     Worker,
 };
-use keelway_format::{Entry, Era, NsId, json::EntryJson};
+use keelway_format::{Entry, Era, NsId, Seq, json::EntryJson};
 use std::collections::HashMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -25,12 +25,19 @@ pub struct Line<'a> {
     era: Option<Era>,
     #[serde(flatten)]
     entry: EntryJson<'a>,
+    /// For a follow of the newest entry, how many it has passed over since the last line.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    skipped: Option<Seq>,
 }
 
 impl<'a> Line<'a> {
     pub fn new(entry: &'a Entry, era: Era, with_ns: bool) -> Self {
         let ns = with_ns.then_some(entry.write.body.ns);
-        Self { ns, era: (era > 0).then_some(era), entry: EntryJson::new(entry) }
+        Self { ns, era: (era > 0).then_some(era), entry: EntryJson::new(entry), skipped: None }
+    }
+
+    pub fn after(self, skipped: Option<Seq>) -> Self {
+        Self { skipped, ..self }
     }
 
     pub fn each(batch: &'a AppBatch, with_ns: bool) -> impl Iterator<Item = Self> {
@@ -117,7 +124,7 @@ impl Feed {
         let shown = path.as_deref().unwrap_or(Path::new("")).display();
         let origin = if is_app {
             // For an app with no namespace, 0.5.0 saved a blank line.
-            if !text.is_empty() && matches!(read.from, Start::Last | Start::Next) {
+            if !text.is_empty() && matches!(read.from, Start::Last | Start::LastData | Start::Next) {
                 read.from = Start::Earliest;
             }
             let places = places_in(&text).with_context(|| format!("in {shown}"))?;
@@ -132,7 +139,7 @@ impl Feed {
                 );
                 read.from = Start::After(cursor);
             }
-            let from_earliest = read.from == Start::Earliest;
+            let from_earliest = read.from == Start::Earliest && read.since.is_none() && read.latest.is_none();
             let (cursor, origin) = match archive {
                 Some(store) => {
                     let mut reader = Joined::open(client, store, read).await?;
@@ -211,6 +218,10 @@ impl Feed {
         if let Origin::Group(worker) = &mut self.origin {
             worker.reject(format_args!("{error:#}"));
         }
+    }
+
+    pub fn skipped(&self) -> Seq {
+        if let Origin::One(reader) = &self.origin { reader.skipped() } else { 0 }
     }
 
     pub fn holds(&self, claim: Claim) -> bool {

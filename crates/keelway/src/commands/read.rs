@@ -6,9 +6,9 @@ use crate::{context::Context, exit::Exit, signals, values};
 use anyhow::{Context as _, Result, ensure};
 use keelway_archive::Store;
 use keelway_client::{Access, Cursor, Point, Read, Start};
-use keelway_format::{Entry, Era, NsId, Seq};
-use std::io::IsTerminal;
+use keelway_format::{Entry, Era, NsId, Seq, Time};
 use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{io::IsTerminal, time::Duration};
 use tokio_util::sync::CancellationToken;
 
 const STDOUT: &str = "/dev/stdout";
@@ -23,7 +23,7 @@ pub struct Source {
     /// In place of NS: every namespace that this app's catalog lists, and with --follow later ones too
     #[arg(long, group = "origin")]
     pub app: Option<String>,
-    /// The first entry: a number, `earliest` that is kept, `last`, or `next` for new entries only
+    /// The first entry: a number, `earliest` that is kept, `last`, `last-data`, `next` for new entries only, or a time
     #[arg(long, value_name = "N", default_value = "earliest")]
     pub from: First,
     /// Wait for new entries
@@ -51,6 +51,9 @@ pub struct Args {
     /// In place of NS: a file that `keelway export` saved. It is checked first, and no node is asked
     #[arg(long, value_name = "FILE", group = "origin", conflicts_with_all = ["follow", "cursor", "archive"])]
     export: Option<PathBuf>,
+    /// Give only the newest data entry, at most this often
+    #[arg(long, value_name = "EVERY", value_parser = keelway_node::duration::parse, requires = "follow", conflicts_with_all = ["to", "app", "archive"])]
+    latest: Option<Duration>,
     /// Print only payloads, each followed by a line feed. Byte for byte, except to a terminal
     #[arg(long)]
     raw: bool,
@@ -63,6 +66,8 @@ pub enum First {
     Plain(Start),
     /// An entry of this era. The read fails if a recovery has lost entries before it.
     InEra(Seq, Era),
+    /// The first entry that is stamped at or after this.
+    Since(Time),
 }
 
 impl std::str::FromStr for First {
@@ -71,18 +76,26 @@ impl std::str::FromStr for First {
         Ok(match (text.to_ascii_lowercase().as_str(), text.parse()) {
             ("earliest", _) => Self::Plain(Start::Earliest),
             ("last", _) => Self::Plain(Start::Last),
+            ("last-data", _) => Self::Plain(Start::LastData),
             ("next", _) => Self::Plain(Start::Next),
             (_, Ok(Point::Number { seq, era: None })) => Self::Plain(Start::At(seq.max(1))),
             (_, Ok(Point::Number { seq, era: Some(era) })) => Self::InEra(seq.max(1), era),
-            _ => return Err("give a number, `earliest`, `last` or `next`"),
+            _ => Self::Since(keelway_node::duration::parse_time(text).ok_or(
+                "give a number, `earliest`, `last`, `last-data` or `next`, or a time with its offset such as 2030-01-05T18:00:00Z",
+            )?),
         })
     }
 }
 
 impl First {
+    pub fn since(self) -> Option<Time> {
+        if let Self::Since(time) = self { Some(time) } else { None }
+    }
+
     pub async fn start(self, context: &Context, ns: NsId, is_app: bool) -> Result<Start> {
         match self {
             Self::Plain(start) => Ok(start),
+            Self::Since(_) => Ok(Start::Earliest),
             Self::InEra(..) if is_app => {
                 Err(Exit::Usage.because("a number with an era is one namespace's: it cannot start an app"))
             }
@@ -105,7 +118,7 @@ impl Source {
         context.ns(self.app.as_ref().or(self.ns.as_ref()).expect("one is required"))
     }
 
-    pub async fn open(&self, context: &Context, to: Option<Seq>) -> Result<Feed> {
+    pub async fn open(&self, context: &Context, to: Option<Seq>, latest: Option<Duration>) -> Result<Feed> {
         let access = match &self.token {
             Some(_) if self.app.is_some() => {
                 return Err(Exit::Usage.because("a token is for one namespace: read an app with a key"));
@@ -118,7 +131,10 @@ impl Source {
         };
         let ns = self.ns(context)?;
         let from = self.from.start(context, ns, self.app.is_some()).await?;
-        let read = Read { access, from, to, follow: self.follow, ..Read::new(ns) };
+        let since = self.from.since();
+        let why = "an archive is read from a number, a cursor or `earliest`";
+        ensure!(since.is_none() || self.archive.is_none(), Exit::Usage.because(why));
+        let read = Read { access, from, to, since, latest, follow: self.follow, ..Read::new(ns) };
         let store = |url| anyhow::Ok(Store::open(url, context.network()?, ns, context.global.timeout)?);
         let archive = self.archive.as_deref().map(store).transpose()?;
         Feed::open(context.client()?, read, self.app.is_some(), archive, self.cursor.clone()).await
@@ -129,11 +145,11 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         if let Some(path) = &self.export {
             return super::export::read(context, path, self.source.from, self.to, |entries| {
-                self.print(out, entries.iter().map(|(entry, era)| (entry, *era)))
+                self.print(out, entries.iter().map(|(entry, era)| (entry, *era)), None)
             });
         }
         let to = context.number(self.source.ns(context)?, self.to).await?;
-        let mut feed = self.source.open(context, to).await?;
+        let mut feed = self.source.open(context, to, self.latest).await?;
         let has_cursor = self.source.cursor.is_some();
         let mut stop = CancellationToken::new();
         if let Some(file) = fs::metadata(STDOUT).ok().filter(|output| has_cursor && output.is_file()) {
@@ -154,14 +170,22 @@ impl Args {
                      `keelway pipe NS --cursor FILE --exec CMD`, or append the output to a file"
                 )
             );
-            self.print(out, with_eras(&batch))?;
+            self.print(out, with_eras(&batch), self.latest.map(|_| feed.skipped()))?;
         }
     }
 
-    fn print<'a>(&self, out: &mut Out, entries: impl Iterator<Item = (&'a Entry, Era)>) -> Result<()> {
+    fn print<'a>(
+        &self,
+        out: &mut Out,
+        entries: impl Iterator<Item = (&'a Entry, Era)>,
+        skipped: Option<Seq>,
+    ) -> Result<()> {
         let to_terminal = std::io::stdout().is_terminal();
         for (entry, era) in entries {
             match (self.raw, entry.write.payload()) {
+                (false, _) if out.json => {
+                    out.json(&Line::new(entry, era, self.source.app.is_some()).after(skipped))?
+                }
                 (false, _) => print_entry(out, entry, era, self.source.app.is_some())?,
                 (true, Some(payload)) if to_terminal => out.text(Escaped(payload))?,
                 (true, Some(payload)) => out.raw(payload).and_then(|()| out.raw(b"\n"))?,
@@ -188,9 +212,6 @@ fn end_torn_line(out: &mut Out, size: u64) -> Result<()> {
 }
 
 fn print_entry(out: &mut Out, entry: &Entry, era: Era, with_ns: bool) -> Result<()> {
-    if out.json {
-        return out.json(&Line::new(entry, era, with_ns));
-    }
     let (seq, Entry { time, write, .. }) = (Point::printed(entry.seq, era), entry);
     if with_ns {
         out.raw(format!("{}  ", write.body.ns).as_bytes())?;

@@ -14,6 +14,7 @@ mod input;
 mod moves;
 mod output;
 mod pipes;
+mod prices;
 mod printed;
 mod proposals;
 mod relay;

@@ -10,8 +10,8 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use keelway_format::{Era, NsId, Seq, limits::PAGE_BYTES};
-use keelway_protocol::{Cursor, Doubt, Point, Read, ReadError, Start};
+use keelway_format::{Era, NsId, Seq, Time, limits::PAGE_BYTES};
+use keelway_protocol::{Doubt, Point, Read, ReadError, Start};
 use serde::Deserialize;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -24,8 +24,8 @@ const MAX_LIMIT: u64 = 10_000;
 const ANSWER_BYTES: usize = 4 << 20;
 /// Proxies close a stream that is silent for long.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
-const RETRY_OUTAGE: Duration = Duration::from_secs(3);
-const RETRY_REFUSAL: Duration = Duration::from_secs(60);
+pub const RETRY_OUTAGE: Duration = Duration::from_secs(3);
+pub const RETRY_REFUSAL: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +36,7 @@ pub struct Reading {
     to: Option<Seq>,
     limit: Option<NonZeroU64>,
     wait: Option<Span>,
+    latest: Option<Span>,
     token: Option<String>,
     #[serde(default)]
     timeout: Span,
@@ -49,11 +50,23 @@ pub async fn get(
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let (from, access) = (start(ns, &reading, &headers)?, access(reading.token.as_deref(), &headers)?);
-    let mut read = Read { access, from, to: reading.to, timeout: Some(reading.timeout.0), ..Read::new(ns) };
-    if wants_events(&headers) {
+    let (since, latest) =
+        (reading.from.as_deref().and_then(crate::duration::parse_time), reading.latest.map(|every| every.0));
+    let mut read = Read {
+        access,
+        from,
+        since,
+        latest,
+        to: reading.to,
+        timeout: Some(reading.timeout.0),
+        ..Read::new(ns)
+    };
+    if latest.is_some() && (reading.to.is_some() || !wants_events(&headers)) {
+        return Err(Problem::bad_request("latest is for an event stream with no end"));
+    } else if wants_events(&headers) {
         // A browser gives up for good on any other status, and shows the page no body.
-        let (to, is_seen) = (read.to, last_event_id(&headers).is_some());
-        let feed = open(&api, account, read.follow(), Form::Events, u64::MAX, is_seen).await;
+        let (to, form, is_seen) = (read.to, Form::events(&read), last_event_id(&headers).is_some());
+        let feed = open(&api, account, read.follow(), form, u64::MAX, is_seen).await;
         return feed.map(|feed| events(feed, to)).or_else(|error| match from {
             Start::After(place) => Ok(event_stream(Body::from(as_problem_event(
                 error,
@@ -66,9 +79,9 @@ pub async fn get(
     let first = match from {
         Start::At(first) => Some(first.max(1)),
         Start::After(place) => Some(place.seq + 1),
-        Start::Earliest | Start::Last | Start::Next => None,
+        Start::Earliest | Start::Last | Start::LastData | Start::Next => None,
     };
-    if let Some(first) = first {
+    if let Some(first) = first.filter(|_| since.is_none()) {
         read.to = Some(first.saturating_add(limit - 1).min(reading.to.unwrap_or(Seq::MAX)));
     }
     read.follow = reading.wait.is_some();
@@ -93,22 +106,22 @@ async fn open(
     }
 }
 
-fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
+pub fn last_event_id(headers: &HeaderMap) -> Option<&HeaderValue> {
     headers.get("last-event-id").filter(|id| !id.is_empty())
 }
 
 /// A browser that reconnects repeats its first URL, so `Last-Event-ID` beats `from`.
 fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Problem> {
-    let after = |EventId(seq, era, lineage)| Start::After(Cursor { ns, seq, root: None, era, lineage });
+    let after = |place: EventId| place.start(ns);
     if let Some(id) = last_event_id(headers) {
-        let place = id.to_str().ok().and_then(EventId::parse).filter(|place| place.0 < Seq::MAX);
+        let place = id.to_str().ok().and_then(EventId::parse);
         return place.map(after).ok_or_else(|| Problem::bad_request("Last-Event-ID is an entry's number"));
     }
     let (from, era) = match reading.from.as_deref().map(str::parse) {
         Some(Ok(Point::Number { seq, era: Some(era) })) if reading.era.is_none_or(|given| given == era) => {
             (Start::At(seq), Some(era))
         }
-        _ => (first_entry(reading.from.as_deref())?, reading.era),
+        _ => (first_entry(reading.from.as_deref())?.0, reading.era),
     };
     match (from, era) {
         (_, None) if reading.lineage.as_ref().is_some_and(|lineage| !lineage.is_empty()) => {
@@ -125,16 +138,20 @@ fn start(ns: NsId, reading: &Reading, headers: &HeaderMap) -> Result<Start, Prob
     }
 }
 
-fn first_entry(from: Option<&str>) -> Result<Start, Problem> {
-    match from.unwrap_or("1") {
-        "earliest" => Ok(Start::Earliest),
-        "last" => Ok(Start::Last),
-        "next" => Ok(Start::Next),
-        number => number
-            .parse()
-            .map(Start::At)
-            .map_err(|_| Problem::bad_request("from is an entry's number, earliest, last or next")),
-    }
+/// The start, and the time that it names.
+pub fn first_entry(from: Option<&str>) -> Result<(Start, Option<Time>), Problem> {
+    let (from, since) = (from.unwrap_or("1"), from.and_then(crate::duration::parse_time));
+    let why =
+        "from is an entry's number, earliest, last, last-data, next, or a time such as 2030-01-05T18:00:00Z";
+    let start = match from {
+        _ if since.is_some() => Start::Earliest,
+        "earliest" => Start::Earliest,
+        "last" => Start::Last,
+        "last-data" => Start::LastData,
+        "next" => Start::Next,
+        number => Start::At(number.parse().map_err(|_| Problem::bad_request(why))?),
+    };
+    Ok((start, since))
 }
 
 /// Answers with the entries that exist. If there are none, waits up to `wait` for the first.
@@ -194,15 +211,19 @@ fn events(feed: Feed, to: Option<Seq>) -> Response {
             Err(error) => Some((as_problem_event(error, feed.place()).into(), None)),
         }
     });
+    event_stream(kept_alive(opening, chunks))
+}
+
+pub fn kept_alive(opening: String, chunks: impl futures::Stream<Item = Bytes> + Send + 'static) -> Body {
     let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
         let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
         chunk.map(|chunk| (chunk, chunks))
     });
     let chunks = stream::iter([opening.into()]).chain(kept_alive);
-    event_stream(Body::from_stream(chunks.map(Ok::<_, Infallible>)))
+    Body::from_stream(chunks.map(Ok::<_, Infallible>))
 }
 
-fn event_stream(body: Body) -> Response {
+pub fn event_stream(body: Body) -> Response {
     let headers = [
         ("content-type", "text/event-stream; charset=utf-8"),
         ("cache-control", "no-store"),

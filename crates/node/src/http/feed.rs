@@ -20,6 +20,16 @@ pub enum Form {
     List,
     /// Server-sent events.
     Events,
+    /// The same, each with the number of entries that were skipped before it.
+    Newest,
+}
+
+#[derive(serde::Serialize)]
+struct Item<'a> {
+    #[serde(flatten)]
+    entry: EntryJson<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    skipped: Option<Seq>,
 }
 
 /// An entry's number, the era in which it was written, and the eras before: `7`, or `7@1~0.1~1.6` after a recovery.
@@ -29,12 +39,18 @@ pub struct EventId(pub Seq, pub Era, pub Lineage);
 impl EventId {
     pub fn parse(text: &str) -> Option<Self> {
         let Cursor { seq, root, era, lineage, .. } = format!("{}:{text}", NsId::default()).parse().ok()?;
-        root.is_none().then_some(Self(seq, era, lineage))
+        (root.is_none() && seq < Seq::MAX).then_some(Self(seq, era, lineage))
+    }
+
+    /// That of a read which goes on after it.
+    pub fn start(self, ns: NsId) -> Start {
+        Start::After(Cursor { ns, seq: self.0, root: None, era: self.1, lineage: self.2 })
     }
 
     /// That of the next entry, in a log with this lineage.
     fn then(self, entry: &Entry, lineage: Lineage) -> Self {
-        let era = self.1.max(entry.write.resumed_era().unwrap_or(0));
+        let era =
+            self.1.max(entry.write.resumed_era().unwrap_or(0)).max(lineage.up_to(entry.seq).written_in());
         Self(entry.seq, era, if era > 0 { lineage.up_to(entry.seq) } else { Lineage::default() })
     }
 }
@@ -176,7 +192,8 @@ impl Feed {
             event = self.local.ready_event().await;
         }
         entries.truncate(self.left.try_into().unwrap_or(usize::MAX));
-        let (form, first, count) = (self.form, self.before.0 + 1, entries.len() as u64);
+        let first = entries.first().filter(|_| self.last.0 == self.before.0).map_or(0, |entry| entry.seq);
+        let (form, count) = (self.form, entries.len() as u64);
         let encode = move || form.encode(&entries, first, place, lineage);
         let (text, last) = compute_page(bytes <= SMALL_BYTES, encode).await;
         (self.last, self.left, self.page_bytes) = (last, self.left - count, self.page_bytes + bytes);
@@ -207,6 +224,10 @@ async fn look_up_era(
 }
 
 impl Form {
+    pub fn events(read: &Read) -> Self {
+        if read.latest.is_some() { Self::Newest } else { Self::Events }
+    }
+
     /// JSON holds no raw line break, so no payload can end its event or forge another.
     fn encode(
         self,
@@ -217,13 +238,17 @@ impl Form {
     ) -> (Box<[u8]>, EventId) {
         let mut text = Vec::new();
         for entry in entries {
+            let skipped = matches!(self, Self::Newest).then(|| entry.seq.saturating_sub(id.0 + 1));
             id = id.then(entry, lineage);
             match self {
                 Self::List => text.extend((entry.seq > first).then_some(b',')),
-                Self::Events => write!(text, "id: {id}\ndata: ").expect("memory takes any text"),
+                Self::Events | Self::Newest => {
+                    write!(text, "id: {id}\ndata: ").expect("memory takes any text")
+                }
             }
-            serde_json::to_writer(&mut text, &EntryJson::new(entry)).expect("an entry is JSON");
-            if let Self::Events = self {
+            serde_json::to_writer(&mut text, &Item { entry: EntryJson::new(entry), skipped })
+                .expect("an entry is JSON");
+            if let Self::Events | Self::Newest = self {
                 text.extend_from_slice(b"\n\n");
             }
         }

@@ -7,6 +7,7 @@ mod body;
 mod certificate;
 mod connection;
 mod entries;
+mod events;
 mod extract;
 mod feed;
 mod local;
@@ -127,6 +128,7 @@ pub fn server(
         .route("/v1/ns/{id}/head", get(lookups::head))
         .route("/v1/ns/{id}/policy", get(policy::get))
         .route("/v1/ns/{id}/entries", get(entries::get))
+        .route("/v1/events", get(events::get))
         .route("/v1/ns/{id}/writes", post(writes::post))
         .route("/v1/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .with_state(api.clone())

@@ -306,7 +306,7 @@ impl World {
             }
             Request::Cancel { tag } => drop(self.follows.remove(&tag)),
             Request::Founding => self.reply(Reply::Founding(self.committee.founding.clone())),
-            Request::Ticket(_) | Request::Recover { .. } => {}
+            Request::Ticket(_) | Request::Recover { .. } | Request::Newest { .. } => {}
             Request::Ping => {
                 let seat = self.url.strip_prefix("member").map_or(99, |number| number.parse().unwrap());
                 let (node, time) =

@@ -41,6 +41,7 @@ mod idle;
 mod invitations;
 mod lapses;
 mod late_seats;
+mod latest;
 mod leaps;
 mod level;
 mod members;

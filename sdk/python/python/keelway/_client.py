@@ -22,7 +22,7 @@ from ._tasks import awaiting, blocking, finish, taking
 if TYPE_CHECKING:
     from typing_extensions import Self
 
-Start: TypeAlias = int | Literal["earliest", "last", "next"]
+Start: TypeAlias = int | Literal["earliest", "last", "last-data", "next"]
 Point: TypeAlias = int | str | Saved | Head
 Resume: TypeAlias = str | os.PathLike[str] | None
 
@@ -354,7 +354,7 @@ class _Operations:
         key: Key | None,
         token: str | None,
         resume: Resume,
-        span: tuple[Start, int | None, bool, bool],
+        span: tuple[Start, int | None, bool, bool, float | None, float | None],
     ) -> Task[Feed]:
         subjects = self._subject(ns) if isinstance(ns, str) else self._distinct_subjects(ns)
         return self._connection.read(subjects, key or self.key, token, self._places(resume), span)
@@ -403,6 +403,8 @@ class Client(_Operations):
         *,
         follow: bool = False,
         wait: bool = False,
+        since: float | None = None,
+        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
@@ -412,8 +414,13 @@ class Client(_Operations):
         end, and `wait` waits for the namespace to be created. `resume` is a cursor, or the `Path` of a
         saved one; if it has a place in this namespace, that replaces `start`.
 
+        Entries from before the time `since` are passed over. With `latest`, a follow gives only the newest
+        data entry, at most once in so many seconds.
+
         Several namespaces are opened together and read as `merge` does, with its `on_error`."""
-        return Reader(self._read(ns, key, token, resume, (start, to, follow, wait)).wait(), on_error)
+        return Reader(
+            self._read(ns, key, token, resume, (start, to, follow, wait, since, latest)).wait(), on_error
+        )
 
     def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
         """When the namespace closes, with the extensions so far."""
@@ -425,6 +432,7 @@ class Client(_Operations):
         start: Start = "earliest",
         *,
         follow: bool = False,
+        since: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         on_error: OnError = None,
@@ -432,7 +440,7 @@ class Client(_Operations):
         """Reads every namespace that an app's catalog lists, and with `follow` later ones too. One that
         cannot be read goes to `on_error`, or else to the log, and stops no other."""
         task = self._connection.read_app(
-            self._subject(app), key or self.key, self._places(resume), start, follow
+            self._subject(app), key or self.key, self._places(resume), start, since, follow
         )
         return Batches(task.wait(), on_error, follow)
 
@@ -524,13 +532,18 @@ class AsyncClient(_Operations):
         *,
         follow: bool = False,
         wait: bool = False,
+        since: float | None = None,
+        latest: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         token: str | None = None,
         on_error: OnError = None,
     ) -> Reader:
         """See `Client.read`."""
-        return Reader(await finish(self._read(ns, key, token, resume, (start, to, follow, wait))), on_error)
+        return Reader(
+            await finish(self._read(ns, key, token, resume, (start, to, follow, wait, since, latest))),
+            on_error,
+        )
 
     async def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
         """See `Client.closing`."""
@@ -542,13 +555,14 @@ class AsyncClient(_Operations):
         start: Start = "earliest",
         *,
         follow: bool = False,
+        since: float | None = None,
         resume: Resume = None,
         key: Key | None = None,
         on_error: OnError = None,
     ) -> Batches:
         """See `Client.read_app`."""
         task = self._connection.read_app(
-            self._subject(app), key or self.key, self._places(resume), start, follow
+            self._subject(app), key or self.key, self._places(resume), start, since, follow
         )
         return Batches(await finish(task), on_error, follow)
 

@@ -39,6 +39,23 @@ class Reader:
         `resume=cursor` goes on from there, and proves that the history is the same."""
         return "\n".join(self._feed.cursors())
 
+    @property
+    def skipped(self) -> int:
+        """With `latest`, how many of its namespace's entries were passed over before the last one yielded."""
+        return self._feed.skipped()
+
+    def add(self, reader: Reader) -> None:
+        """Takes up another reader's namespaces, as `merge` does, also while a loop waits. From now on the
+        loop ends only with `close`."""
+        self._feed.stay_open()
+        self._feed.add(reader._feed)
+
+    def drop(self, ns: str) -> None:
+        """Gives nothing more of a namespace, and forgets its place. From now on the loop ends only with
+        `close`."""
+        self._feed.stay_open()
+        self._feed.drop(ns)
+
     def save(self, path: str | os.PathLike[str]) -> None:
         """Puts the cursor in a file, durably, beside the places of other namespaces that are there. A read
         with `resume=Path(path)` takes it up."""

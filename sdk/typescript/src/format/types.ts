@@ -362,6 +362,9 @@ export const Request = variants({
   founding: {},
   ping: {},
   ticket: { ticket: Ticket },
+  // Only `keelway recover` sends it.
+  recover: {},
+  newest: { tag: u64, after: u64 },
 });
 export type Request = Value<typeof Request>;
 export const Reply = variants({

@@ -127,7 +127,7 @@ impl Args {
         };
         let mut feed = match group {
             Some(group) => Feed::of_group(context.client()?.join(group).await?),
-            None => self.source.open(context, last).await?,
+            None => self.source.open(context, last, None).await?,
         };
         let drained = sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some(), sieves).await;
         feed.end(drained).await

@@ -37,19 +37,20 @@ pub struct Reading {
     to: Option<u64>,
     /// Whether to wait for new entries.
     follow: Option<bool>,
+    /// With `follow`, in one namespace: only the newest data entry, at most once in so many milliseconds.
+    latest_ms: Option<u64>,
 }
 
 async fn read_of(ns: NsId, call: &Call<Reading>, is_app: bool) -> Result<Read> {
-    let Reading { ref from, cursor, to, follow } = call.query;
-    let from = from
-        .as_deref()
-        .unwrap_or("earliest")
-        .parse::<First>()
-        .map_err(usage)?
-        .start(&call.proxy.context, ns, is_app)
-        .await?;
+    let Reading { ref from, cursor, to, follow, latest_ms } = call.query;
+    let (follow, latest) = (follow == Some(true), latest_ms.map(Duration::from_millis));
+    if latest.is_some() && (!follow || is_app || to.is_some()) {
+        return Err(usage("`latest_ms` is for a follow of one namespace, with no end"));
+    }
+    let first = from.as_deref().unwrap_or("earliest").parse::<First>().map_err(usage)?;
+    let (from, since) = (first.start(&call.proxy.context, ns, is_app).await?, first.since());
     let (from, access) = (cursor.map_or(from, Start::After), Access::Key(call.signer.key.clone()));
-    Ok(Read { access, from, to, follow: follow == Some(true), group: Some(Read::UNRELATED), ..Read::new(ns) })
+    Ok(Read { access, from, to, since, latest, follow, group: Some(Read::UNRELATED), ..Read::new(ns) })
 }
 
 /// An entry, checked against its committee's signatures. A policy entry may have more fields.
@@ -70,6 +71,8 @@ pub struct Entry {
     data: Option<String>,
     /// Any other payload, in Base64.
     data_b64: Option<String>,
+    /// With `latest_ms`, how many entries were passed over since the last one.
+    skipped: Option<u64>,
     batch: Option<EntryBatch>,
 }
 
@@ -116,12 +119,13 @@ impl Proxy {
 pub async fn read(Ns { ns }: Ns, call: Call<Reading>) -> Answer<Response> {
     let (proxy, read) = (&call.proxy, read_of(ns, &call, false).await?);
     let patience = if read.follow { proxy.context.global.timeout } else { Duration::MAX };
-    let mut reader = call.client.read(read).await?;
+    let (is_paced, mut reader) = (read.latest.is_some(), call.client.read(read).await?);
     let page = async {
         let batch = timeout(patience, reader.next_batch()).await.ok().flatten().transpose()?;
         let last_seq = batch.as_ref().map_or(reader.head(), |batch| &batch.page.head).item.size;
         let batch = batch.map(as_app_batch).unwrap_or_default();
-        let entries = Line::each(&batch, false).collect();
+        let entries =
+            Line::each(&batch, false).map(|line| line.after(is_paced.then(|| reader.skipped()))).collect();
         proxy.json(&Page { entries, cursor: reader.cursor().to_string(), last_seq })
     };
     Ok(proxy.budget.with_room(page).await?)
@@ -145,7 +149,9 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
         return Ok(refusal);
     }
     let mut read = read_of(ns, &call, false).await?;
-    call.client.check_start(&read).await?;
+    if read.latest.is_none() {
+        call.client.check_start(&read).await?;
+    }
     let mut reader = call.client.read(read.clone()).await?;
     if !read.follow {
         read.to = Some(reader.head().item.size.min(read.to.unwrap_or(u64::MAX)));
@@ -165,7 +171,14 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
                 }
             };
             let lines = async {
-                Ok(reader.next_batch().await.transpose()?.map(|batch| Line::all(&as_app_batch(batch), false)))
+                let Some(batch) = reader.next_batch().await.transpose()?.map(as_app_batch) else {
+                    return Ok(None);
+                };
+                let mut lines = Vec::new();
+                for line in Line::each(&batch, false) {
+                    crate::print::json_line(&mut lines, &line.after(read.latest.map(|_| reader.skipped())))?;
+                }
+                Ok(Some(lines))
             };
             tokio::select! {
                 part = call.proxy.part(lines) => match part? {
