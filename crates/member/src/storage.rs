@@ -263,7 +263,8 @@ impl Storage {
         extent.crc = crc32fast::hash(&batch[extent.at.0 as usize..][..extent.len as usize]);
         extent.at.0 += at.0;
         self.bodies.note_filed(extent);
-        self.next_entries += extent.count as usize;
+        // The entries of an atomic batch have no IDs to file, and one hash for every 32.
+        self.next_entries += (growth.ids.len() + extent.count as usize / 32).min(extent.count as usize);
         let grown = (growth.ns, growth.tree.size(), extent.time);
         let place = *self.places.entry(growth.ns).or_insert(self.next_grown.len());
         match self.next_grown.get_mut(place) {

@@ -3,6 +3,7 @@
 use crate::catching_up::floor;
 use crate::stage::*;
 use crate::upgrades::{OLD, knows_raise, rolled};
+use keelway_core::Lane;
 use keelway_format::{Action, Change, NotYet, Rate, Setting, Write};
 use keelway_protocol::Outcome;
 use keelway_sim::ms;
@@ -59,6 +60,43 @@ fn a_member_that_catches_up_from_inside_a_batch_knows_it_and_serves_the_rest() {
         for (batch, first) in batches.iter().zip([4, 104]) {
             expect(stage.offer(C, batch)? == Outcome::Saved(first), "a retry learns its first number")?;
         }
+        stage.end()
+    });
+}
+
+#[test]
+fn a_member_whose_copy_broke_off_inside_a_batch_takes_the_rest_from_its_log() {
+    holds(|| {
+        let mut plan = plan();
+        (plan.tuning.log_window_bytes, plan.tuning.index_every) = (1, ms(1));
+        let mut stage = Stage::with(plan)?;
+        stage.change(allow())?;
+        stage.run_for(ms(1_000))?;
+        stage.tell("C stores the batch, and is cut off before it has checked it");
+        stage.hold(C, Lane::Cpu);
+        let (batch, user) = (stage.signed_batch(100, 20), stage.via(A));
+        stage.submit(user, &batch, ms(10_000));
+        stage.run_for(ms(20))?;
+        stage.kill(C);
+        stage.change(Change::Trim { floor: 50 })?;
+        stage.run_for(ms(20_000))?;
+        stage.start(C);
+        stage.demand("C is offered a copy", |world| {
+            world.replica(C, root()).is_some_and(|one| one.catching_up)
+        })?;
+        stage.release(C);
+        let (ns, disk) = (stage.app.ns, stage.hosts[C].memory.disk());
+        stage.demand("C has the trimmed entries", |_| {
+            keelway_store::size(&disk, ns).is_ok_and(|size| size >= 49)
+        })?;
+        stage.checkpoint(C);
+        stage.restart(C);
+        stage.run_for(ms(5_000))?;
+        let marks = keelway_marks::take_marks();
+        let is_cut =
+            ["core.batch_partly_held", "store.growth_inside_a_batch"].map(|mark| marks.contains(mark));
+        expect(is_cut == [true; 2] && floor(&stage, C) == 50, "C takes the batch's end from its own log")?;
+        stage.make_leader(root(), C)?;
         stage.end()
     });
 }
