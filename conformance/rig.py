@@ -49,7 +49,7 @@ def crowd() -> list[str]:
 
 
 class Network:
-    """Five nodes, all members of every committee, unless its flags say otherwise. Its command line signs as OWNER."""
+    """By default five nodes, all members of every committee. Its command line signs as OWNER."""
 
     def __init__(self, home: Path) -> None:
         self.home = home

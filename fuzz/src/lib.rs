@@ -7,6 +7,7 @@ mod disks;
 mod messages;
 #[path = "../../crates/recover/tests/recover/paper.rs"]
 mod paper;
+mod parcels;
 #[path = "../../crates/format/tests/support/mod.rs"]
 mod support;
 mod verifiers;
@@ -15,6 +16,7 @@ pub use backups::backup;
 pub use cluster::node;
 pub use disks::{disk, records};
 pub use messages::{decree, file, peer, reply, request, roster, run, text};
+pub use parcels::parcels;
 pub use verifiers::verifiers;
 
 use cluster::Step;
@@ -23,6 +25,7 @@ use keelway_format::encode;
 /// Each target's sound inputs, from the published vectors and from a short run of three nodes.
 pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     let mut seeds = messages::seeds();
+    seeds.push(("parcels", parcels::seed()));
     seeds.extend(backups::seeds().into_iter().map(|seed| ("backup", seed)));
     for (number, host) in cluster::honest_run().into_iter().enumerate() {
         let script = host.script.iter().flat_map(encode);

@@ -17,7 +17,7 @@ use std::{fmt::Debug, fmt::Display, str::FromStr};
 static DIRECTORY: LazyLock<Directory> = LazyLock::new(support::directory);
 
 /// Whatever decodes has no second spelling.
-fn canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
+pub fn canonical<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
     let Ok(values) = decode_all::<T>(bytes) else { return Vec::new() };
     assert_eq!(values.iter().flat_map(encode).collect::<Vec<u8>>(), bytes);
     values
@@ -177,6 +177,8 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
         |(target, file, list)| vectors(file, list, "/bytes").into_iter().map(move |bytes| (target, bytes));
     let mut seeds: Vec<_> = lists.into_iter().flat_map(listed).collect();
 
+    let hub = wire::Hub { node: support::key(1).public(), url: "https://a:1".into(), is_insider: true };
+    seeds.push(("reply", encode(&Reply::Steer(wire::Steer::To(vec![hub])))));
     seeds.push(("reply", vectors("eras", "replies", "/bytes").concat()));
     seeds.extend(vectors("eras", "files", "/bytes").into_iter().map(|file| ("file", file)));
     let batches = vectors("batches", "entries", "/write/bytes");

@@ -9,14 +9,14 @@ use keelway_roster::Site;
 use keelway_roster::placement::{salt, scramble};
 use std::collections::BTreeMap;
 
-/// The load that a hub is meant to get. See [`super::steering`] for its unit.
+/// The [load](super::load) that a hub is meant to get.
 pub(super) const HUBS_LOAD: usize = 6_000;
 /// A hub is worth having if it stands in for this many gateways.
 const GATEWAYS_PER_HUB: usize = 4;
 /// So many hubs are named to follow the one that is meant.
 const SPARES: usize = 2;
 
-/// The hubs for the clients of `me`, best first, were all its neighbours to have the same `load`.
+/// The hubs for the clients of `me`, best first, if each of its neighbours has `load`.
 pub(super) fn hubs_near(
     me: &NodeInfo,
     load: usize,

@@ -5,6 +5,7 @@
 
 mod deferred;
 mod hubs;
+mod load;
 mod steering;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};

@@ -2,9 +2,10 @@
 //!
 //! A gateway with a few dozen writes a second wakes for each request and each receipt, with cold caches, and its member
 //! pays a packet each way. So it names hubs to the clients that have offered to roam, and goes on serving the rest.
-//! **Load** is counted in receipts a second, to which live pages add. `journal/steering.md` has the figures.
+//! `journal/steering.md` has the figures.
 
 use super::hubs::{HUBS_LOAD, hubs_near};
+use super::load::Load;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Hub, Reply, Steer};
@@ -21,24 +22,24 @@ const COUNTED_FOR: Duration = Duration::from_millis(500);
 const STEADY_WITHIN: Duration = Duration::from_secs(5);
 /// A hub sends its visitors home once no committee has been busy for this long.
 const CALM_AFTER: Duration = Duration::from_secs(30);
+/// A gateway with this load bundles well enough.
+const AMPLE_LOAD: usize = HUBS_LOAD / 4;
 /// Past the first of these a hub takes no more visitors, and past the second it sends some away at each count.
 const FULL_LOAD: usize = 2 * HUBS_LOAD;
 const OVERLOAD: usize = 4 * HUBS_LOAD;
 const SHED_DIVISOR: usize = 8;
 /// Each hint costs a hub a handshake.
 const HINTS: Rate = Rate::new(20, 4);
-/// A live page counts as one receipt, and as one more for each so many bytes.
-const BYTES_PER_RECEIPT: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Steering {
     /// The sessions that would move, each with whether it is still owed a hint.
     roamers: HashMap<Session, bool>,
     visitors: BTreeSet<Session>,
-    /// Receipts since `counted_at`, and the load before that.
-    receipts: usize,
+    /// The count since `counted_at`, and the one before that.
+    count: Load,
     counted_at: Duration,
-    load: usize,
+    load: Load,
     /// The last committee that was seen busy, since when one has been, and when one last was.
     busy: Option<(Prefix, Duration, Duration)>,
     /// When that was, or a visitor last came.
@@ -56,7 +57,7 @@ impl Steering {
 
     /// The client has been steered here.
     pub fn visits(&mut self, session: Session, most_visitors: usize, now: Duration) -> Steer {
-        if self.load > FULL_LOAD || self.visitors.len() >= most_visitors {
+        if self.load.own() > FULL_LOAD || self.visitors.len() >= most_visitors {
             return Steer::Full;
         }
         self.visitors.insert(session);
@@ -79,22 +80,25 @@ impl Steering {
         let batch = match reply {
             Reply::Verdicts(batch) => batch,
             Reply::Live(page) if self.roamers.contains_key(&session) || self.visitors.contains(&session) => {
-                self.receipts += 1 + page.payload_bytes() / BYTES_PER_RECEIPT;
+                self.count.add_page(page);
                 return None;
             }
             _ => return None,
         };
-        self.receipts += batch.verdicts.len();
+        self.count.add_receipts(batch);
         let committee = Some(batch.certificate.statement.committee).filter(|one| gateway.is_busy(*one))?;
         let steady = self.busy.filter(|(.., last)| cx.now < *last + STEADY_WITHIN);
         if steady.is_none() {
-            (self.counted_at, self.receipts) = (cx.now, batch.verdicts.len());
+            (self.counted_at, self.count) = (cx.now, Load::default());
         }
         let since = steady.map_or(cx.now, |(_, since, _)| since);
         (self.busy, self.wanted_at) = (Some((committee, since, cx.now)), cx.now);
         let is_owed =
             self.roamers.get_mut(&session).filter(|is_owed| **is_owed && since < self.counted_at)?;
-        let near = || Some(hubs_near(cx.nodes.get(&me)?, self.load, &members(committee, cx), cx.nodes));
+        let near = || {
+            let info = cx.nodes.get(&me).filter(|_| self.load.own() < AMPLE_LOAD)?;
+            Some(hubs_near(info, self.load.of_a_neighbour(cx.nodes.len()), &members(committee, cx), cx.nodes))
+        };
         let hubs = self.hubs.get_or_insert_with(|| near().unwrap_or_default());
         if hubs.is_empty() || !self.hints.take(HINTS, cx.now) {
             return None;
@@ -110,13 +114,13 @@ impl Steering {
         if span < COUNTED_FOR {
             return Vec::new();
         }
-        self.load = std::mem::take(&mut self.receipts) * 1000 / span.as_millis() as usize;
+        self.load = self.count.take(span);
         (self.counted_at, self.hubs) = (cx.now, None);
         let is_member = |(committee, ..): (Prefix, Duration, Duration)| members(committee, cx).contains(&me);
         let (count, why) = match self.visitors.len() {
             0 => return Vec::new(),
             all if self.wanted_at + CALM_AFTER <= cx.now => (all, Steer::Over),
-            all if self.load > OVERLOAD || self.busy.is_some_and(is_member) => {
+            all if self.load.own() > OVERLOAD || self.busy.is_some_and(is_member) => {
                 (all.div_ceil(SHED_DIVISOR), Steer::Full)
             }
             _ => return Vec::new(),

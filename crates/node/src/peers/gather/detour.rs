@@ -12,6 +12,8 @@ use std::time::Duration;
 
 pub type Key = [u8; 32];
 
+/// The longest message that is made a parcel. A larger one fills its own packets.
+pub const PARCEL_BYTES: usize = 4 << 10;
 /// The most parcels that are kept, and so the most that can have overtaken another.
 const WINDOW: usize = 256;
 /// Each parcel confirms those from the other end. If none leaves for this long, a note does.
@@ -117,7 +119,9 @@ impl Detour {
         };
         let number = u64::from_le_bytes(*number);
         let was_missed = way == Way::Hub && self.missed.is_some_and(|(missed, _)| missed <= number);
-        if (number <= self.delivered && !was_missed) || number > self.delivered + 1 + WINDOW as u64 {
+        // The other end has the key, and what it sends early is kept.
+        let is_in_bounds = number <= self.delivered + 1 + WINDOW as u64 && parcel.len() <= 2 * PARCEL_BYTES;
+        if (number <= self.delivered && !was_missed) || !is_in_bounds {
             return false;
         }
         let mut message = sealed.to_vec();
@@ -266,6 +270,16 @@ mod tests {
             assert_eq!(member.missed.map(|(number, _)| number), missed);
         }
         assert_eq!(got, [[1], [2]]);
+    }
+
+    #[test]
+    fn a_parcel_that_no_honest_end_would_make_is_not_kept() {
+        let ([mut leaf, mut member], now) = (ends(), Duration::ZERO);
+        leaf.fence();
+        for (len, is_kept) in [(PARCEL_BYTES, true), (2 * PARCEL_BYTES, false)] {
+            let parcel = leaf.seal(len, |bytes| bytes.extend(vec![0; len]), now);
+            assert_eq!(member.open(&parcel, Way::Resent { is_late: false }, &mut Vec::new(), now), is_kept);
+        }
     }
 
     #[test]

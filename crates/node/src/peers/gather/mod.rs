@@ -7,15 +7,16 @@
 //! nothing of this, and a hub can only delay. One that does is left. `journal/hubs.md` has the figures.
 
 mod detour;
+mod note;
 mod plan;
+
+pub use note::{Carriage, Note};
 
 use super::letter::{Frame, Letter};
 use super::{Channel, Link};
 use crate::driver::Driver;
 use crate::outbox::{Message, Writer};
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-use detour::{Detour, Key, Way};
+use detour::{Detour, PARCEL_BYTES, Way};
 use keelway_core::{Input, PeerMessage};
 use keelway_format::{DecodeError, PublicKey, decode, encode_into};
 use parking_lot::Mutex;
@@ -24,8 +25,6 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-/// A larger message fills its own packets.
-const PARCEL_BYTES: usize = 4 << 10;
 /// After a message that cannot be a parcel, those that can stay on the link's connection for this long. A link that
 /// carries pages has packets to spare, and each page would have the parcels before it sent again.
 const DIRECT_FOR: Duration = Duration::from_millis(10);
@@ -37,36 +36,6 @@ const MISSED_FOR: Duration = Duration::from_secs(2);
 const SILENT_FOR: Duration = Duration::from_millis(150);
 /// A link leaves a hub through which nothing has gone for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
-
-/// What the two ends of a connection say to each other, and not to their cores.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub enum Note {
-    /// What the sender seals its parcels with. It is the first note of each end.
-    Key(Key),
-    /// From a member: the hub to use.
-    Use(Option<PublicKey>),
-    /// This hub has failed the link.
-    Lost(PublicKey),
-    Fence(u64),
-    Resent {
-        parcel: Bytes,
-        is_late: bool,
-    },
-    Confirm(u64),
-    /// To a hub.
-    Carry(Carriage),
-    /// From a hub.
-    Carried(Carriage),
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct Carriage {
-    /// The end that is not on this connection.
-    node: PublicKey,
-    /// See [`PeerMessage::can_wait`].
-    pub can_wait: bool,
-    parcel: Bytes,
-}
 
 pub struct Gatherer {
     most_gateways: usize,
