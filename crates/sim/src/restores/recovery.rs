@@ -222,6 +222,16 @@ impl Run {
                     .and_then(|()| self.apply(self.stewards.plans.len() - 1))?,
                 Err(error) => Err(error),
             };
+            let applied = match applied {
+                // A node that the raise left behind has never heard of it, and cannot read the seed.
+                Err(Error::Refused { why, .. }) if why.contains("install a later release") => {
+                    let laggards = self.world.plan.old_nodes.clone();
+                    laggards.into_iter().for_each(|node| self.world.replace_release(node, why.clone()));
+                    self.wait(ms(200))?;
+                    self.apply(self.stewards.plans.len() - 1)?
+                }
+                applied => applied,
+            };
             applied.map_err(|error| self.world.stuck(&format!("a recovery fails with no fault: {error}")))?;
         }
         match self.all_are_led()? {
