@@ -4,6 +4,8 @@
 //! is slow as a whole has no member that lags, and a pause of this member's own does not count, since it learns of
 //! the signatures only as the pause ends. A member whose jobs hang lags too, since it may check batches and read no range.
 //!
+//! A member that keeps pausing is [unsteady](crate::lead::steadiness), which only its leader can tell it.
+//!
 //! It sends them away a few at a time, since it may need to lose only a few, and all at once would swamp the next member.
 
 use keelway_marks::rule;
@@ -20,6 +22,8 @@ const STEP: Duration = Duration::from_millis(50);
 const SHARE: usize = 16;
 const SHARE_IF_STUCK: usize = 4;
 const LEAST_IF_STUCK: usize = 8;
+/// An unsteady member still keeps up, and may be unsteady from its load alone.
+const STEP_IF_UNSTEADY: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -31,6 +35,7 @@ pub(super) struct Lag {
     next_step_at: Duration,
     reluctant_until: Duration,
     caution: Duration,
+    unsteady_until: Duration,
 }
 
 impl Lag {
@@ -61,7 +66,7 @@ impl Lag {
         }
     }
 
-    /// How many of its gateways an overdue member sends away now.
+    /// How many of its gateways an overdue or unsteady member sends away now.
     pub fn step(&mut self, gateways: usize, now: Duration) -> usize {
         if !rule("core.gateways_leave_a_few_at_a_time") {
             return gateways;
@@ -69,6 +74,9 @@ impl Lag {
             return 0;
         }
         self.next_step_at = now + STEP;
+        if !self.is_overdue(now) {
+            return STEP_IF_UNSTEADY;
+        }
         let is_stuck = self.is_hung || self.checked.1 <= now;
         if is_stuck { LEAST_IF_STUCK.max(gateways / SHARE_IF_STUCK) } else { gateways.div_ceil(SHARE) }
     }
@@ -83,6 +91,15 @@ impl Lag {
             self.caution = if has_relapsed { MOST_CAUTION.min(2 * self.caution) } else { FIRST_CAUTION };
         }
         self.reluctant_until = now + self.caution;
+    }
+
+    pub fn be_unsteady(&mut self, until: Duration, now: Duration) {
+        self.be_reluctant(now);
+        self.unsteady_until = until;
+    }
+
+    pub fn is_unsteady(&self, now: Duration) -> bool {
+        now < self.unsteady_until
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {

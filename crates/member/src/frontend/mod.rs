@@ -50,6 +50,7 @@ pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 const OWN_COPIES: usize = 3;
 /// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
 const IDLE_GRACE: Duration = Duration::from_millis(500);
+const PAUSE_TIMER: Duration = Duration::from_millis(5);
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
 pub struct Frontend {
@@ -89,6 +90,8 @@ pub struct Frontend {
     locator: Locator,
     lag: Lag,
     was_reluctant: bool,
+    /// A node notices a pause only by a timer that comes late, so a possible heir keeps one running.
+    times_pauses_until: Duration,
 }
 
 /// How far a member has come, and how far a majority is known to have.
@@ -142,6 +145,7 @@ impl Frontend {
             locator: Locator::default(),
             lag: Lag::default(),
             was_reluctant: false,
+            times_pauses_until: Duration::ZERO,
         }
     }
 
@@ -204,6 +208,17 @@ impl Frontend {
     /// For a while, its offers to serve say that any other member would be better.
     pub(crate) fn be_reluctant(&mut self, now: Duration) {
         self.lag.be_reluctant(now);
+    }
+
+    /// Its leader says that one of the two keeps pausing.
+    pub(crate) fn hear_of_pauses(&mut self, who: Member, now: Duration) {
+        let until = now + 2 * crate::lead::steadiness::REVIEW_EVERY;
+        if who == self.me {
+            mark("core.unsteady_follower");
+            self.lag.be_unsteady(until, now);
+        } else {
+            self.times_pauses_until = until;
+        }
     }
 
     /// Whether a leader that has been a suspect for this long may be kept for now.
@@ -444,6 +459,7 @@ impl Frontend {
             .chain(report_at)
             .chain(overdue_at)
             .chain(step_at)
+            .chain((now < self.times_pauses_until).then_some(now + PAUSE_TIMER))
             .chain(self.forwarder.deadline())
             .min()
     }
@@ -460,7 +476,8 @@ impl Frontend {
         if std::mem::replace(&mut self.was_reluctant, is_reluctant) && !is_reluctant {
             self.gateways.values_mut().for_each(|was_told| *was_told = false);
         }
-        if self.lag.is_overdue(now) {
+        let (is_overdue, mut step_at) = (self.lag.is_overdue(now), None);
+        if is_overdue || self.lag.is_unsteady(now) {
             let untold =
                 self.gateways.iter().filter(|(_, was_told)| !**was_told).map(|(gateway, _)| *gateway);
             let untold = Vec::from_iter(untold);
@@ -468,14 +485,15 @@ impl Frontend {
             for gateway in Vec::from_iter(untold.sample(&mut host.random, count)) {
                 self.send_away(*gateway, host);
             }
-            return (count < untold.len()).then(|| self.lag.next_step_at());
-        } else if let Some(outlook) = self.outlook() {
+            step_at = (count < untold.len()).then(|| self.lag.next_step_at());
+        }
+        if let Some(outlook) = self.outlook().filter(|_| !is_overdue) {
             for gateway in std::mem::take(&mut self.seekers) {
                 let serving =
                     ToGateway::Serving { committee: self.committee, outlook, is_crowded: is_reluctant };
                 host.out.send(gateway, Message::Gateway(serving));
             }
         }
-        None
+        step_at
     }
 }

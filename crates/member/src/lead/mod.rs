@@ -20,6 +20,7 @@ mod read_starts;
 mod readings;
 mod recheck;
 mod sites;
+pub(crate) mod steadiness;
 mod steer;
 mod time;
 
@@ -74,6 +75,7 @@ pub struct Lead {
     queued_share: f64,
     links: links::Links,
     distances: Distances,
+    pub(crate) steadiness: steadiness::Steadiness,
     /// When it may next measure its own round trips between surveys.
     echo_at: Duration,
     /// Certificates that wait to go to followers.
@@ -118,6 +120,7 @@ impl Lead {
             queued_share: 0.0,
             links: Default::default(),
             distances: Distances::default(),
+            steadiness: Default::default(),
             echo_at: now,
             unsent: Vec::new(),
             heads: Default::default(),
@@ -274,6 +277,7 @@ impl Lead {
 
         self.measure_own_distances(replica, host);
         self.seek_shortest_path(replica, host);
+        self.review_steadiness(replica, host);
         self.resume_bulk(&host.tuning);
         self.ask_for_floors(replica, host);
         self.release_checked(replica, host);
@@ -323,7 +327,11 @@ impl Lead {
             );
             let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
             self.pool.begin(service.saturating_sub(self.links.queue), now);
+            let index = replica.raft.last_index() + 1;
             self.cut(time, replica, host);
+            if replica.raft.last_index() == index {
+                self.steadiness.proposed(index, now);
+            }
         }
         self.parked.release(replica.committee, host);
     }

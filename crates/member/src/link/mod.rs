@@ -2,6 +2,7 @@
 
 pub(crate) mod beat;
 pub(crate) mod favours;
+pub(crate) mod jitter;
 pub mod liveness;
 pub(crate) mod strain;
 pub mod uplink;

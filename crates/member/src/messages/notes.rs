@@ -45,6 +45,8 @@ pub struct Report {
     pub is_nearly_full: bool,
     /// It has lately waited for processors or for its disk much of the time.
     pub(crate) is_held_up: bool,
+    /// The [jitter](crate::link::jitter) of its own pauses.
+    pub(crate) pauses_us: u32,
     /// How long it has lately taken to check a batch.
     pub(crate) check_us: u32,
     /// It has lately given up a lead because its writers were waiting.

@@ -317,6 +317,8 @@ pub enum MemberMessage {
     /// From a member that has fills to judge. Answered by `ThisFar`, with the same nonce.
     HowFar(u64),
     ThisFar(super::notes::Extent),
+    /// From the leader of a busy committee, at each review: this member, which is one of the two, keeps pausing.
+    Unsteady(Member),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

@@ -229,6 +229,9 @@ impl Replica {
             MemberMessage::Viable => self.is_said_to_be_viable = true,
             MemberMessage::Admit { chain, .. } => _ = host.learn_from(from.node, &chain),
             MemberMessage::Signed { term, index, standing, signature } => {
+                if let Some(lead) = self.lead.as_mut().filter(|lead| lead.term == term) {
+                    lead.steadiness.signed(from, index, host.now.elapsed);
+                }
                 self.certifier.on_signed(from, (term, index), (standing, signature), &self.raft);
             }
             MemberMessage::Manifest(manifest) if is_leader => self.expect(manifest, host),
@@ -250,6 +253,7 @@ impl Replica {
                 namespaces.retain(|ns| self.owns(*ns));
                 self.lead.iter_mut().for_each(|lead| lead.restate(&namespaces));
             }
+            MemberMessage::Unsteady(who) if is_leader => self.frontend.hear_of_pauses(who, host.now.elapsed),
             MemberMessage::Survey if is_leader => self.measure_distances(host),
             MemberMessage::Echo(sent_us) => {
                 host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))

@@ -124,7 +124,7 @@ impl Bench {
         now < self.until
     }
 
-    fn begin(&mut self, now: Duration) {
+    pub(crate) fn begin(&mut self, now: Duration) {
         if !self.holds(now) {
             let has_relapsed = now < self.until + self.length;
             self.length = if has_relapsed { LONGEST_BENCH.min(2 * self.length) } else { FIRST_BENCH };

@@ -86,6 +86,7 @@ mod tickets;
 mod traffic;
 mod trailing;
 mod unfinished;
+mod unsteady;
 mod upgrades;
 mod uplinks;
 mod urgency;

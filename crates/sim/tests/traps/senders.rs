@@ -46,7 +46,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Member, &["ReadClock", "Reading", "HowFar", "ThisFar"], &[]),
     (Member, &["Missing", "WhoIs", "Introduce", "Admit", "Dismiss", "Fetch"], &[]),
     (Member, &["Offer", "BareOffer"], &["Missing"]),
-    (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm"], &[]),
+    (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm", "Unsteady"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Terms", "Fetched", "Listed"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
     (Chosen, &["Grown", "Present", "Kept", "ThisTicket", "VouchedFor"], &[]),
