@@ -266,6 +266,26 @@ fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {
 }
 
 impl ReadError {
+    /// A word for the cause, which stays the same in later releases.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotFound => "no_namespace",
+            Self::NotReader | Self::Foreign => "not_reader",
+            Self::Held { .. } => "held",
+            Self::TokenExpired => "token_expired",
+            Self::Trimmed { .. } => "trimmed",
+            Self::Deleted { .. } => "deleted",
+            Self::Timeout(doubt) => doubt.code(),
+            Self::Stopped => Doubt::Stopped.code(),
+            Self::Outdated => "outdated",
+            Self::Frozen { .. } => "frozen",
+            Self::Diverged { recovery: Some(_), .. } => "diverged",
+            Self::Fork(_) | Self::Diverged { .. } | Self::Behind { .. } | Self::BadPolicy(_) => {
+                "broken_promise"
+            }
+        }
+    }
+
     /// Both pages have been opened before.
     pub(crate) fn fork(ours: &Page, theirs: &Page) -> Self {
         keelway_marks::mark("protocol.fork");

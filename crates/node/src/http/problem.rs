@@ -49,25 +49,19 @@ impl IntoResponse for Problem {
 
 impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
-        let new = |status, code, hint| Self::new(status, code, &error, hint);
+        let new = |status, hint| Self::new(status, error.code(), &error, hint);
         match error {
-            ReadError::NotFound => {
-                new(StatusCode::NOT_FOUND, "no_namespace", "check the ID, and that this is its network")
-            }
+            ReadError::NotFound => new(StatusCode::NOT_FOUND, "check the ID, and that this is its network"),
             ReadError::NotReader | ReadError::Foreign | ReadError::Held { .. } => {
-                new(StatusCode::FORBIDDEN, "not_reader", "pass token=, signed by a key that may read")
+                new(StatusCode::FORBIDDEN, "pass token=, signed by a key that may read")
             }
-            ReadError::TokenExpired => new(
-                StatusCode::UNAUTHORIZED,
-                "token_expired",
-                "sign a new token, by the time in GET /v1/network",
-            ),
+            ReadError::TokenExpired => {
+                new(StatusCode::UNAUTHORIZED, "sign a new token, by the time in GET /v1/network")
+            }
             ReadError::Trimmed { floor } => {
-                new(StatusCode::GONE, "trimmed", "ask again with from set to `earliest`").with("floor", floor)
+                new(StatusCode::GONE, "ask again with from set to `earliest`").with("floor", floor)
             }
-            ReadError::Deleted { at } => {
-                new(StatusCode::GONE, "deleted", "its data is gone for good").with("at", at)
-            }
+            ReadError::Deleted { at } => new(StatusCode::GONE, "its data is gone for good").with("at", at),
             ReadError::Timeout(doubt) => doubt.into(),
             ReadError::Outdated => NotYet::Outdated.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
@@ -75,7 +69,7 @@ impl From<ReadError> for Problem {
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
                 let Recovery { decree, cursor } = &**recovery;
                 let hint = "undo the entries from `next` on, and read again with `next`, `era` and `lineage`";
-                let problem = new(StatusCode::CONFLICT, "diverged", hint);
+                let problem = new(StatusCode::CONFLICT, hint);
                 problem
                     .with("next", cursor.seq + 1)
                     .with("era", cursor.lineage.written_in())
@@ -83,13 +77,11 @@ impl From<ReadError> for Problem {
                     .with("decree", DecreeJson::new(decree))
             }
             ReadError::Behind { size, .. } => {
-                new(StatusCode::BAD_GATEWAY, "broken_promise", "read from the start").with("last_seq", size)
+                new(StatusCode::BAD_GATEWAY, "read from the start").with("last_seq", size)
             }
-            ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => new(
-                StatusCode::BAD_GATEWAY,
-                "broken_promise",
-                "read with the command line, which keeps the evidence",
-            ),
+            ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::BadPolicy(_) => {
+                new(StatusCode::BAD_GATEWAY, "read with the command line, which keeps the evidence")
+            }
         }
     }
 }

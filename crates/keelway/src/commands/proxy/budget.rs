@@ -50,8 +50,12 @@ impl Default for Budget {
 }
 
 impl Budget {
+    pub fn answer_bytes(&self) -> usize {
+        self.answer_bytes.load(SeqCst)
+    }
+
     fn has_room(&self) -> bool {
-        self.answer_bytes.load(SeqCst) < ANSWER_BYTES
+        self.answer_bytes() < ANSWER_BYTES
     }
 
     /// Lets `work` go on only while there is room. It must [`Budget::charge`] what it makes before it next waits.
@@ -120,6 +124,8 @@ impl axum::serve::Listener for Listener {
     async fn accept(&mut self) -> (Connection, Self::Addr) {
         let place = self.places.clone().acquire_owned().await.expect("it is never closed");
         let (socket, address) = axum::serve::Listener::accept(&mut self.socket).await;
+        // Or the end of a streamed answer would wait for the caller's delayed acknowledgement.
+        _ = socket.set_nodelay(true);
         (Connection { socket, budget: self.budget.clone(), stall: None, _place: place }, address)
     }
 

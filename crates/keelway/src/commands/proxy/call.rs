@@ -9,7 +9,7 @@ use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
 use futures::TryStreamExt;
-use keelway_client::{Client, Doubt, Outcome, Point, Written};
+use keelway_client::{Client, Doubt, ExportError, GroupError, Outcome, Point, ReadError, Written};
 use keelway_format::{Era, NsId, Refusal, Seq};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -30,9 +30,9 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
     if !given.is_some_and(|(scheme, token)| {
         scheme.eq_ignore_ascii_case(b"Bearer ") && token.ct_eq(proxy.token.as_bytes()).into()
     }) {
-        let error = "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`".into();
-        return Ok((StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], Json(Error { error }))
-            .into_response());
+        let why = "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`";
+        let answer = Error::new("no_token", why).with(StatusCode::UNAUTHORIZED);
+        return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], answer).into_response());
     }
     let ((mut parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
     let may_write =
@@ -101,6 +101,43 @@ pub struct Failure(anyhow::Error);
 pub struct Error {
     /// The cause and its cure.
     error: String,
+    /// A word for the cause, which stays the same in later releases.
+    code: &'static str,
+}
+
+impl Error {
+    pub fn new(code: &'static str, why: impl std::fmt::Display) -> Self {
+        Self { code, error: format!("{why:#}") }
+    }
+
+    pub fn no_route(code: &'static str) -> Self {
+        Self::new(code, "the proxy has no such call: GET /openapi.json lists them")
+    }
+
+    pub fn with(self, status: StatusCode) -> Response {
+        (status, Json(self)).into_response()
+    }
+}
+
+fn code(error: &anyhow::Error) -> &'static str {
+    let outcome = match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
+        (Some(read), ..) | (_, Some(GroupError::Read(read)), _) | (.., Some(ExportError::Read(read))) => {
+            return ReadError::code(read);
+        }
+        (_, Some(GroupError::Write(outcome)), _) => Some(outcome),
+        _ => error.downcast_ref(),
+    };
+    match (outcome, Exit::of(error)) {
+        (Some(Outcome::Refused(why)), _) => why.code(),
+        (Some(Outcome::NotYet(why)), _) => why.code(),
+        (Some(Outcome::Unknown(why)), _) => why.code(),
+        (_, Exit::Refused) => "refused",
+        (_, Exit::NotYet) => "not_yet",
+        (_, Exit::Unknown) => "unavailable",
+        (_, Exit::Usage) => "bad_request",
+        (_, Exit::Broken) => "broken_promise",
+        (_, Exit::Local | Exit::Done) => "internal",
+    }
 }
 
 impl<E: Into<anyhow::Error>> From<E> for Failure {
@@ -111,7 +148,7 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (status(Exit::of(&self.0)), Json(Error { error: format!("{:#}", self.0) })).into_response()
+        Error::new(code(&self.0), &self.0).with(status(Exit::of(&self.0)))
     }
 }
 

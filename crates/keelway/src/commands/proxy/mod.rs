@@ -7,6 +7,7 @@
 mod apps;
 mod budget;
 mod call;
+mod health;
 mod namespaces;
 mod proofs;
 mod reads;
@@ -18,8 +19,10 @@ use crate::context::{Context, Signer};
 use crate::{exit::Exit, home::Label, print, print::Out, signals};
 use anyhow::{Context as _, Result, ensure};
 use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
 use axum::{Json, Router, middleware, routing};
 use budget::Budget;
+use call::Error;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
@@ -66,6 +69,7 @@ struct Proxy {
     token: String,
     budget: Arc<Budget>,
     workers: workers::Workers,
+    metrics: health::Metrics,
     stop: CancellationToken,
     /// Each call that may write shares this until it has its answer.
     writing: tokio::sync::RwLock<()>,
@@ -74,7 +78,7 @@ struct Proxy {
 #[derive(utoipa::OpenApi)]
 #[openapi(
     info(title = "Keelway proxy", description = "Signs writes with local keys, and checks the proofs of all that it reads."),
-    components(schemas(call::Error)),
+    components(schemas(Error)),
     security(("token" = []))
 )]
 struct Document;
@@ -138,6 +142,7 @@ impl Args {
             token,
             budget: Arc::default(),
             workers: Default::default(),
+            metrics: Default::default(),
             stop: stop.clone(),
             writing: Default::default(),
         });
@@ -153,8 +158,16 @@ impl Args {
         let listener = budget::Listener::new(listener, proxy.budget.clone());
         let routes = routes
             .route("/openapi.json", routing::get(Json(document)))
+            .route("/metrics", routing::get(health::metrics))
+            .fallback(async || Error::no_route("no_route").with(StatusCode::NOT_FOUND))
+            .method_not_allowed_fallback(async || {
+                Error::no_route("wrong_method").with(StatusCode::METHOD_NOT_ALLOWED)
+            })
             .layer(DefaultBodyLimit::disable())
             .layer(middleware::from_fn_with_state(proxy.clone(), call::guard))
+            .layer(middleware::from_fn_with_state(proxy.clone(), health::count))
+            .route("/livez", routing::get(health::live))
+            .route("/readyz", routing::get(health::ready))
             .with_state(proxy.clone());
         // A call of several writes can take many time-outs. Only a caller that has stalled is cut off.
         let overdue = async {

@@ -4,7 +4,7 @@
 //! slow is therefore closed, and opened again at its cursor, so that it keeps no other waiting.
 
 use super::Proxy;
-use super::call::{Answer, As, Call, Failures, Ns, usage};
+use super::call::{Answer, As, Call, Error, Failures, Ns, usage};
 use crate::commands::{feed::Line, feed::as_app_batch, read::First};
 use anyhow::{Context as _, Result, anyhow};
 use axum::body::{Body, Bytes};
@@ -133,10 +133,9 @@ pub async fn read(Ns { ns }: Ns, call: Call<Reading>) -> Answer<Response> {
 
 /// The answer to a caller that could not tell a long answer from one that is cut short.
 pub fn too_old(version: Version) -> Option<Response> {
-    let why =
-        json!({"error": "read with HTTP/1.1, in which an answer that is cut short does not look whole"});
+    let why = "read with HTTP/1.1, in which an answer that is cut short does not look whole";
     (version < Version::HTTP_11)
-        .then(|| (StatusCode::HTTP_VERSION_NOT_SUPPORTED, axum::Json(why)).into_response())
+        .then(|| Error::new("old_http", why).with(StatusCode::HTTP_VERSION_NOT_SUPPORTED))
 }
 
 /// Streams entries, one a line.
@@ -198,7 +197,7 @@ pub async fn stream(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Ans
 
 /// Streams the entries of every namespace that the catalog `ns` lists.
 ///
-/// One that cannot be read gives a line with `ns` and `error`, and stops no other.
+/// One that cannot be read gives a line with `ns`, `error` and `code`, and stops no other.
 #[utoipa::path(get, path = "/v1/apps/{ns}/entries", tag = "entries", params(Ns, As, Reading),
     responses((status = 200, description = "An entry on each line.", body = Entry, content_type = "application/x-ndjson"), Failures))]
 pub async fn stream_app(Ns { ns }: Ns, version: Version, call: Call<Reading>) -> Answer<Response> {
@@ -216,7 +215,8 @@ pub async fn stream_app(Ns { ns }: Ns, version: Version, call: Call<Reading>) ->
             Ok(reader.next().await.transpose()?.map(|turn| match turn {
                 Turn::Entries(batch) => Line::all(&batch, true),
                 Turn::Failed(ns, error) => {
-                    format!("{}\n", json!({"ns": ns, "error": error.to_string()})).into()
+                    format!("{}\n", json!({"ns": ns, "error": error.to_string(), "code": error.code()}))
+                        .into()
                 }
                 Turn::Claimed(_) => unreachable!("only a worker claims"),
             }))

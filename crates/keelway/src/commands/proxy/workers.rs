@@ -195,6 +195,7 @@ struct Turn<'a> {
     /// A namespace that cannot be read, and why.
     ns: Option<String>,
     error: Option<String>,
+    code: Option<&'static str>,
 }
 
 impl<'a> Turn<'a> {
@@ -211,9 +212,12 @@ impl<'a> Turn<'a> {
                 ..under("entries", batch.claim)
             },
             keelway_client::Turn::Claimed(claim) => under("claimed", Some(*claim)),
-            keelway_client::Turn::Failed(ns, error) => {
-                Self { ns: Some(ns.to_string()), error: Some(error.to_string()), ..under("failed", None) }
-            }
+            keelway_client::Turn::Failed(ns, error) => Self {
+                ns: Some(ns.to_string()),
+                error: Some(error.to_string()),
+                code: Some(error.code()),
+                ..under("failed", None)
+            },
         }
     }
 }

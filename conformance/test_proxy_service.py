@@ -1,0 +1,42 @@
+"""`keelway proxy` as a supervisor, a monitor and a caller that branches on errors see it."""
+
+import time
+
+import httpx
+
+from rig import Network
+from test_proxy import generated, running  # noqa: F401
+
+
+def test_every_error_has_a_code(network: Network) -> None:
+    network.cli("ns", "create", "room")
+    with running(network, "--admin") as proxy, httpx.Client(base_url=proxy.url, trust_env=False) as stranger:
+        assert [proxy.fate("write", "room", body=b"bid") for _ in range(2)] == [2, 3]
+        assert proxy.http.post("/v1/ns/room/trim", json={"below": 3}).status_code == 200
+        answers = [
+            (stranger.get("/v1/ns/room/page"), 401, "no_token"),
+            (proxy.http.get("/v1/nothing"), 404, "no_route"),
+            (proxy.http.put("/v1/ns/room/page"), 405, "wrong_method"),
+            (proxy.http.get("/v1/ns/room/page?colour=red"), 400, "bad_request"),
+            (proxy.http.get(f"/v1/ns/{'ab' * 32}/page"), 403, "no_namespace"),
+            (proxy.http.get("/v1/ns/room/page?from=2"), 403, "trimmed"),
+        ]
+    for answer, status, code in answers:
+        assert (answer.status_code, answer.json()["code"]) == (status, code), answer.text
+
+
+def test_health_follows_the_nodes_and_metrics_count_calls(network: Network) -> None:
+    network.cli("ns", "create", "room")
+    with running(network) as proxy, httpx.Client(base_url=proxy.url, trust_env=False) as stranger:
+        assert [stranger.get(path).status_code for path in ("/livez", "/readyz", "/metrics")] == [200, 200, 401]
+        assert proxy.fate("write", "room", body=b"bid") == 2
+        proxy.http.request("INVENTED", "/v1/ns/room/entries")
+        metrics = proxy.http.get("/metrics").text
+        assert 'keelway_proxy_call_seconds_count{call="POST /v1/ns/{ns}/entries",status="200"} 1\n' in metrics
+        assert "INVENTED" not in metrics
+        network.kill(*(node["url"] for node in network.nodes()))
+        while (ready := stranger.get("/readyz")).status_code == 200:
+            time.sleep(0.05)
+        assert (ready.status_code, ready.json()["code"]) == (503, "unreachable")
+        assert stranger.get("/livez").status_code == 200
+        assert "keelway_proxy_connected 0\n" in proxy.http.get("/metrics").text
