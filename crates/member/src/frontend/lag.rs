@@ -22,8 +22,6 @@ const STEP: Duration = Duration::from_millis(50);
 const SHARE: usize = 16;
 const SHARE_IF_STUCK: usize = 4;
 const LEAST_IF_STUCK: usize = 8;
-/// An unsteady member still keeps up, and may be unsteady from its load alone.
-const STEP_IF_UNSTEADY: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -75,7 +73,8 @@ impl Lag {
         }
         self.next_step_at = now + STEP;
         if !self.is_overdue(now) {
-            return STEP_IF_UNSTEADY;
+            // It still keeps up, and may be unsteady from its load alone.
+            return 1;
         }
         let is_stuck = self.is_hung || self.checked.1 <= now;
         if is_stuck { LEAST_IF_STUCK.max(gateways / SHARE_IF_STUCK) } else { gateways.div_ceil(SHARE) }

@@ -50,6 +50,7 @@ pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 const OWN_COPIES: usize = 3;
 /// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
 const IDLE_GRACE: Duration = Duration::from_millis(500);
+const IN_USE_FOR: Duration = Duration::from_millis(500);
 const PAUSE_TIMER: Duration = Duration::from_millis(5);
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
@@ -66,8 +67,8 @@ pub struct Frontend {
     latest: Option<(Index, Time)>,
     /// What readers last had to sign in place of an expiry. It outlasts a term.
     pub(crate) challenge: Option<(Period, Time)>,
-    /// The gateways that have asked something since the last reset, and whether each has been told of this lag.
-    gateways: BTreeMap<PublicKey, bool>,
+    /// The gateways that have asked something since the last reset.
+    gateways: BTreeMap<PublicKey, Served>,
     /// The gateways that wait to hear that this member serves.
     seekers: BTreeSet<PublicKey>,
     /// Those that have asked since the last change of leader. They may be waiting for the next, so they hear of it.
@@ -92,6 +93,14 @@ pub struct Frontend {
     was_reluctant: bool,
     /// A node notices a pause only by a timer that comes late, so a possible heir keeps one running.
     times_pauses_until: Duration,
+}
+
+#[derive(Default)]
+struct Served {
+    /// Whether it has been told of this lag.
+    was_told: bool,
+    /// One whose clients have gone to a hub soon asks nothing more.
+    in_use_until: Duration,
 }
 
 /// How far a member has come, and how far a majority is known to have.
@@ -245,6 +254,11 @@ impl Frontend {
             Request::Ticket(_) => (request.session, None),
             _ => return,
         };
+        if let Some(Served { in_use_until, .. }) = self.gateways.get_mut(&gateway) {
+            let follows = matches!(request.request, Request::Query { query: Query::Follow, .. });
+            *in_use_until =
+                if follows { Duration::MAX } else { (host.now.elapsed + IN_USE_FOR).max(*in_use_until) };
+        }
         tag.inspect(|tag| self.samples.came(gateway, session, *tag, host.now.elapsed));
         match (self.forwarder.push(gateway, request, host.tuning.forward_bytes), tag) {
             (Ok(true), _) => self.send_bundle(host),
@@ -414,7 +428,7 @@ impl Frontend {
     }
 
     fn send_away(&mut self, gateway: PublicKey, host: &mut Host) {
-        if self.gateways.get_mut(&gateway).is_some_and(|was_told| !std::mem::replace(was_told, true)) {
+        if self.gateways.get_mut(&gateway).is_some_and(|one| !std::mem::replace(&mut one.was_told, true)) {
             mark("core.gateway_sent_away");
             host.counters.gateways_sent_away += 1;
             host.out.send(gateway, Message::Gateway(ToGateway::Lagging(self.committee)));
@@ -474,12 +488,15 @@ impl Frontend {
         self.lag.measure(checked, signed, is_hung, allowed, now);
         let is_reluctant = self.lag.is_reluctant(now);
         if std::mem::replace(&mut self.was_reluctant, is_reluctant) && !is_reluctant {
-            self.gateways.values_mut().for_each(|was_told| *was_told = false);
+            self.gateways.values_mut().for_each(|one| one.was_told = false);
         }
         let (is_overdue, mut step_at) = (self.lag.is_overdue(now), None);
         if is_overdue || self.lag.is_unsteady(now) {
-            let untold =
-                self.gateways.iter().filter(|(_, was_told)| !**was_told).map(|(gateway, _)| *gateway);
+            let untold = self
+                .gateways
+                .iter()
+                .filter(|(_, one)| !one.was_told && (is_overdue || now < one.in_use_until))
+                .map(|(gateway, _)| *gateway);
             let untold = Vec::from_iter(untold);
             let count = if untold.is_empty() { 0 } else { self.lag.step(self.gateways.len(), now) };
             for gateway in Vec::from_iter(untold.sample(&mut host.random, count)) {

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 /// The first surveys come quickly, since the first round trip on a link includes its dial.
 const FIRST_SURVEYS: u32 = 3;
+/// A leader under which the committee turns busy goes on at that pace, since it should hand over at once or never.
+const OPENING_SURVEYS: u32 = 10;
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LATER_GAP: Duration = Duration::from_secs(5);
 /// A member's writers count if they send more than one write in this many.
@@ -21,7 +23,8 @@ const SAME_SITE: Duration = Duration::from_millis(5);
 /// A leader with no such neighbour serves its site's readers itself, on the link that carries its batches.
 const LONELY_PENALTY_PERCENT: u32 = 15;
 /// A change of leader holds writes up for a few round trips, which alone can spoil an auction's tail. So the path must
-/// shrink by this much, and by a fifth, which is more than queues add to the shortest of a few round trips.
+/// shrink by this much, and by a quarter, which is more than queues add to the shortest of a few round trips.
+/// As an auction opens a tenth will do, since all of it gains.
 const LEAST_GAIN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -32,6 +35,7 @@ pub(super) struct Distances {
     writes: Vec<(Option<PublicKey>, u64)>,
     surveys: u32,
     next_at: Duration,
+    is_opening: bool,
 }
 
 fn pair(one: Member, other: Member) -> (u32, u32) {
@@ -39,6 +43,10 @@ fn pair(one: Member, other: Member) -> (u32, u32) {
 }
 
 impl Distances {
+    pub fn new(is_opening: bool) -> Self {
+        Self { is_opening, ..Self::default() }
+    }
+
     pub fn measured(&mut self, one: Member, other: Member, round_trip: Duration) {
         let add = |(first, second): &mut (Duration, Option<Duration>)| {
             // A member tells what it recalls at every survey, and one lucky trip must not count as two.
@@ -72,7 +80,13 @@ impl Distances {
         now: Duration,
     ) -> Option<Member> {
         self.surveys += 1;
-        self.next_at = now + if self.surveys <= FIRST_SURVEYS { FIRST_GAP } else { LATER_GAP };
+        let is_opening = self.is_opening && self.surveys <= OPENING_SURVEYS;
+        self.next_at = now
+            + if self.surveys <= FIRST_SURVEYS || (is_opening && self.surveys < OPENING_SURVEYS) {
+                FIRST_GAP
+            } else {
+                LATER_GAP
+            };
         let writes = std::mem::take(&mut self.writes);
         let all: u64 = writes.iter().map(|(_, count)| count).sum();
         let has_writers = |voter: &Member| {
@@ -83,7 +97,7 @@ impl Distances {
         let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
         let (path, best) =
             others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
-        (path + LEAST_GAIN.max(own / 5) <= own).then_some(best)
+        (path + LEAST_GAIN.max(own / if is_opening { 10 } else { 4 }) <= own).then_some(best)
     }
 
     /// None if a distance that it needs is not known. Another member than `me` is judged by its second best round trips,

@@ -119,7 +119,7 @@ impl Lead {
             pool: Pool::new(throttle.credit_bytes as usize, now),
             queued_share: 0.0,
             links: Default::default(),
-            distances: Distances::default(),
+            distances: Distances::new(throttle.pace().is_none()),
             steadiness: Default::default(),
             echo_at: now,
             unsent: Vec::new(),

@@ -127,7 +127,9 @@ impl Lead {
 
         // A leader that has too much to do is late as well, and so would its heir be.
         let own = host.link.strain.pauses.get(now);
-        let is_unsteady = own > UNSTEADY_LEADER.max(2 * steadiest) && !self.queues.has_aside();
+        let is_steadier = |(_, jitter, _)| 2 * jitter < own;
+        let is_unsteady =
+            own > UNSTEADY_LEADER && steadiness.signers(now).any(is_steadier) && !self.queues.has_aside();
         steadiness.reviews = if is_unsteady { steadiness.reviews + 1 } else { 0 };
         for (follower, ..) in steadiness.signers(now).filter(|_| is_unsteady) {
             host.out.post(replica.envelope(follower), MemberMessage::Unsteady(replica.seat.member));
