@@ -30,6 +30,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [What a lone write costs afterwards](quiet-committees.md)
 - [A failover at peak](failover-at-peak.md)
 - [A leader that is slow and still answers](sick-leaders.md)
+- [Members whose machines keep pausing](unsteady-members.md)
 - [Gateways that move as a herd](herds.md)
 - [Each leader repairs its own committee](self-repair.md)
 - [Approving moves](approving-moves.md)
@@ -101,6 +102,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 ### The speed of a write
 
 - [The auction at full size, on separate machines](full-size.md)
+- [Where the auction's time goes](where-the-time-goes.md)
 - [Checking signatures without IFMA](four-lanes.md)
 - [The baseline](baseline.md)
 - [The write path's speed](write-path.md)

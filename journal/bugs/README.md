@@ -515,6 +515,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The proxy ignored `Idempotency-Key` on batches and changes](proxy-ignores-idempotency-key.md) | `proxy-ignores-idempotency-key` |
 | [The proxy collects bodies outside its budget](proxy-keeps-chunks-of-bodies.md) |  |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
+| [A short read through the proxy waited 40 ms on a kept connection](proxy-small-read-waits.md) | `proxy-small-read-waits` |
 | [A proxy's stream that cannot start answers 200, and never says why](proxy-stream-hides-why.md) | `proxy-stream-hides-why` |
 | [The proxy silently chose between two IDs for one write](proxy-takes-one-of-two-ids.md) |  |
 | [In Python, a read of an app from "last" now begins with an empty batch](python-app-from-last-gets-empty-batch.md) | `python-app-from-last-gets-empty-batch` |

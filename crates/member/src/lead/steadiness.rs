@@ -19,7 +19,7 @@ use std::time::Duration;
 pub(crate) const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// A follower is unsteady if its jitter passes twice the steadiest follower's, and this. The way through another site
 /// costs about as much.
-const UNSTEADY: Duration = Duration::from_millis(12);
+const UNSTEADY: Duration = Duration::from_millis(15);
 /// A leader is unsteady if its own pauses give twice a follower's jitter, and this, at so many reviews in a row.
 const UNSTEADY_LEADER: Duration = Duration::from_millis(15);
 const REVIEWS_BEFORE_HANDOVER: u32 = 5;
