@@ -1,6 +1,7 @@
 """Prints where a trial's time went, as Markdown: python3 -m trials.spent OUT/LABEL [FROM_SECOND TO_SECOND]"""
 
 import gzip
+import itertools
 import json
 import math
 import sys
@@ -39,6 +40,13 @@ def spread(machines: list[Json], kind: str) -> list[str]:
     return list(map(ms, [wait(machines, kind, 0.5), wait(machines, kind, 0.99), *ranked]))
 
 
+def queued(machine: Json, name: str) -> float:
+    """A thread that ends takes its count with it, so only the rises are added up."""
+    samples = machine["samples"]
+    rises = (max(0, b["queued_s"][name] - a["queued_s"][name]) for a, b in itertools.pairwise(samples))
+    return float(sum(rises) / (samples[-1]["time_s"] - samples[0]["time_s"]))
+
+
 def cores(machine: Json, seats: list[str]) -> dict[str, float]:
     """What each of a machine's cores did. `queued` counts threads, and is no part of the sum."""
     names = machine["samples"][0]["cpu_s"]
@@ -53,7 +61,7 @@ def cores(machine: Json, seats: list[str]) -> dict[str, float]:
         "Idle, for a disk": rate(machine, "on_disk_s"),
         "Idle": rate(machine, "idle_s"),
         "Stolen": rate(machine, "stolen_s"),
-        "Member's threads queued": sum(rate(machine, "queued_s", name) for name in nodes if name in seats),
+        "Member's threads queued": sum(queued(machine, name) for name in nodes if name in seats),
     }
 
 
