@@ -18,7 +18,7 @@ The rule for a member that lags did not fire. It asks whether a majority has sig
 
 ## What is built
 
-A follower's **jitter** is the root of the mean square, over about a second, of how much longer than its quickest it took to sign. One whose jitter passes 15 ms and twice the steadiest follower's is told so five times a second.
+A follower's **jitter** is the root of the mean square, over about a second, of how much longer than its quickest of the last 100 to 200 ms it took to sign. One whose jitter passes 15 ms and twice the steadiest follower's is told so five times a second.
 It then sends one gateway away every 50 ms, and offers to serve only reluctantly, for twice as long at each relapse.
 
 A leader hands over if its own pauses give 15 ms for a second, while a follower's jitter and that follower's own pauses are under half of that. It is then benched like [a sick one](sick-leaders.md).
@@ -27,7 +27,7 @@ The lead is also [placed](leader-placement.md) in the first two seconds of a bus
 
 ## What it gains
 
-These ran in turn on one set of 15 machines with IFMA, with 1,200 nodes, a million namespaces, [steered clients](where-the-time-goes.md) and an operator lost in the spike. The threshold was then 12 ms. Waits are p99s in ms.
+These ran in turn on one set of 15 machines with IFMA, with 1,200 nodes, a million namespaces, [steered clients](where-the-time-goes.md) and an operator lost in the spike. The threshold was then 12 ms, and the quickest signature counted for 10 s. Waits are p99s in ms.
 
 | | Writers | Readers | Cores lost to tenants |
 |---|---|---|---|
@@ -43,6 +43,7 @@ A committee whose every write passes the follower that pauses makes no batch mea
 
 - **"A follower's gateways are the ones that use it."** It also remembers the hundreds whose clients have gone to hubs, and spent ten seconds sending those away before it drew a hub.
 - **"Followers that sign on time do not pause."** When all members pause together, as on one host, the leader makes no batch in the pause. So it saw steady followers, and handed over in vain. An heir now keeps a timer running while it is asked.
+- **"The quickest signature is the follower's usual time."** A path that had become 23 ms longer for good then counted as a pause for ten seconds. Six older scripts caught it.
 - **"Slow disks make all followers alike."** They flush at different moments, so one always looked better. A follower now counts as steady only while it owes no late signature.
 
 `crates/sim/tests/traps/unsteady.rs` has the scripts.

@@ -1,7 +1,7 @@
 //! Finds the members of a busy committee whose machines keep pausing, and moves the work away from them.
 //!
 //! A majority hides such a follower from every writer but those of its own gateways. It cannot tell by itself, since it
-//! catches up as each pause ends. The leader can: it times each follower's signatures against that follower's quickest.
+//! catches up as each pause ends. The leader can: it times each follower's signatures against its recent quickest.
 //! What delays all followers alike is the leader's doing or the load's, and counts against none of them.
 
 use super::Lead;
@@ -28,8 +28,8 @@ const LONGEST_GAP: Duration = Duration::from_millis(10);
 /// A follower that signs nothing for this long has failed or lags, which others see to. Its backlog is not counted.
 const SILENCE: Duration = Duration::from_millis(400);
 const BATCHES_KEPT: usize = 512;
-/// A follower's quickest signature counts for one or two such periods, since routes change.
-const PERIOD: Duration = Duration::from_secs(10);
+/// A follower's quickest signature counts for one or two such periods of batches, since a delay that stays is no pause.
+const PERIOD: Duration = Duration::from_millis(100);
 
 struct Proposed {
     index: Index,
@@ -82,8 +82,8 @@ impl Steadiness {
         if batch.at < follower.counts_from {
             return;
         }
-        if follower.period_ends_at <= now {
-            (follower.quickest, follower.period_ends_at) = ([follower.quickest[1], None], now + PERIOD);
+        if follower.period_ends_at <= batch.at {
+            (follower.quickest, follower.period_ends_at) = ([follower.quickest[1], None], batch.at + PERIOD);
         }
         let took = now - batch.at;
         follower.quickest[1] = Some(follower.quickest[1].map_or(took, |known| known.min(took)));
