@@ -11,6 +11,8 @@ const LEAST_BYTES: usize = 256 << 10;
 const MOST_BYTES: usize = 16 << 20;
 /// This many hide a round trip of 200 ms at 100,000 writes a second.
 const MOST_WRITES: usize = 20_000;
+/// Writes that are gathered into batches cost a node far less.
+const MOST_GATHERED: usize = 65_536;
 /// A write that is saved sooner than this widens the window, and a slower one narrows it.
 const PROMPT: Duration = Duration::from_secs(2);
 /// About what a write takes on the link beside its action.
@@ -21,17 +23,20 @@ pub(crate) struct Window {
     open_writes: usize,
     open_bytes: usize,
     limit_bytes: usize,
+    /// Whether the last write to end was gathered.
+    pub gathers: bool,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { open_writes: 0, open_bytes: 0, limit_bytes: LEAST_BYTES }
+        Self { open_writes: 0, open_bytes: 0, limit_bytes: LEAST_BYTES, gathers: false }
     }
 }
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.open_bytes < self.limit_bytes && self.open_writes < MOST_WRITES
+        self.open_bytes < self.limit_bytes
+            && self.open_writes < if self.gathers { MOST_GATHERED } else { MOST_WRITES }
     }
 
     /// Returns the write's weight, for [`Window::close`].

@@ -162,8 +162,10 @@ impl Shared {
                 if let Err(outcome) = written.saved() {
                     shared.state().fail(number, outcome);
                 }
+                let is_gathered = written.place.is_some();
                 done(written);
                 let mut state = shared.state();
+                state.window.gathers = is_gathered;
                 state.window.close(bytes, started_at.elapsed());
                 state.tally.settle(number);
                 shared.start_waiting(state);

@@ -364,7 +364,7 @@ export class Client {
     return new Writer(
       (action, id) => gatherer.write(action, id),
       invitationOf(options),
-      () => gatherer.isAllowed,
+      gatherer,
     );
   }
 

@@ -4,13 +4,13 @@ import { batchOf, dataOf } from "./format/batch.js";
 import { toBytes } from "./format/codec.js";
 import type { Action, Invitation } from "./format/types.js";
 
-function checked(data: string | Uint8Array): Uint8Array {
-  if (typeof data === "string" || data instanceof Uint8Array) return toBytes(data);
+export function checked(data: string | Uint8Array): string | Uint8Array {
+  if (typeof data === "string" || data instanceof Uint8Array) return data;
   throw new TypeError("a payload is a string or a Uint8Array: use JSON.stringify for other values");
 }
 
 export const dataAction = (data: string | Uint8Array, invitation: Invitation | null): Action =>
-  dataOf(data instanceof Uint8Array ? new Uint8Array(data) : checked(data), invitation);
+  dataOf(data instanceof Uint8Array ? new Uint8Array(data) : toBytes(checked(data)), invitation);
 
 export function batchAction(all: Iterable<string | Uint8Array>): Action {
   if (typeof all === "string" || typeof all?.[Symbol.iterator] !== "function")

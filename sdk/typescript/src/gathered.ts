@@ -36,7 +36,7 @@ function alone({ batch, place }: GatheredId): string {
 /** What one payload of a saved batch comes to. */
 export function partOf(batch: Extract<Written, { outcome: "saved" }>, place: number): Written {
   const { seq, era, id, write, receipt } = batch;
-  firstSeqs.set(receipt!, seq);
+  if (!firstSeqs.has(receipt!)) firstSeqs.set(receipt!, seq);
   const own: Written = { outcome: "saved", seq: seq + place, id: `${id}+${place}`, write, receipt };
   return era === undefined ? own : { ...own, era };
 }

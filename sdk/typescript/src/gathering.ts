@@ -10,9 +10,9 @@
  * rest is signed afresh.
  */
 
-import { batchOf, dataOf } from "./format/batch.js";
+import { batchIn, dataOf, Payloads, payloadsOf } from "./format/batch.js";
 import { type Action, LIMITS } from "./format/types.js";
-import { parseId, payloadOf } from "./format/write.js";
+import { parseId } from "./format/write.js";
 import { partOf } from "./gathered.js";
 import { ASKS_FOR_BATCHES, type Lane, successorsOutcome } from "./lane.js";
 import type { Written } from "./outcome.js";
@@ -34,18 +34,15 @@ export interface Outlet {
   ask: ((expectSeq: number) => Promise<Written>) | undefined;
 }
 
-interface Caller {
-  resolve: (written: Written) => void;
-  reject: (error: unknown) => void;
-}
+type Caller = (written: Written | Promise<Written>) => void;
 
 /** One write, with a caller for each payload if it was gathered. */
 interface Parcel {
   action: Action;
   id?: string | undefined;
   callers: Caller[];
-  /** Present if it was gathered, unless it is known to be saved. */
-  payloads?: Uint8Array[] | undefined;
+  /** True if it was gathered, unless it is known to be saved. */
+  mayScatter?: boolean;
   sending?: Promise<Written>;
 }
 
@@ -58,7 +55,9 @@ export class Gatherer {
   /** The open writes from before that. */
   private readonly direct = new Set<Promise<Written>>();
   private hasFailed = false;
-  private waiting = { payloads: [] as Uint8Array[], callers: [] as Caller[], bytes: 0 };
+  /** What comes behind those. */
+  private readonly waiting = new Payloads();
+  private callers: Caller[] = [];
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -80,37 +79,37 @@ export class Gatherer {
       this.askIfDue();
       return sending;
     }
-    const isPlain = id === undefined && action.kind === "data" && !action.invitation;
-    const payload = isPlain && this.isAllowed && !this.writes.isClosed ? payloadOf(action) : undefined;
-    const isLone = this.parcels.length === 0 && this.lane.open.size === 0 && !this.timer;
-    return new Promise((resolve, reject) => {
-      if (payload && payload.length <= GATHERED_BYTES / 2 && !isLone)
-        return this.gather(payload, { resolve, reject });
+    return new Promise((resolve) => {
       this.sendWaiting();
-      this.add({ action, id, callers: [{ resolve, reject }] });
+      this.add({ action, id, callers: [resolve] });
       this.askIfDue();
     });
   }
 
-  private gather(payload: Uint8Array, caller: Caller): void {
-    const { waiting } = this;
-    waiting.payloads.push(payload);
-    waiting.bytes += payload.length;
-    if (waiting.callers.push(caller) === LIMITS.batchEntries || waiting.bytes >= GATHERED_BYTES)
-      return this.sendWaiting();
-    if (this.timer) return;
-    this.timer = setTimeout(this.sendWaiting);
-    this.writes.beforeClosing.add(this.sendWaiting);
+  /** Takes an unnamed payload for the next batch, if it may. The promises that it gives settle in their order. */
+  gather(data: string | Uint8Array): Promise<Written> | undefined {
+    const isLone = this.parcels.length === 0 && this.lane.open.size === 0 && !this.timer;
+    if (!this.isAllowed || isLone || data.length > GATHERED_BYTES / 2 || this.writes.isClosed) return undefined;
+    this.waiting.payload(data);
+    const written = new Promise(this.addCaller);
+    if (this.callers.length === LIMITS.batchEntries || this.waiting.at >= GATHERED_BYTES) this.sendWaiting();
+    else if (!this.timer) {
+      this.timer = setTimeout(this.sendWaiting);
+      this.writes.beforeClosing.add(this.sendWaiting);
+    }
+    return written;
   }
+
+  private readonly addCaller = (caller: Caller): void => void this.callers.push(caller);
 
   private readonly sendWaiting = (): void => {
     clearTimeout(this.timer);
     this.timer = undefined;
     this.writes.beforeClosing.delete(this.sendWaiting);
-    const { payloads, callers } = this.waiting;
+    const { callers } = this;
     if (callers.length === 0) return;
-    this.waiting = { payloads: [], callers: [], bytes: 0 };
-    this.add({ action: batchOf(payloads), callers, payloads: callers.length > 1 ? payloads : undefined });
+    this.callers = [];
+    this.add({ action: this.waiting.action(callers.length), callers, mayScatter: callers.length > 1 });
   };
 
   private add(parcel: Parcel): void {
@@ -139,11 +138,11 @@ export class Gatherer {
       try {
         const written = await parcel.sending!;
         const isTurnedAway = written.outcome === "not_yet" && ONLY_FOR_BATCHES.includes(written.reason);
-        if (!(isTurnedAway && parcel.payloads)) this.tell(parcel.callers, written);
+        if (!(isTurnedAway && parcel.mayScatter)) this.tell(parcel.callers, written);
         else if (await this.sendRival(parcel, written)) continue;
       } catch (error) {
         this.hasFailed = true;
-        for (const { reject } of parcel.callers) reject(error);
+        for (const resolve of parcel.callers) resolve(Promise.reject(error as Error));
       }
       this.parcels.shift();
     }
@@ -153,11 +152,11 @@ export class Gatherer {
   /** Gives each caller what it would have had of a write of its own. */
   private tell(callers: Caller[], written: Written, first = written): void {
     this.hasFailed ||= written.outcome !== "saved";
-    if (callers.length === 1) return callers[0]!.resolve(written);
+    if (callers.length === 1) return callers[0]!(written);
     if (written.outcome === "saved")
-      return callers.forEach(({ resolve }, at) => resolve(partOf(written, at)));
+      return callers.forEach((resolve, at) => resolve(partOf(written, at)));
     const behind = { ...successorsOutcome(first, false), write: written.write };
-    callers.forEach(({ resolve }, at) =>
+    callers.forEach((resolve, at) =>
       resolve({ ...(at === 0 ? first : behind), id: written.id && `${written.id}+${at}` }),
     );
   }
@@ -170,7 +169,7 @@ export class Gatherer {
     [this.isAllowed, this.askAt] = [false, performance.now() + ASK_EVERY_MS];
     await Promise.allSettled(this.direct);
     if (this.hasFailed || this.writes.isClosed) return (this.tell(parcel.callers, batch), false);
-    const alone = await this.outlet.draft(dataOf(parcel.payloads![0]!), batch.id, this.nextLane());
+    const alone = await this.outlet.draft(dataOf(payloadsOf(batchIn(parcel.action)!)[0]!), batch.id, this.nextLane());
     if (alone.outcome === "refused" && alone.reason === "conflict") await this.sendSameBytes();
     else if (alone.outcome === "saved") this.scatter(alone);
     else return (this.tell(parcel.callers, batch, alone), false);
@@ -183,13 +182,9 @@ export class Gatherer {
 
   /** The first payload is saved alone. All behind it are signed afresh, a write for each payload. */
   private scatter(alone: Extract<Written, { outcome: "saved" }>): void {
-    this.parcels = this.parcels.flatMap(
-      (parcel) =>
-        parcel.payloads?.map((payload, at) => ({
-          action: dataOf(payload),
-          callers: [parcel.callers[at]!],
-        })) ?? parcel,
-    );
+    const singles = ({ action, callers }: Parcel) =>
+      payloadsOf(batchIn(action)!).map((payload, at) => ({ action: dataOf(payload), callers: [callers[at]!] }));
+    this.parcels = this.parcels.flatMap((parcel) => (parcel.mayScatter ? singles(parcel) : parcel));
     this.tell(this.parcels.shift()!.callers, alone);
     this.lane = this.nextLane();
     this.lane.lastSaved = { id: parseId(alone.id!, 0), seq: alone.seq };
@@ -201,7 +196,7 @@ export class Gatherer {
   private async sendSameBytes(): Promise<void> {
     const sent: (Uint8Array | undefined)[] = [];
     for (const { sending } of this.parcels) sent.push((await sending!.catch(() => undefined))?.write);
-    this.parcels[0]!.payloads = undefined;
+    this.parcels[0]!.mayScatter = false;
     this.lane = this.nextLane();
     // Nothing can land behind a write that was never signed.
     const signed = sent.includes(undefined) ? sent.indexOf(undefined) : sent.length;

@@ -1,10 +1,11 @@
 /** Pipelined writes that land in the order in which they were made. */
 
-import { batchAction, dataAction } from "./data.js";
+import { batchAction, checked, dataAction } from "./data.js";
 import { batchIn } from "./format/batch.js";
 import type { Action, Invitation } from "./format/types.js";
 import { checkId, payloadOf } from "./format/write.js";
 import { parseGathered } from "./gathered.js";
+import type { Gatherer } from "./gathering.js";
 import { only } from "./options.js";
 import { saved, type Written } from "./outcome.js";
 
@@ -16,9 +17,20 @@ const PROMPT_MS = 2000;
 /** About what a write takes on the link beside its payload. */
 const OVERHEAD_BYTES = 192;
 
+interface Open {
+  pending: Promise<Written>;
+  call: number;
+  bytes: number;
+  calledAt: number;
+  next: Open | undefined;
+}
+
 /** The log gets a prefix of a writer's writes: once one is not saved, no later one is. */
 export class Writer {
-  private readonly open = new Set<Promise<Written>>();
+  /** The open writes. The gathered ones end in their order, so one handler serves them all. */
+  private readonly alone = new Set<Promise<Written>>();
+  private readonly gathered: { oldest?: Open | undefined; newest?: Open | undefined } = {};
+  private openWrites = 0;
   private openBytes = 0;
   private windowBytes = WINDOW_BYTES.least;
   private waiting: (() => void)[] = [];
@@ -31,12 +43,20 @@ export class Writer {
   constructor(
     private readonly take: (action: Action, id: string | undefined) => Promise<Written>,
     private invitation: Invitation | null,
-    private readonly gathers = () => false,
+    private readonly gatherer?: Gatherer,
   ) {}
 
   /** Starts a write at once. There is no need to await it before the next. */
-  write(data: string | Uint8Array, options: { id?: string } = {}): Promise<Written> {
-    return this.send(dataAction(data, this.invitation), data.length, options);
+  write(data: string | Uint8Array, options?: { id?: string }): Promise<Written> {
+    if (options) only(options, "id");
+    const pending = options?.id === undefined && !this.invitation && this.gatherer?.gather(checked(data));
+    if (!pending) return this.send(dataAction(data, this.invitation), data.length, options ?? {});
+    const [open, { gathered }] = [this.count((this.last = pending), data.length), this];
+    if (gathered.newest) gathered.newest.next = open;
+    gathered.oldest ??= open;
+    gathered.newest = open;
+    pending.then(this.settleOldest, this.failOldest);
+    return pending;
   }
 
   /** As `write`, for entries that take consecutive numbers, all or none. It carries no invitation. */
@@ -57,7 +77,7 @@ export class Writer {
   /** Waits for every write so far. It gives the first outcome other than `saved`, or else the last write's. */
   async flush(): Promise<Written | undefined> {
     const { last, calls } = this;
-    await Promise.allSettled(this.open);
+    await Promise.allSettled([...this.alone, this.gathered.newest?.pending]);
     return this.failure && this.failure.call <= calls ? this.failure.pending : last;
   }
 
@@ -67,25 +87,40 @@ export class Writer {
     if (parseGathered(options.id))
       throw new TypeError("that is a gathered write's ID: retry it with `client.write`");
     const pending = (this.last = this.take(action, options.id));
-    const [call, bytes, calledAt] = [++this.calls, payloadBytes + OVERHEAD_BYTES, performance.now()];
-    this.open.add(pending);
+    const open = this.count(pending, payloadBytes);
+    this.alone.add(pending);
+    const settle = (written?: Written) => {
+      this.alone.delete(pending);
+      this.settle(open, written);
+    };
+    pending.then(settle, () => settle());
+    return pending;
+  }
+
+  private count(pending: Promise<Written>, payloadBytes: number): Open {
+    const bytes = payloadBytes + OVERHEAD_BYTES;
+    this.openWrites++;
     this.openBytes += bytes;
-    const close = () => {
-      this.open.delete(pending);
-      this.openBytes -= bytes;
-      if (this.hasRoom || this.failure) for (const wake of this.waiting.splice(0)) wake();
-    };
-    const fail = () => {
-      if (call < (this.failure?.call ?? Infinity)) this.failure = { call, pending };
-      close();
-    };
-    pending.then((written) => {
-      if (written.outcome !== "saved") return fail();
+    return { pending, call: ++this.calls, bytes, calledAt: performance.now(), next: undefined };
+  }
+
+  private readonly settleOldest = (written?: Written): void => {
+    const open = this.gathered.oldest!;
+    this.gathered.oldest = open.next;
+    if (!open.next) this.gathered.newest = undefined;
+    this.settle(open, written);
+  };
+
+  private readonly failOldest = (): void => this.settleOldest();
+
+  private settle({ pending, call, bytes, calledAt }: Open, written: Written | undefined): void {
+    if (written?.outcome === "saved") {
       this.invitation = null;
       this.adapt(bytes, performance.now() - calledAt);
-      close();
-    }, fail);
-    return pending;
+    } else if (call < (this.failure?.call ?? Infinity)) this.failure = { call, pending };
+    this.openWrites--;
+    this.openBytes -= bytes;
+    if (this.waiting.length > 0 && (this.hasRoom || this.failure)) for (const wake of this.waiting.splice(0)) wake();
   }
 
   private adapt(bytes: number, tookMs: number): void {
@@ -96,7 +131,7 @@ export class Writer {
   }
 
   private get hasRoom(): boolean {
-    const most = this.gathers() ? WINDOW_WRITES.gathered : WINDOW_WRITES.signed;
-    return this.open.size < most && this.openBytes < this.windowBytes;
+    const most = this.gatherer?.isAllowed ? WINDOW_WRITES.gathered : WINDOW_WRITES.signed;
+    return this.openWrites < most && this.openBytes < this.windowBytes;
   }
 }

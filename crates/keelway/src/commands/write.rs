@@ -6,16 +6,20 @@ use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out, report::Report, signals, stdio::Waiting, values};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future};
-use keelway_client::Draft;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream, stream::FusedStream};
+use keelway_client::{Draft, Pending, Written};
 use keelway_format::{Action, Invitation, NsId, Payload, limits};
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io::{IsTerminal, Read};
 use std::os::unix::ffi::OsStringExt;
+use std::task::Poll;
 
 /// The most lines whose results are awaited. The client's own window is the tighter bound in bytes.
-const LINES_IN_FLIGHT: usize = 32_768;
+const LINES_IN_FLIGHT: usize = 65_536;
+/// So many results are printed before more lines are read.
+const RESULTS_TOGETHER: usize = 512;
 
 #[derive(clap::Args)]
 #[group(id = "write")]
@@ -102,6 +106,38 @@ async fn batch_of_lines(exact: bool) -> Result<Action> {
     Ok(Action::batch(all))
 }
 
+/// The outcomes that have come, in the order of their writes. It goes on taking writes while it waits.
+fn in_order(
+    mut taken: impl FusedStream<Item = Result<Pending>> + Unpin,
+) -> impl Stream<Item = Vec<Result<Written>>> + Unpin {
+    let mut open = VecDeque::new();
+    stream::poll_fn(move |cx| {
+        while open.len() < LINES_IN_FLIGHT
+            && let Poll::Ready(Some(next)) = taken.poll_next_unpin(cx)
+        {
+            open.push_back(next);
+        }
+        let mut ready = Vec::new();
+        while ready.len() < RESULTS_TOGETHER
+            && let Some(next) = open.pop_front()
+        {
+            match next.map(|mut pending| (pending.poll_unpin(cx), pending)) {
+                Ok((Poll::Ready(written), _)) => ready.push(Ok(written)),
+                Ok((Poll::Pending, pending)) => {
+                    open.push_front(Ok(pending));
+                    break;
+                }
+                Err(error) => ready.push(Err(error)),
+            }
+        }
+        match ready.is_empty() {
+            false => Poll::Ready(Some(ready)),
+            true if open.is_empty() && taken.is_terminated() => Poll::Ready(None),
+            true => Poll::Pending,
+        }
+    })
+}
+
 /// The log gets the first so many lines, in order. Every line that was read gets a result.
 async fn write_lines(
     context: &Context,
@@ -115,15 +151,11 @@ async fn write_lines(
     // It rides with each line until one is saved, since a later line may reach the leader first.
     let invitation = RefCell::new(invitation);
     // A failure to read takes its turn behind the lines in flight, so that they are reported first.
-    let results = lines::stdin(exact, stop.clone())
-        .then(|line| {
-            let action = line.map(|line| data(line, invitation.borrow().clone()));
-            async move { anyhow::Ok(writer.append(action?).await) }
-        })
-        .map(|pending| future::ready(pending).and_then(|pending| async { Ok(pending.await) }))
-        .buffered(LINES_IN_FLIGHT)
-        .ready_chunks(LINES_IN_FLIGHT);
-    let mut results = std::pin::pin!(results);
+    let taken = lines::stdin(exact, stop.clone()).then(|line| {
+        let action = line.map(|line| data(line, invitation.borrow().clone()));
+        async move { anyhow::Ok(writer.append(action?).await) }
+    });
+    let mut results = in_order(Box::pin(taken.fuse()));
     let (mut count, mut failure, mut unread, mut printed) = (0u64, None, None, Ok(()));
     while let Some(ready) = results.next().await {
         for written in ready {

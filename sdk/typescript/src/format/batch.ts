@@ -19,19 +19,31 @@ export const dataOf = (
   invitation,
 });
 
-/** The payloads are copied. A single one is plain data. */
-export function batchOf(all: Uint8Array[]): Action {
-  if (all.length === 1) return dataOf(new Uint8Array(all[0]!));
-  const output = new Output(all.reduce((sum, { length }) => sum + LENGTH_BYTES + length, 0));
-  for (const payload of all) blob.write(output, payload);
-  const payload = {
-    kind: "batch",
-    count: all.length,
-    index: 0,
-    link: UNSALTED,
-    payloads: output.bytes,
-  } as const;
-  return { kind: "data", payload, invitation: null };
+const utf8 = new TextEncoder();
+
+/** Copies payloads straight into a batch's encoding. */
+export class Payloads extends Output {
+  payload(data: string | Uint8Array): void {
+    if (typeof data !== "string") return blob.write(this, data);
+    // No UTF-16 unit takes over three bytes.
+    const start = this.claim(LENGTH_BYTES + 3 * data.length);
+    const { written } = utf8.encodeInto(data, this.bytes.subarray(start + LENGTH_BYTES));
+    this.at = start;
+    this.u32(written).at += written;
+  }
+
+  /** The action for the `count` payloads so far, after which it starts afresh. A single one is plain data. */
+  action(count: number): Action {
+    const payloads = this.drain();
+    if (count === 1) return dataOf(payloads.subarray(LENGTH_BYTES));
+    return { kind: "data", payload: { kind: "batch", count, index: 0, link: UNSALTED, payloads }, invitation: null };
+  }
+}
+
+export function batchOf(all: (string | Uint8Array)[]): Action {
+  const payloads = new Payloads();
+  for (const data of all) payloads.payload(data);
+  return payloads.action(all.length);
 }
 
 export const batchIn = (action: Action): Batch | undefined =>

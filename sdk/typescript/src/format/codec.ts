@@ -58,15 +58,11 @@ export class Input {
 const SHORT_BYTES = 64;
 
 export class Output {
-  bytes: Uint8Array<ArrayBuffer>;
+  bytes: Uint8Array<ArrayBuffer> = new Uint8Array(1024);
   at = 0;
 
-  constructor(roomBytes = 1024) {
-    this.bytes = new Uint8Array(roomBytes);
-  }
-
   /** Makes room for `length` bytes, and returns where they go. */
-  private claim(length: number): number {
+  protected claim(length: number): number {
     const start = this.at;
     this.at += length;
     if (this.at > this.bytes.length) {
