@@ -361,11 +361,7 @@ export class Client {
         ? undefined
         : (expectSeq) => this.question(target, dataAction("", null), { key, timeoutMs }, expectSeq),
     });
-    return new Writer(
-      (action, id) => gatherer.write(action, id),
-      invitationOf(options),
-      gatherer,
-    );
+    return new Writer((action, id) => gatherer.write(action, id), invitationOf(options), gatherer);
   }
 
   /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */

@@ -89,7 +89,8 @@ export class Gatherer {
   /** Takes an unnamed payload for the next batch, if it may. The promises that it gives settle in their order. */
   gather(data: string | Uint8Array): Promise<Written> | undefined {
     const isLone = this.parcels.length === 0 && this.lane.open.size === 0 && !this.timer;
-    if (!this.isAllowed || isLone || data.length > GATHERED_BYTES / 2 || this.writes.isClosed) return undefined;
+    if (!this.isAllowed || isLone || data.length > GATHERED_BYTES / 2 || this.writes.isClosed)
+      return undefined;
     this.waiting.payload(data);
     const written = new Promise(this.addCaller);
     if (this.callers.length === LIMITS.batchEntries || this.waiting.at >= GATHERED_BYTES) this.sendWaiting();
@@ -153,8 +154,7 @@ export class Gatherer {
   private tell(callers: Caller[], written: Written, first = written): void {
     this.hasFailed ||= written.outcome !== "saved";
     if (callers.length === 1) return callers[0]!(written);
-    if (written.outcome === "saved")
-      return callers.forEach((resolve, at) => resolve(partOf(written, at)));
+    if (written.outcome === "saved") return callers.forEach((resolve, at) => resolve(partOf(written, at)));
     const behind = { ...successorsOutcome(first, false), write: written.write };
     callers.forEach((resolve, at) =>
       resolve({ ...(at === 0 ? first : behind), id: written.id && `${written.id}+${at}` }),
@@ -169,7 +169,11 @@ export class Gatherer {
     [this.isAllowed, this.askAt] = [false, performance.now() + ASK_EVERY_MS];
     await Promise.allSettled(this.direct);
     if (this.hasFailed || this.writes.isClosed) return (this.tell(parcel.callers, batch), false);
-    const alone = await this.outlet.draft(dataOf(payloadsOf(batchIn(parcel.action)!)[0]!), batch.id, this.nextLane());
+    const alone = await this.outlet.draft(
+      dataOf(payloadsOf(batchIn(parcel.action)!)[0]!),
+      batch.id,
+      this.nextLane(),
+    );
     if (alone.outcome === "refused" && alone.reason === "conflict") await this.sendSameBytes();
     else if (alone.outcome === "saved") this.scatter(alone);
     else return (this.tell(parcel.callers, batch, alone), false);
@@ -183,7 +187,10 @@ export class Gatherer {
   /** The first payload is saved alone. All behind it are signed afresh, a write for each payload. */
   private scatter(alone: Extract<Written, { outcome: "saved" }>): void {
     const singles = ({ action, callers }: Parcel) =>
-      payloadsOf(batchIn(action)!).map((payload, at) => ({ action: dataOf(payload), callers: [callers[at]!] }));
+      payloadsOf(batchIn(action)!).map((payload, at) => ({
+        action: dataOf(payload),
+        callers: [callers[at]!],
+      }));
     this.parcels = this.parcels.flatMap((parcel) => (parcel.mayScatter ? singles(parcel) : parcel));
     this.tell(this.parcels.shift()!.callers, alone);
     this.lane = this.nextLane();

@@ -120,7 +120,8 @@ export class Writer {
     } else if (call < (this.failure?.call ?? Infinity)) this.failure = { call, pending };
     this.openWrites--;
     this.openBytes -= bytes;
-    if (this.waiting.length > 0 && (this.hasRoom || this.failure)) for (const wake of this.waiting.splice(0)) wake();
+    if (this.waiting.length > 0 && (this.hasRoom || this.failure))
+      for (const wake of this.waiting.splice(0)) wake();
   }
 
   private adapt(bytes: number, tookMs: number): void {

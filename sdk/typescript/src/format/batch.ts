@@ -36,7 +36,11 @@ export class Payloads extends Output {
   action(count: number): Action {
     const payloads = this.drain();
     if (count === 1) return dataOf(payloads.subarray(LENGTH_BYTES));
-    return { kind: "data", payload: { kind: "batch", count, index: 0, link: UNSALTED, payloads }, invitation: null };
+    return {
+      kind: "data",
+      payload: { kind: "batch", count, index: 0, link: UNSALTED, payloads },
+      invitation: null,
+    };
   }
 }
 
