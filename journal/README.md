@@ -111,6 +111,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Every member faces gateways](members-face-gateways.md)
 - [What a member costs, and a follower that falls behind](member-cost.md)
 - [Gathering work](gathering.md)
+- [Ordered writers make batches by themselves](gathering-writes.md)
 - [The part of a write that one thread must do](serial-part.md)
 - [The core runs on whichever thread has its input](driving-the-core.md) (partly replaced since)
 - [What a node's quiet committees share](scattered-writes.md)

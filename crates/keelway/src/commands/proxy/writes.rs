@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Bytes};
 use base64::{Engine, engine::general_purpose::STANDARD};
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use keelway_client::{Access, Doubt, Draft, Outcome, Written};
 use keelway_format::{Action, NsId, Refusal, limits};
 use serde::Deserialize;
@@ -168,7 +168,7 @@ pub async fn write_batch(
             for draft in drafts.into_iter().take_while(goes_on) {
                 sent.push(writer.append(draft.action).await);
             }
-            join_all(sent).await
+            stream::iter(sent).then(|pending| pending).collect::<Vec<_>>().await
         });
         outcomes = tokio::select! {
             outcomes = &mut writing => outcomes,
