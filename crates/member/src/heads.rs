@@ -54,6 +54,10 @@ pub struct Signed {
 }
 
 impl Signed {
+    pub(crate) fn is_from_leader(&self) -> bool {
+        self.unchecked.is_some()
+    }
+
     /// The signatures that are still to be checked. None if they could not be a majority.
     fn claims(&self) -> Option<Vec<Claim>> {
         let network = self.unchecked.filter(|_| rule("core.stored_heads_are_checked"));

@@ -3,6 +3,9 @@
 //!
 //! An update changes the index in memory. Every so often one also begins a checkpoint, which is written
 //! in short steps between the updates. A restart replays the journal from the last checkpoint.
+//!
+//! Commits and certified heads ride on the next flush, or get one of their own after a lull. A node that seldom flushes
+//! files a batch's heads at once, so that they share that flush with its commit.
 
 use super::bodies::Bodies;
 use crate::Tuning;
@@ -13,6 +16,7 @@ use crate::messages::record::{BatchHeads, Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashMap;
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
 use keelway_marks::rule;
 use keelway_raft::{Index, Term};
@@ -40,6 +44,10 @@ pub const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 /// nothing but commits can hold up a write or a vote.
 const COMMIT_LULL: Duration = Duration::from_millis(5);
 const COMMIT_LULL_FLUSHES: u32 = 2;
+/// A node that flushes less than this is calm,
+const CALM_FLUSHES: Rate = Rate::new(40, 8);
+/// unless its tuning lets updates wait for this long.
+const PATIENT_INDEX: Duration = Duration::from_secs(1);
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
 
@@ -78,6 +86,7 @@ pub struct Storage {
     pub(crate) left_behind: Segment,
     flushing_since: Option<Duration>,
     last_flush: Duration,
+    flushes: Budget,
     /// Of the records past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
@@ -85,6 +94,8 @@ pub struct Storage {
     commits: BTreeMap<Prefix, (Index, Term)>,
     filed_heads: Vec<Record>,
     commits_due: Option<Duration>,
+    /// Whether a leader has waited for a lull before it sent them, so that they need not wait for another.
+    have_had_lull: bool,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -134,11 +145,13 @@ impl Storage {
             left_behind: Segment(0),
             flushing_since: None,
             last_flush: Duration::ZERO,
+            flushes: Budget::default(),
             unflushed_bytes: 0,
             flushing_bytes: 0,
             commits: BTreeMap::new(),
             filed_heads: Vec::new(),
             commits_due: None,
+            have_had_lull: false,
             renounced: None,
             next,
             next_heads: Vec::new(),
@@ -211,11 +224,19 @@ impl Storage {
     }
 
     /// Has the journal show that an entry is committed, so that a restart can apply it with no leader, and a recovery
-    /// can keep it.
-    pub(crate) fn note_commit(&mut self, committee: Prefix, (index, term): (Index, Term), now: Duration) {
+    /// can keep it. If it commits nothing that a recovery could keep, it calls for no flush of its own.
+    pub(crate) fn note_commit(
+        &mut self,
+        committee: Prefix,
+        at: (Index, Term),
+        has_news: bool,
+        now: Duration,
+    ) {
         if rule("core.commits_are_journalled") {
-            self.commits.insert(committee, (index, term));
-            self.flush_after_lull(now);
+            self.commits.insert(committee, at);
+            if has_news || !rule("core.empty_commits_wait") {
+                self.flush_after_lull(now);
+            }
         }
     }
 
@@ -226,7 +247,7 @@ impl Storage {
     }
 
     fn journal_commits(&mut self) {
-        self.commits_due = None;
+        (self.commits_due, self.have_had_lull) = (None, false);
         while let Some((committee, (index, term))) = self.commits.pop_first() {
             self.append(&Record::Replica(committee, Step::Commit { index, term }), Bytes::new());
         }
@@ -282,6 +303,7 @@ impl Storage {
 
     /// Stores the certified heads of an applied batch.
     pub(crate) fn keep_heads(&mut self, signed: Signed) {
+        self.have_had_lull |= signed.is_from_leader();
         self.next_heads.push(signed);
         self.touch();
     }
@@ -400,7 +422,13 @@ impl Storage {
         let large = self.next_entries >= UPDATE_ENTRIES
             || self.next_grown.len() >= UPDATE_NAMESPACES
             || self.next_weight() >= tuning.index_backlog_entries;
-        self.update_at(tuning).is_some_and(|due| (self.dirty && (self.hurried || large)) || due <= now)
+        let saves_flush = self.commits_due.is_some()
+            && !self.next_heads.is_empty()
+            && !self.flushes.is_spent(CALM_FLUSHES, now)
+            && tuning.index_every < PATIENT_INDEX
+            && rule("core.heads_share_the_commits_flush");
+        let is_early = self.dirty && (self.hurried || large || saves_flush);
+        self.update_at(tuning).is_some_and(|due| is_early || due <= now)
     }
 
     /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
@@ -461,6 +489,7 @@ impl Storage {
 
     pub fn on_flushed(&mut self, to: Pos, now: Duration) {
         self.last_flush = self.flush_age(now);
+        self.flushes.spend(CALM_FLUSHES, now);
         (self.flushed, self.flushing_since) = (to, None);
         self.unflushed_bytes -= self.flushing_bytes;
     }
@@ -479,6 +508,9 @@ impl Storage {
             self.append(&Record::Needs { epoch: self.synced }, Bytes::new());
         } else if !heads.is_empty() && rule("core.heads_are_journalled") {
             self.filed_heads.push(Record::Heads(self.indexed, heads));
+            if self.have_had_lull && self.last_flush < COMMIT_LULL {
+                self.commits_due = self.commits_due.map(|_| now);
+            }
             self.flush_after_lull(now);
         }
         updating.grown

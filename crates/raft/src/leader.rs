@@ -50,6 +50,12 @@ impl<M: Member> Leader<M> {
             peer.probe();
         }
     }
+
+    pub fn link_reset(&mut self, member: M) {
+        if let Some(peer) = self.peer_mut(member) {
+            peer.link_reset();
+        }
+    }
 }
 
 impl<M: Member> Raft<M> {
@@ -61,6 +67,13 @@ impl<M: Member> Raft<M> {
     /// Whether [`propose`](Self::propose) would append.
     pub fn can_propose(&self) -> bool {
         matches!(&self.role, Role::Leader(leader) if leader.transfer.is_none())
+    }
+
+    /// Whether this replica leads, has committed its whole log, and has said so to each member that takes its entries.
+    pub fn has_told_all_commits(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        self.commit == self.log.last_index()
+            && leader.peers.iter().all(|peer| !peer.awaits_notice(self.commit))
     }
 
     /// Steps down, if leading, and tells the followers.

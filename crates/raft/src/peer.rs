@@ -55,6 +55,8 @@ pub(crate) struct Peer<M> {
     last_commit: (Index, Duration, u8),
     due: Due,
     silences: u8,
+    /// Its link has broken since it last answered.
+    is_cut_off: bool,
     resend_at: Option<Duration>,
     notice_at: Option<Duration>,
     next_catch_up_at: Duration,
@@ -80,6 +82,7 @@ impl<M: Member> Peer<M> {
             last_commit: (0, now, 0),
             due: Due::Empty,
             silences: 0,
+            is_cut_off: false,
             resend_at: None,
             notice_at: None,
             next_catch_up_at: now,
@@ -95,6 +98,14 @@ impl<M: Member> Peer<M> {
     pub fn probe(&mut self) {
         (self.commit_known, self.silences, self.resend_at) = (0, 0, None);
         self.ask();
+    }
+
+    /// Each failed dial to a dead member breaks its link again. That is no news, so the questions keep their backoff.
+    pub fn link_reset(&mut self) {
+        let is_known = std::mem::replace(&mut self.is_cut_off, true) && self.resend_at.is_some();
+        if !(is_known && rule("raft.failed_dials_keep_the_backoff")) {
+            self.probe();
+        }
     }
 
     pub fn ask(&mut self) {
@@ -134,7 +145,7 @@ impl<M: Member> Peer<M> {
             self.commit_known = 0;
         }
         (self.standing, self.heard_at, self.answered) = (Some(standing), now, true);
-        (self.silences, self.resend_at) = (0, None);
+        (self.silences, self.resend_at, self.is_cut_off) = (0, None, false);
     }
 
     fn lower_mark(&mut self, index: Index) {
@@ -232,6 +243,10 @@ impl<M: Member> Peer<M> {
         Some((prev, entries))
     }
 
+    pub fn awaits_notice(&self, commit: Index) -> bool {
+        !self.probing && self.commit_sent < commit
+    }
+
     /// Keeps a deadline for just as long as the member lacks entries or the commit index.
     pub fn plan(&mut self, now: Duration, limit: Index, commit: Index, timing: &Timing, slack: Duration) {
         let lacks_commit = self.commit_known < commit && rule("raft.commit_notice_is_acked");
@@ -246,7 +261,7 @@ impl<M: Member> Peer<M> {
         if last < commit {
             self.last_commit = (commit, now, if now < at + STEADY_LULL { run.saturating_add(1) } else { 0 });
         }
-        if !self.probing && self.commit_sent < commit {
+        if self.awaits_notice(commit) {
             let lull = if self.last_commit.2 < STEADY_COMMITS { COMMIT_LULL } else { STEADY_LULL };
             self.notice_at.get_or_insert(now + lull);
         }

@@ -208,7 +208,7 @@ impl<M: Member> Raft<M> {
         match &mut self.role {
             Role::Seeker(_) if self.log.config().is_voter(member) => self.lose_voter(now, member),
             Role::Follower(follower) if follower.leader == member => self.owe_ack(),
-            Role::Leader(leader) => leader.probe(member),
+            Role::Leader(leader) => leader.link_reset(member),
             _ => {}
         }
     }

@@ -1,7 +1,8 @@
 //! Sends the members the certificates that they store with their [heads](crate::heads).
 //!
 //! They go together, a few times a second, and a certificate is left out if later ones cover all that it does. So one
-//! busy namespace costs a member ten certificates a second, however many batches it fills.
+//! busy namespace costs a member ten certificates a second, however many batches it fills. At a lull they go with
+//! the notice of the last commit, so that a member stores both in one flush.
 
 use crate::host::Host;
 use crate::messages::peer::MemberMessage;
@@ -38,7 +39,8 @@ impl Unsent {
     pub fn send(&mut self, replica: &mut Replica, host: &mut Host) {
         let Some(at) = self.send_at else { return };
         // A leader that is handing over may have no later chance.
-        if host.now.elapsed < at && replica.raft.can_propose() {
+        let is_lull = replica.raft.has_told_all_commits() && rule("core.heads_share_the_commits_flush");
+        if host.now.elapsed < at && replica.raft.can_propose() && !is_lull {
             return replica.wake_by(at);
         }
         let mut certificates = Vec::from_iter(std::mem::take(self).latest.into_values());

@@ -328,6 +328,7 @@ impl Lead {
             let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
             self.pool.begin(service.saturating_sub(self.links.queue), now);
             let index = replica.raft.last_index() + 1;
+            self.queues.learn_time(time.time, &host.spaces, host.now);
             self.cut(time, replica, host);
             if replica.raft.last_index() == index {
                 self.steadiness.proposed(index, now);

@@ -308,6 +308,17 @@ impl Queues {
         }
     }
 
+    /// Before the term's first batch, changes were placed by this node's own clock. Places them again by its stamp.
+    pub fn learn_time(&mut self, time: Time, spaces: &Spaces, now: Now) {
+        if self.stamped.is_none() {
+            self.stamped = Some((time, now.elapsed));
+            for ns in Vec::from_iter(self.queues.keys().copied()) {
+                self.queues.entry(ns).and_modify(|queue| queue.has_unjudged = true);
+                self.rejudge(ns, spaces, now);
+            }
+        }
+    }
+
     pub fn has_ready(&self) -> bool {
         self.ready + self.next.len() > 0
     }

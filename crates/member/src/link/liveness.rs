@@ -23,6 +23,10 @@ use std::time::Duration;
 pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
 /// For how long after a request or a batch somebody may be waiting for it.
 const BUSY_FOR: Duration = Duration::from_secs(2);
+/// A batch is lone if its leader's last is committed, and came this long ago. Its gateway watches the leader, and asks
+/// the followers if that is silent. So their own first silence is doubled this often, which spares a slow host their pings.
+const STREAM_GAP: Duration = Duration::from_millis(250);
+const LONE_DOUBLINGS: u32 = 3;
 /// Other messages put off a ping's time-out by at most this.
 const MAX_REPRIEVE: Duration = Duration::from_secs(1);
 /// This many pings in a row without an answer make a suspect, whatever else is heard.
@@ -32,6 +36,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const LATE_ANSWERS: u32 = 4;
 /// Anybody may ask for a roll call, so there is at most one in this time.
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
+/// Looking at so many peers costs less than a wake-up in vain.
+const FEW_PEERS: usize = 64;
 /// How long an answer is reported.
 const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
 
@@ -114,8 +120,8 @@ impl Liveness {
         if *watched == peer {
             return;
         }
-        if let Some(old) = std::mem::replace(watched, peer).and_then(|old| self.peers.get_mut(&old)) {
-            old.watchers -= 1;
+        if let Some(old) = std::mem::replace(watched, peer) {
+            self.relax(old, tuning, |old| old.watchers -= 1);
         }
         if let Some(peer) = peer {
             self.change(peer, tuning, |peer| {
@@ -136,22 +142,26 @@ impl Liveness {
     /// `leader` has sent a batch, whose writers wait for it until [`Liveness::settled`].
     pub fn batched(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
         self.change(leader, tuning, |peer| {
-            if peer.open_until <= now {
+            let is_lone = peer.open_until <= now || peer.open_batches.is_empty();
+            if is_lone {
                 peer.open_batches.clear();
             }
             peer.open_batches.insert(committee);
-            (peer.open_until, peer.idle_answers) = (now + BUSY_FOR, 0);
+            let is_stream = now + BUSY_FOR < peer.open_until + STREAM_GAP || now < peer.busy_until;
+            let may_wait = is_lone && !is_stream && peer.round_trip.is_some();
+            peer.idle_answers =
+                if may_wait && rule("core.lone_batches_are_watched_late") { LONE_DOUBLINGS } else { 0 };
+            peer.open_until = now + BUSY_FOR;
         });
     }
 
     /// `leader` says that all the committee's batches are committed. Its first watch goes on, to measure the round trip.
-    pub fn settled(&mut self, leader: PublicKey, committee: Prefix) {
-        if let Some(peer) = self.peers.get_mut(&leader)
-            && peer.round_trip.is_some()
-            && rule("core.commits_end_the_watch")
-        {
-            peer.open_batches.remove(&committee);
-        }
+    pub fn settled(&mut self, leader: PublicKey, committee: Prefix, tuning: &Tuning) {
+        self.relax(leader, tuning, |peer| {
+            if peer.round_trip.is_some() && rule("core.commits_end_the_watch") {
+                peer.open_batches.remove(&committee);
+            }
+        });
     }
 
     /// Somebody cannot reach `peer`. Hearing from it is no proof that it hears, so it is pinged.
@@ -260,12 +270,24 @@ impl Liveness {
             }
             peer.ping(*key, now, out);
         }
-        self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
+        self.find_due(tuning);
         silent
     }
 
     pub fn deadline(&self) -> Option<Duration> {
         self.due
+    }
+
+    /// Makes a change that may put a peer's deadline off. A node with few peers finds the next, and is spared a wake-up.
+    fn relax(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
+        self.peers.get_mut(&peer).map(change);
+        if self.peers.len() <= FEW_PEERS {
+            self.find_due(tuning);
+        }
+    }
+
+    fn find_due(&mut self, tuning: &Tuning) {
+        self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
     }
 
     fn change(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {

@@ -384,7 +384,7 @@ impl Replica {
             && entries.is_empty()
             && prev_index <= commit
         {
-            host.link.liveness.settled(from.node, self.committee);
+            host.link.liveness.settled(from.node, self.committee, &host.tuning);
         }
         if too_early || is_unapproved {
             mark(if too_early { "core.leader_clock_ahead" } else { "core.change_of_voters_refused" });

@@ -337,6 +337,7 @@ impl Replica {
 
     /// Hands committed batches to the index. They need not be flushed here yet: an update waits for that.
     pub(super) fn apply(&mut self, host: &mut Host) {
+        self.note_commit(host);
         while self.checked > 0 && self.applied < self.raft.commit() {
             let slot = self.slots.pop_front().expect("a checked slot");
             (self.applied, self.checked) = (self.applied + 1, self.checked - 1);
@@ -382,12 +383,21 @@ impl Replica {
             }
             host.storage.touch();
         }
-        let commit = self.raft.commit();
-        if std::mem::replace(&mut self.noted, commit) < commit
-            && let Some(term) = self.raft.term_at(commit)
-        {
-            host.storage.note_commit(self.committee, (commit, term), host.now.elapsed);
-        }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);
+    }
+
+    /// A batch that only answers queries, and the entry that opens a term, are no news.
+    fn note_commit(&mut self, host: &mut Host) {
+        let commit = self.raft.commit();
+        let noted = std::mem::replace(&mut self.noted, commit);
+        let Some(term) = self.raft.term_at(commit).filter(|_| noted < commit) else { return };
+        let is_empty = |index: Index| {
+            let slot = index.checked_sub(self.applied + 1).and_then(|at| self.slots.get(at as usize));
+            slot.map(|slot| &slot.candidate.batch.header).is_some_and(|header| {
+                header.ops.is_empty() && header.sections.iter().all(|section| section.accepted.count == 0)
+            }) && self.raft.entry(index).is_some_and(|entry| entry.config.is_none())
+        };
+        let has_news = !(noted + 1..=commit).all(is_empty);
+        host.storage.note_commit(self.committee, (commit, term), has_news, host.now.elapsed);
     }
 }

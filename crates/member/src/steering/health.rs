@@ -28,6 +28,8 @@ const PATIENCE_WHEN_SURE: Duration = Duration::from_secs(4);
 const PATIENCE_BESIDE_READERS: Duration = Duration::from_secs(20);
 /// Fewer late batches may be a few large writes.
 const LEAST_BATCHES: u32 = 8;
+/// With fewer, the members are not even asked. On a slow host, every quiet committee's next batch is late.
+const BATCHES_BEFORE_ASKING: u32 = LEAST_BATCHES / 2;
 const PATIENCE_PER_BENCHED: u32 = 4;
 /// The rate has fallen if it is under this share of what it was.
 const FALLEN: f64 = 0.8;
@@ -145,6 +147,7 @@ impl Care {
         let lasted = self.health.waits.excess(now);
         if !std::mem::take(&mut self.health.has_waited)
             || lasted < ASK_EVERY
+            || (self.health.batches < BATCHES_BEFORE_ASKING && rule("core.few_late_batches_ask_nobody"))
             || !rule("core.sick_leaders_make_way")
         {
             return;

@@ -293,6 +293,13 @@ impl Reports {
         since.is_some_and(|since| host.now.elapsed >= since + 4 * host.tuning.repair.soon())
     }
 
+    /// Whether it is silent, and by the review after next will have been for half as long as it takes to be replaced.
+    pub fn may_be_dying(&self, node: &PublicKey, host: &Host) -> bool {
+        let (silence, repair) = (self.nodes.get(node).map(|one| one.silence), &host.tuning.repair);
+        self.is_silent(node, host)
+            && silence.is_some_and(|one| one + 2 * repair.review_every >= repair.dead_after / 2)
+    }
+
     /// Whether it has been silent for long enough to be replaced, all of it since `steady_since`. If over a
     /// quarter of the `witnesses` are silent too, that is more likely a partition, which will heal.
     pub fn is_dead(

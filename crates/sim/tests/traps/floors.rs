@@ -90,21 +90,26 @@ fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
 
 #[test]
 fn nothing_goes_after_a_retention_is_lifted() {
-    needs("core.lifted_retention_drops_nothing", "every entry is kept", || {
-        let mut stage = Stage::new()?;
-        bids(&mut stage, 30)?;
-        stage.tell("the leader's look for entries past the retention is held up until that is lifted");
-        stage.hold(A, Lane::Read);
-        stage.change(keep_bytes(Some(2_000)))?;
-        stage.run_for(ms(100))?;
-        stage.change(keep_bytes(None))?;
-        stage.release(A);
-        stage.run_for(ms(60_000))?;
-        for node in [A, B, C] {
-            expect(floor_under(&mut stage, node)? == 1, "every entry is kept")?;
-        }
-        stage.end()
-    });
+    needs_beside(
+        "core.heads_share_the_commits_flush",
+        "core.lifted_retention_drops_nothing",
+        "every entry is kept",
+        || {
+            let mut stage = Stage::new()?;
+            bids(&mut stage, 30)?;
+            stage.tell("the leader's look for entries past the retention is held up until that is lifted");
+            stage.hold(A, Lane::Read);
+            stage.change(keep_bytes(Some(2_000)))?;
+            stage.run_for(ms(100))?;
+            stage.change(keep_bytes(None))?;
+            stage.release(A);
+            stage.run_for(ms(60_000))?;
+            for node in [A, B, C] {
+                expect(floor_under(&mut stage, node)? == 1, "every entry is kept")?;
+            }
+            stage.end()
+        },
+    );
 }
 
 fn keep_for(max_age_ms: u64) -> Change {

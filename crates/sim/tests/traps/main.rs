@@ -44,6 +44,7 @@ mod late_seats;
 mod latest;
 mod leaps;
 mod level;
+mod lone_writes;
 mod members;
 mod moves;
 mod new_keys;

@@ -73,6 +73,7 @@ fn a_lone_write_costs_one_later_message_to_each_follower_and_then_nothing() {
 fn the_last_write_of_a_leader_that_dies_is_certified_again() {
     needs("core.missed_heads_are_restated", COVERED, || {
         let mut stage = Stage::new()?;
+        stage.hosts[A].withholds = vec!["Heads"];
         stage.bid(A, "the last")?;
         stage.run_for(ms(10))?;
         stage.kill(A);

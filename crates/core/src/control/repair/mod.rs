@@ -313,7 +313,12 @@ impl Review<'_> {
                 && !host.steering.reports.is_silent(&member.node, host)
         };
         self.awaited.extend(config.members().filter(may_have_new_disk).map(|member| member.node));
-        if config.members().any(|member| host.steering.reports.is_silent(&member.node, host)) {
+        // Most leaders lose a member with a large operator, and have no use for witnesses until it may be replaced.
+        let needs_witnesses = |node| match rule("core.witnesses_are_asked_late") {
+            true => host.steering.reports.may_be_dying(&node, host),
+            false => host.steering.reports.is_silent(&node, host),
+        };
+        if config.members().any(|member| needs_witnesses(member.node)) {
             self.members.extend(&self.witnesses);
         }
         // A leader that hears too few may be the one that is cut off, and what it has missed counts for nothing.

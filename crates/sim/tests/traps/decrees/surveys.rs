@@ -12,26 +12,31 @@ fn begin_move(stage: &mut Stage, nodes: [usize; 3]) -> Verdict {
 
 #[test]
 fn a_learner_that_still_follows_a_former_leader_bars_no_plan() {
-    needs("core.surveyed_followers_ask_their_leader", "needs no recovery", || {
-        let mut stage = staged(two_committees(8), left())?;
-        stage.make_leader(left(), A)?;
-        stage.lose(&[H])?;
-        begin_move(&mut stage, [A, G, H])?;
-        stage.demand("G follows", |world| world.replica(G, left()).is_some_and(|one| one.applied > 0))?;
-        stage.run_for(ms(1_000))?;
-        stage.cut(&[A, G], &[B, C]);
-        let leads = |world: &World, node| world.replica(node, left()).is_some_and(|one| one.leads);
-        stage.demand("another leader", |world| leads(world, B) || leads(world, C))?;
-        stage.lose_waiting();
-        stage.mend();
-        stage.cut(&[G], &[B, C]);
-        stage.demand("A steps down, and G is not told", |world| !leads(world, A))?;
-        stage.renew(&[B, C])?;
-        stage.lose_waiting();
-        stage.mend();
-        stage.settle()?;
-        stage.recover().map(drop)
-    });
+    needs_beside(
+        "raft.failed_dials_keep_the_backoff",
+        "core.surveyed_followers_ask_their_leader",
+        "needs no recovery",
+        || {
+            let mut stage = staged(two_committees(8), left())?;
+            stage.make_leader(left(), A)?;
+            stage.lose(&[H])?;
+            begin_move(&mut stage, [A, G, H])?;
+            stage.demand("G follows", |world| world.replica(G, left()).is_some_and(|one| one.applied > 0))?;
+            stage.run_for(ms(1_000))?;
+            stage.cut(&[A, G], &[B, C]);
+            let leads = |world: &World, node| world.replica(node, left()).is_some_and(|one| one.leads);
+            stage.demand("another leader", |world| leads(world, B) || leads(world, C))?;
+            stage.lose_waiting();
+            stage.mend();
+            stage.cut(&[G], &[B, C]);
+            stage.demand("A steps down, and G is not told", |world| !leads(world, A))?;
+            stage.renew(&[B, C])?;
+            stage.lose_waiting();
+            stage.mend();
+            stage.settle()?;
+            stage.recover().map(drop)
+        },
+    );
 }
 
 #[test]

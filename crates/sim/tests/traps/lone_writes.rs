@@ -1,0 +1,115 @@
+//! What quiet committees cost their members, when a write is alone, a disk is slow or a member is dead.
+
+use crate::stage::*;
+use keelway_sim::{Failure, Plan, ms};
+
+const MEMBERS: [usize; 5] = [A, B, C, D, E];
+
+/// Five members whose last write, and their checkpoints of it, are long past.
+fn at_rest() -> Result<Stage, Failure> {
+    let mut stage = Stage::with(Plan::calm(7, &[&MEMBERS]))?;
+    stage.bid(A, "earlier")?;
+    stage.run_for(ms(12_000))?;
+    stage.take_letters();
+    Ok(stage)
+}
+
+fn flushes(stage: &Stage) -> u64 {
+    MEMBERS.iter().filter_map(|member| stage.status(*member)).map(|status| status.counters.flushes).sum()
+}
+
+fn sent(stage: &mut Stage, kinds: &[&str]) -> usize {
+    let count =
+        stage.take_letters().iter().filter(|one| kinds.iter().any(|kind| one.kind.ends_with(kind))).count();
+    println!("There are {count} of {kinds:?}.");
+    count
+}
+
+#[test]
+fn a_lone_write_costs_each_member_two_flushes() {
+    needs("core.heads_share_the_commits_flush", "two flushes", || {
+        let mut stage = at_rest()?;
+        let before = flushes(&stage);
+        stage.bid(A, "alone")?;
+        stage.run_for(ms(2_000))?;
+        println!("There are {} flushes.", flushes(&stage) - before);
+        expect(flushes(&stage) - before == 2 * 5, "each member makes two flushes")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_batch_with_no_new_entry_costs_each_member_one_flush() {
+    needs("core.empty_commits_wait", "one flush", || {
+        let mut stage = at_rest()?;
+        let bid = stage.signed_bid("twice", 30_000);
+        stage.offer(A, &bid)?;
+        stage.run_for(ms(1_000))?;
+        let before = flushes(&stage);
+        stage.offer(A, &bid)?;
+        stage.run_for(ms(2_000))?;
+        expect(flushes(&stage) - before == 5, "each member makes one flush")?;
+        stage.end()
+    });
+}
+
+fn write_slowly(flush_ms: u64, count: usize) -> Result<Stage, Failure> {
+    let mut stage = at_rest()?;
+    MEMBERS.iter().for_each(|member| stage.hosts[*member].flush = ms(flush_ms));
+    (0..count).try_for_each(|_| stage.bid(A, "slow").map(drop))?;
+    Ok(stage)
+}
+
+#[test]
+fn followers_do_not_ping_for_a_lone_batch_that_is_slow() {
+    needs("core.lone_batches_are_watched_late", "nobody pings", || {
+        let mut stage = at_rest()?;
+        stage.bid(A, "which puts off the idle pings")?;
+        stage.run_for(ms(1_000))?;
+        stage.take_letters();
+        MEMBERS.iter().for_each(|member| stage.hosts[*member].flush = ms(90));
+        stage.bid(A, "slow")?;
+        expect(sent(&mut stage, &["Ping"]) == 0, "nobody pings")
+    });
+}
+
+#[test]
+fn a_leader_with_few_late_batches_surveys_nobody() {
+    needs("core.few_late_batches_ask_nobody", "no survey", || {
+        expect(sent(&mut write_slowly(600, 2)?, &["Survey"]) == 0, "there is no survey")
+    });
+}
+
+#[test]
+fn a_leader_asks_after_a_dead_member_every_two_seconds_and_takes_it_back_at_once() {
+    needs("raft.failed_dials_keep_the_backoff", "seldom", || {
+        let mut stage = at_rest()?;
+        stage.kill(E);
+        stage.run_for(ms(5_000))?;
+        stage.take_letters();
+        stage.run_for(ms(10_000))?;
+        let asked =
+            stage.take_letters().iter().filter(|one| one.to == E && one.kind.ends_with("Append")).count();
+        println!("There are {asked} questions.");
+        expect((1..=6).contains(&asked), "it is seldom asked")?;
+        stage.start(E);
+        stage.run_for(ms(300))?;
+        expect(stage.replica(E, root()).is_some_and(|one| one.leader.is_some()), "it follows again")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn a_leader_asks_no_witnesses_until_its_silent_member_may_be_replaced() {
+    needs("core.witnesses_are_asked_late", "few nodes", || {
+        let mut stage = Stage::with(Plan::calm(40, &[&MEMBERS]))?;
+        stage.run_for(ms(30_000))?;
+        stage.kill(E);
+        stage.take_letters();
+        stage.run_for(ms(40_000))?;
+        let asked =
+            stage.take_letters().iter().filter(|one| one.from == A && one.kind == "HowAreYou").count();
+        println!("There are {asked} questions.");
+        expect(asked <= 4 * 10, "few nodes are asked")
+    });
+}
