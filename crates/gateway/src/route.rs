@@ -40,6 +40,8 @@ const OFFER_WAIT: Duration = Duration::from_millis(10);
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// A member that has kept something back or forged a page is not believed for this long.
 const SHUN_FOR: Duration = Duration::from_secs(60);
+/// A question to a committee that is only slow counts as this many, toward the wait before the next.
+const SLOW_SEEKS: u32 = 4;
 /// After this many questions in vain, even such a member is better than none.
 const SEEKS_AMONG_TRUSTED: u32 = 3;
 /// After this many questions in vain, other nodes are asked too, in case the committee has moved wholly.
@@ -120,6 +122,8 @@ pub(crate) struct Route {
     seeks: u32,
     /// Since the last answer, however many requests have been given up meanwhile.
     seeks_in_vain: u32,
+    /// Whether its member has since offered to serve, so that the committee is slow and not lost.
+    is_slow: bool,
     review_at: Duration,
     first_answered_at: Option<Duration>,
     may_be_in_crowd: bool,
@@ -151,6 +155,7 @@ impl Route {
             sought_at: now,
             seeks: 0,
             seeks_in_vain: 0,
+            is_slow: false,
             review_at: now,
             first_answered_at: None,
             may_be_in_crowd: cx.nodes.len() >= CROWD_NODES,
@@ -273,6 +278,7 @@ impl Route {
 
     pub fn answered(&mut self, by: PublicKey, now: Duration) {
         (self.heard_at, self.seeks, self.seeks_in_vain, self.probe) = (now, 0, 0, None);
+        self.is_slow = false;
         self.first_answered_at.get_or_insert(now);
         self.doubted.take_if(|(node, _)| *node == by);
     }
@@ -333,6 +339,7 @@ impl Route {
         if is_shunned && self.seeks_in_vain < SEEKS_AMONG_TRUSTED {
             return;
         }
+        self.is_slow |= self.member == Some(from);
         self.avoided.remove(&from);
         self.avoided.extend(is_crowded.then_some((from, Flaw::Crowded)));
         self.avoided.extend(is_shunned.then_some((from, Flaw::Lost)));
@@ -467,6 +474,31 @@ impl Route {
         members.sort_by_cached_key(|node| self.rank(*node, out.me, cx));
         let count = if self.pace.is_some() { members.len() } else { 1 + self.seeks_in_vain as usize };
         self.seek_among(members.into_iter().take(count).collect(), out, cx)
+    }
+
+    /// The committee has answered nothing for long. That `is_rare` unless many others of this gateway's have stalled too.
+    ///
+    /// In a large network each further node costs a dial. So a quiet committee's members are asked one at a time, since
+    /// pings find one that has failed, and only its member is asked for as long as that offers to serve.
+    pub fn seek_after_stall(
+        &mut self,
+        is_rare: bool,
+        out: &mut Outbox,
+        cx: Context<'_>,
+    ) -> BTreeSet<PublicKey> {
+        let is_sparing =
+            self.may_be_in_crowd && self.pace.is_none() && rule("gateway.slow_routes_dial_nobody");
+        if let Some(member) = self.member.filter(|_| std::mem::take(&mut self.is_slow) && is_sparing) {
+            (self.sought_at, self.seeks) = (cx.now, self.seeks + SLOW_SEEKS);
+            self.seeks_in_vain = self.seeks_in_vain.max(2);
+            out.tell_member(member, ToMember::Who(self.committee));
+            return [member].into();
+        }
+        if is_sparing && !is_rare {
+            // Many committees have not all moved at once.
+            self.seeks_in_vain = self.seeks_in_vain.min(1);
+        }
+        if is_rare && !is_sparing { self.seek_everyone(out, cx) } else { self.seek(out, cx) }
     }
 
     /// As [`Route::seek`], but with all members at once, which has each of them look after its leader.

@@ -123,8 +123,7 @@ impl Routes {
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
             if has_turn && route.is_stalled(cx.now) {
                 mark("core.route_stalled");
-                let asked = if is_rare { route.seek_everyone(out, cx) } else { route.seek(out, cx) };
-                overdue.stalled.insert(*committee, asked);
+                overdue.stalled.insert(*committee, route.seek_after_stall(is_rare, out, cx));
             }
             if route.has_sought() && cx.now >= route.heard_at + give_up / 2 {
                 overdue.doubtful.insert(*committee);

@@ -97,7 +97,7 @@ pub struct Tuning {
     pub catch_up_bytes_per_s: u64,
     /// How long a leader may be silent before it is pinged, after recent traffic.
     pub ping_busy: Duration,
-    /// The same, when there has been none.
+    /// The same, when there has been none. It outlasts a review, whose question then makes the ping needless.
     pub ping_idle: Duration,
     /// How long a ping may go unanswered, on top of one round trip. It always gets four round trips.
     pub ping_timeout: Duration,
@@ -202,7 +202,7 @@ impl Default for Tuning {
             catch_up_steps_ahead: 16,
             catch_up_bytes_per_s: 150 << 20,
             ping_busy: Duration::from_millis(75),
-            ping_idle: Duration::from_secs(5),
+            ping_idle: Duration::from_secs(15),
             ping_timeout: Duration::from_millis(250),
             give_up: Duration::from_secs(3),
             reserve_bytes: 512 << 20,

@@ -280,7 +280,7 @@ impl Frontend {
             host.tuning.forward_bytes,
             now,
         ) {
-            host.link.liveness.expect(leader.node, now, &host.tuning);
+            host.link.liveness.forwarded(leader.node, self.committee, now, &host.tuning);
             timed::ask_for_readings(&mut bundle, self.envelope(leader), host);
             host.out.send(leader.node, Message::Forward(self.envelope(leader), bundle));
         }

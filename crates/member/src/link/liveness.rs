@@ -23,14 +23,11 @@ use std::time::Duration;
 pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
 /// For how long after a request or a batch somebody may be waiting for it.
 const BUSY_FOR: Duration = Duration::from_secs(2);
-/// A batch is lone if its leader's last is committed, and came this long ago. Its gateway watches the leader, and asks
-/// the followers if that is silent. So their own first silence is doubled this often, which spares a slow host their pings.
-const STREAM_GAP: Duration = Duration::from_millis(250);
-const LONE_DOUBLINGS: u32 = 3;
 /// Other messages put off a ping's time-out by at most this.
 const MAX_REPRIEVE: Duration = Duration::from_secs(1);
 /// This many pings in a row without an answer make a suspect, whatever else is heard.
 const DEAF_AFTER_PINGS: u8 = 3;
+const MAX_LEAST_SILENCE: Duration = Duration::from_millis(600);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A peer gets this many times as long as its slowest recent answer took.
 const LATE_ANSWERS: u32 = 4;
@@ -46,9 +43,11 @@ struct Peer {
     watchers: usize,
     heard_at: Duration,
     busy_until: Duration,
-    /// The committees whose last batches it has not said to be committed, and until when those count.
+    /// The committees in which it has had requests or sent batches since it said that all were committed, and until when those count.
     open_batches: BTreeSet<Prefix>,
     open_until: Duration,
+    /// Whether its batches count as open until it has answered one ping.
+    wants_round_trip: bool,
     /// The pings that it has answered since the last request or batch.
     idle_answers: u32,
     pinged_at: Option<Duration>,
@@ -68,7 +67,7 @@ struct Peer {
 }
 
 impl Peer {
-    fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
+    fn deadline(&self, least_silence: Duration, tuning: &Tuning) -> Option<Duration> {
         (self.watchers > 0).then(|| match self.pinged_at {
             Some(pinged_at) => {
                 let round_trip = self.round_trip.unwrap_or_default();
@@ -77,14 +76,23 @@ impl Peer {
             }
             None if self.is_awaited() => {
                 let wait = tuning.ping_busy.saturating_mul(2u32.saturating_pow(self.idle_answers));
-                self.heard_at + wait.min(tuning.ping_idle)
+                self.heard_at + wait.max(least_silence).min(tuning.ping_idle)
             }
             None => self.heard_at + tuning.ping_idle,
         })
     }
 
+    fn open(&mut self, committee: Prefix, now: Duration) {
+        if self.open_until <= now {
+            self.open_batches.clear();
+        }
+        self.open_batches.insert(committee);
+        (self.open_until, self.idle_answers) = (now + BUSY_FOR, 0);
+    }
+
     fn is_awaited(&self) -> bool {
-        self.heard_at < self.busy_until || (self.heard_at < self.open_until && !self.open_batches.is_empty())
+        let is_open = self.wants_round_trip || !self.open_batches.is_empty();
+        self.heard_at < self.busy_until || (self.heard_at < self.open_until && is_open)
     }
 
     fn silent_since(&self, pinged_at: Duration) -> Duration {
@@ -105,6 +113,8 @@ pub struct Liveness {
     peers: HashMap<PublicKey, Peer>,
     /// No later than any peer's deadline.
     due: Option<Duration>,
+    /// No silence that is shorter earns a ping.
+    least_silence: Duration,
     next_roll_call: Duration,
 }
 
@@ -141,25 +151,22 @@ impl Liveness {
 
     /// `leader` has sent a batch, whose writers wait for it until [`Liveness::settled`].
     pub fn batched(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
-        self.change(leader, tuning, |peer| {
-            let is_lone = peer.open_until <= now || peer.open_batches.is_empty();
-            if is_lone {
-                peer.open_batches.clear();
-            }
-            peer.open_batches.insert(committee);
-            let is_stream = now + BUSY_FOR < peer.open_until + STREAM_GAP || now < peer.busy_until;
-            let may_wait = is_lone && !is_stream && peer.round_trip.is_some();
-            peer.idle_answers =
-                if may_wait && rule("core.lone_batches_are_watched_late") { LONE_DOUBLINGS } else { 0 };
-            peer.open_until = now + BUSY_FOR;
-        });
+        self.change(leader, tuning, |peer| peer.open(committee, now));
+    }
+
+    /// `leader` has been sent requests, which are waited for until [`Liveness::settled`].
+    pub fn forwarded(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
+        if !rule("core.commits_end_a_forwarders_watch") {
+            self.expect(leader, now, tuning);
+        }
+        self.change(leader, tuning, |peer| peer.open(committee, now));
     }
 
     /// `leader` says that all the committee's batches are committed. Its first watch goes on, to measure the round trip.
     pub fn settled(&mut self, leader: PublicKey, committee: Prefix, tuning: &Tuning) {
         self.relax(leader, tuning, |peer| {
-            if peer.round_trip.is_some() && rule("core.commits_end_the_watch") {
-                peer.open_batches.remove(&committee);
+            if rule("core.commits_end_the_watch") && peer.open_batches.remove(&committee) {
+                peer.wants_round_trip = peer.round_trip.is_none();
             }
         });
     }
@@ -203,6 +210,7 @@ impl Liveness {
     pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
         self.change(peer, tuning, |peer| {
             (peer.unanswered, peer.answered_at, peer.suspected_at) = (0, Some(now), None);
+            peer.wants_round_trip = false;
             peer.idle_answers = peer.idle_answers.saturating_add(rule("core.pings_back_off").into());
             // One that was replaced meanwhile had failed, which says nothing of its pace.
             if peer.pinged_at.take().is_some() && peer.watchers > 0 {
@@ -237,6 +245,17 @@ impl Liveness {
             .collect()
     }
 
+    /// This node's own flushes take so long. A peer that is as slow has nothing to say sooner, and a ping only adds to
+    /// the load that makes it so.
+    pub fn allow_for_flushes(&mut self, flush: Duration, tuning: &Tuning) {
+        let flush = if rule("core.slow_flushes_put_pings_off") { flush } else { Duration::ZERO };
+        let least_silence = (2 * flush).min(MAX_LEAST_SILENCE);
+        let before = std::mem::replace(&mut self.least_silence, least_silence);
+        if least_silence < before && tuning.ping_busy < before {
+            self.find_due(tuning);
+        }
+    }
+
     /// Sends the pings that are due, and returns the peers that have failed to answer, each for at least `patience`.
     pub fn tick(
         &mut self,
@@ -248,8 +267,9 @@ impl Liveness {
         if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        let is_due =
-            |(_, peer): &(&PublicKey, &mut Peer)| peer.deadline(tuning).is_some_and(|due| due <= now);
+        let is_due = |(_, peer): &(&PublicKey, &mut Peer)| {
+            peer.deadline(self.least_silence, tuning).is_some_and(|due| due <= now)
+        };
         let mut due: Vec<_> = self.peers.iter_mut().filter(is_due).collect();
         due.sort_unstable_by_key(|(key, _)| **key);
         let mut silent = Vec::new();
@@ -287,12 +307,12 @@ impl Liveness {
     }
 
     fn find_due(&mut self, tuning: &Tuning) {
-        self.due = self.peers.values().filter_map(|peer| peer.deadline(tuning)).min();
+        self.due = self.peers.values().filter_map(|peer| peer.deadline(self.least_silence, tuning)).min();
     }
 
     fn change(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
         let peer = self.peers.entry(peer).or_default();
         change(peer);
-        self.due = self.due.into_iter().chain(peer.deadline(tuning)).min();
+        self.due = self.due.into_iter().chain(peer.deadline(self.least_silence, tuning)).min();
     }
 }

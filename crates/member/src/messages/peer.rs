@@ -50,6 +50,12 @@ impl PeerMessage {
         matches!(self.0, Message::Pong | Message::Report(_) | Message::RosterSize(..) | Message::Clock(_))
     }
 
+    /// Whether its sender may be a colleague, to whom the time is told now and then. A gateway and its member have no use
+    /// for each other's, and it would wake one of them once more.
+    pub fn calls_for_the_time(&self) -> bool {
+        !matches!(self.0, Message::ToMember(_) | Message::Gateway(_) | Message::Pong | Message::Clock(_))
+    }
+
     /// Whether it is large and unhurried, and needs no order with other messages.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

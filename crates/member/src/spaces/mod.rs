@@ -24,6 +24,7 @@ use lookup::{Found, Sought};
 use std::collections::VecDeque;
 use std::time::Duration;
 
+const FEW_AWAKE: usize = 64;
 const LOAD_JOBS: usize = 4;
 const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys, policy entries and IDs that it must load.
@@ -375,9 +376,14 @@ impl Spaces {
         }
     }
 
-    /// Late enough that one sweep serves many.
+    /// Late enough that one sweep serves many. A few namespaces wait longer for a turn that something else calls for.
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
-        self.rota.front().map(|(at, _)| *at + tuning.sleep_after + tuning.sleep_after / 4)
+        let slack = if self.rota.len() <= FEW_AWAKE && rule("core.few_namespaces_sleep_late") {
+            4 * tuning.sleep_after
+        } else {
+            tuning.sleep_after / 4
+        };
+        self.rota.front().map(|(at, _)| *at + tuning.sleep_after + slack)
     }
 }
 

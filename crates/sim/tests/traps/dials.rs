@@ -79,9 +79,19 @@ fn a_gateway_whose_quiet_committees_are_all_slow_asks_after_a_few() {
 }
 
 #[test]
+fn a_slow_committee_whose_member_offers_to_serve_costs_no_dial() {
+    needs("gateway.slow_routes_dial_nobody", "only its member", || {
+        let (mut stage, gateway) = with_stalled_writes(1)?;
+        stage.run_for(ms(2_500))?;
+        expect(distinct(addressees(&mut stage, gateway, "Who")) == 1, "only its member is asked")
+    });
+}
+
+#[test]
 fn the_search_for_a_slow_committee_asks_the_same_strangers_again() {
     holds(|| {
         let (mut stage, gateway) = with_stalled_writes(2)?;
+        [A, B, C, D, E].iter().for_each(|member| stage.hosts[*member].withholds = vec!["Serving"]);
         stage.run_for(ms(5_000))?;
         let asked = distinct(addressees(&mut stage, gateway, "Who"));
         println!("{asked} nodes are asked.");

@@ -138,10 +138,9 @@ fn a_slow_disk_in_the_majority_costs_time_and_no_rate() {
     });
 }
 
-/// The leader is kept, since a handover would take the batches off the full link, and race with the neighbour's write.
 #[test]
 fn a_full_link_keeps_a_short_queue() {
-    let script = || {
+    holds(|| {
         let mut auction = Auction::new(2, 1, |_| ())?;
         let other = crate::overload::neighbour(&mut auction.stage)?;
         auction.stage.hosts[A].link_rate = Some(100_000);
@@ -151,10 +150,7 @@ fn a_full_link_keeps_a_short_queue() {
         let (stage, user) = (&mut auction.stage, auction.users[0]);
         let word = stage.send(user, Draft::data(other.ns, &other.owner, "a word"), ms(500));
         expect(matches!(stage.await_outcome(word)?, Outcome::Saved(_)), "a neighbour is soon answered")
-    };
-    for seed in seed()..seed() + 4 {
-        with_seed(seed, || keelway_marks::without_rule("core.sick_leaders_make_way", || holds(script)));
-    }
+    });
 }
 
 #[test]

@@ -61,15 +61,33 @@ fn write_slowly(flush_ms: u64, count: usize) -> Result<Stage, Failure> {
 }
 
 #[test]
-fn followers_do_not_ping_for_a_lone_batch_that_is_slow() {
-    needs("core.lone_batches_are_watched_late", "nobody pings", || {
+fn a_follower_stops_pinging_once_what_it_forwarded_is_committed() {
+    needs("core.commits_end_a_forwarders_watch", "one ping", || {
         let mut stage = at_rest()?;
-        stage.bid(A, "which puts off the idle pings")?;
-        stage.run_for(ms(1_000))?;
+        stage.bid(B, "through a gateway that knows no leader")?;
+        stage.run_for(ms(2_000))?;
+        expect(sent(&mut stage, &["Ping"]) <= 1, "there is one ping at most")
+    });
+}
+
+#[test]
+fn members_whose_own_flushes_are_slow_do_not_ping_for_a_batch() {
+    needs("core.slow_flushes_put_pings_off", "nobody pings", || {
+        let mut stage = write_slowly(200, 2)?;
         stage.take_letters();
-        MEMBERS.iter().for_each(|member| stage.hosts[*member].flush = ms(90));
         stage.bid(A, "slow")?;
         expect(sent(&mut stage, &["Ping"]) == 0, "nobody pings")
+    });
+}
+
+#[test]
+fn an_idle_committee_needs_no_pings() {
+    holds(|| {
+        let mut stage = at_rest()?;
+        stage.run_for(ms(20_000))?;
+        stage.take_letters();
+        stage.run_for(ms(60_000))?;
+        expect(sent(&mut stage, &["Ping"]) == 0, "the leader's reviews show that it lives")
     });
 }
 
@@ -88,8 +106,7 @@ fn a_leader_asks_after_a_dead_member_every_two_seconds_and_takes_it_back_at_once
         stage.run_for(ms(5_000))?;
         stage.take_letters();
         stage.run_for(ms(10_000))?;
-        let asked =
-            stage.take_letters().iter().filter(|one| one.to == E && one.kind.ends_with("Append")).count();
+        let asked = stage.take_letters().iter().filter(|one| one.to == E && one.kind == "Raft").count();
         println!("There are {asked} questions.");
         expect((1..=6).contains(&asked), "it is seldom asked")?;
         stage.start(E);

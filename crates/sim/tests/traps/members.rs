@@ -77,34 +77,39 @@ fn a_frozen_or_dead_member_is_left_before_any_pulse_would_come() {
 
 #[test]
 fn a_gateway_whose_member_was_the_frozen_leader_hears_of_the_next_leader_at_once() {
-    needs("core.askers_hear_of_the_next_leader", "it does not wait to ask again", || {
-        let (mut stage, _) = audience(three_sites(), GATEWAYS)?;
-        let user = stage.via(D);
-        keep_bidding(&mut stage, ms(100))?;
-        stage.tell("B and C hear each other only after D has asked them, and they have named A");
-        stage.freeze(A);
-        stage.slow_down(B, C, ms(40));
-        let (mut term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
-        // The wait counts from the term that elects a leader, since a vote may be split.
-        let last_term = term + 2;
-        while !matches!(stage.leader(root()), Some(B | C)) {
-            expect(term < last_term, "at most one vote is split")?;
-            let has_risen = |world: &keelway_sim::World, node| {
-                world.replica(node, root()).is_some_and(|one| one.term > term)
-            };
-            expect(
-                stage.run_until(ms(1_000), |world| has_risen(world, B) && has_risen(world, C))?,
-                "they vote",
-            )?;
-            term = stage.term(B).max(stage.term(C));
-            stage.run_until(ms(130), |world| {
-                [B, C].iter().any(|node| world.replica(*node, root()).is_some_and(|one| one.term > term))
-            })?;
-        }
-        expect(stage.outcome(bid).is_some(), "it does not wait to ask again")?;
-        stage.thaw(A);
-        stage.end()
-    });
+    needs_beside(
+        "core.commits_end_a_forwarders_watch",
+        "core.askers_hear_of_the_next_leader",
+        "it does not wait to ask again",
+        || {
+            let (mut stage, _) = audience(three_sites(), GATEWAYS)?;
+            let user = stage.via(D);
+            keep_bidding(&mut stage, ms(100))?;
+            stage.tell("B and C hear each other only after D has asked them, and they have named A");
+            stage.freeze(A);
+            stage.slow_down(B, C, ms(40));
+            let (mut term, bid) = (stage.term(B), send_bid(&mut stage, user, "which A never reads"));
+            // The wait counts from the term that elects a leader, since a vote may be split.
+            let last_term = term + 2;
+            while !matches!(stage.leader(root()), Some(B | C)) {
+                expect(term < last_term, "at most one vote is split")?;
+                let has_risen = |world: &keelway_sim::World, node| {
+                    world.replica(node, root()).is_some_and(|one| one.term > term)
+                };
+                expect(
+                    stage.run_until(ms(1_000), |world| has_risen(world, B) && has_risen(world, C))?,
+                    "they vote",
+                )?;
+                term = stage.term(B).max(stage.term(C));
+                stage.run_until(ms(130), |world| {
+                    [B, C].iter().any(|node| world.replica(*node, root()).is_some_and(|one| one.term > term))
+                })?;
+            }
+            expect(stage.outcome(bid).is_some(), "it does not wait to ask again")?;
+            stage.thaw(A);
+            stage.end()
+        },
+    );
 }
 
 #[test]

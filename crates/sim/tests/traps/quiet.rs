@@ -26,7 +26,7 @@ fn a_lone_write_is_followed_by_no_ping() {
 #[test]
 fn a_slow_leader_that_answers_is_pinged_ever_less() {
     const FEW: &str = "the gateway and both followers send few pings";
-    needs("core.pings_back_off", FEW, || {
+    needs_beside("core.slow_flushes_put_pings_off", "core.pings_back_off", FEW, || {
         let mut stage = Stage::new()?;
         let user = stage.via(D);
         stage.bid(D, "quick")?;

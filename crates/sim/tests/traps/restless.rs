@@ -331,7 +331,10 @@ fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soo
 
 /// A committee of five, of which E is down.
 fn with_a_patient_leader() -> Result<Stage, Failure> {
-    let mut stage = Stage::with(Plan::calm(7, &[&[A, B, C, D, E]]))?;
+    let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
+    // Members that are cut off while idle must miss their leader before its patience is over.
+    plan.tuning.ping_idle = ms(5_000);
+    let mut stage = Stage::with(plan)?;
     stage.kill(E);
     stage.tell("A steps down three times for want of answers, and alone has the log to win again");
     for _ in 0..3 {

@@ -269,7 +269,7 @@ fn a_refused_order_does_not_stop_a_move_that_has_consent() {
 
 #[test]
 fn a_quiet_committee_shrinks_though_its_namespace_sleeps_between_reviews() {
-    needs("core.mandates_outlast_a_sleep", "it has shrunk", || {
+    needs_beside("core.few_namespaces_sleep_late", "core.mandates_outlast_a_sleep", "it has shrunk", || {
         let mut plan = Plan::calm(5, &[&[A, B, C, D, E]]);
         plan.tuning.repair.review_every = ms(40_000);
         let mut stage = Stage::with(plan)?;
