@@ -486,7 +486,9 @@ impl Frontend {
         let patience = self.throttle.pace().map_or(host.link.strain.patience(now), |_| Duration::ZERO);
         let allowed = host.tuning.member_lag.max(patience);
         self.lag.measure(checked, signed, is_hung, allowed, now);
-        let is_reluctant = self.lag.is_reluctant(now);
+        // What made it a slow leader would slow its gateways too.
+        let is_benched = host.steering.bench.holds(now) && rule("core.benched_nodes_serve_last");
+        let is_reluctant = self.lag.is_reluctant(now) || is_benched;
         if std::mem::replace(&mut self.was_reluctant, is_reluctant) && !is_reluctant {
             self.gateways.values_mut().for_each(|one| one.was_told = false);
         }

@@ -139,6 +139,19 @@ fn a_slow_disk_in_the_majority_costs_time_and_no_rate() {
 }
 
 #[test]
+fn a_leader_that_has_given_way_for_its_link_gets_no_gateways_back() {
+    needs("core.benched_nodes_serve_last", "keeps up", || {
+        let mut auction = Auction::new(2, 1, |_| ())?;
+        auction.stage.hosts[A].link_rate = Some(100_000);
+        for _ in 0..13 {
+            auction.offer(600)?;
+        }
+        expect(auction.stage.leader(root()) != Some(A), "it has given way")?;
+        expect(auction.offer(600)? >= 570, "the committee keeps up")
+    });
+}
+
+#[test]
 fn a_full_link_keeps_a_short_queue() {
     holds(|| {
         let mut auction = Auction::new(2, 1, |_| ())?;
