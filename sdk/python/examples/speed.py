@@ -1,4 +1,4 @@
-"""Measures one client against a running network: `python speed.py URL NETWORK [WRITES] [PAYLOAD_BYTES] [batches]`."""
+"""Measures one client: `python speed.py URL NETWORK [WRITES] [PAYLOAD_BYTES] [batches]`."""
 
 import asyncio
 import sys

@@ -110,7 +110,6 @@ impl Lane {
             None => Taken::Later(Task::new(room.map(|()| PyResult::Ok(outcome)))),
         })
     }
-
 }
 
 #[pymethods]

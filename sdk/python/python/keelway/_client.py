@@ -611,7 +611,12 @@ class AsyncClient(_Operations):
 
 
 def connect(
-    urls: str | Iterable[str], network: str, *, key: Key | None = None, timeout: float = 30, stay: bool = False
+    urls: str | Iterable[str],
+    network: str,
+    *,
+    key: Key | None = None,
+    timeout: float = 30,
+    stay: bool = False,
 ) -> Client:
     """Connects to the first of `urls` that answers for the network with this ID."""
     client = Client(urls, network, key=key, timeout=timeout, stay=stay)
