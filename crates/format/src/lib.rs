@@ -71,7 +71,9 @@ pub use run::Run;
 pub use seal::{Seal, SealKey};
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;
-pub use signature::{Claim, Purpose, SecretKey, Signature, backend, verify_each, verify_every_way};
+pub use signature::{
+    Claim, Purpose, SecretKey, Signature, backend, signatures_per_millisecond, verify_each, verify_every_way,
+};
 pub use stewardship::Stewardship;
 pub use ticket::Ticket;
 pub use token::Token;

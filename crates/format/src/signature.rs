@@ -184,6 +184,15 @@ pub fn backend() -> &'static str {
     }
 }
 
+/// About how many signatures one thread checks in a millisecond, as one batch on a busy host.
+pub fn signatures_per_millisecond() -> usize {
+    match Verifier::chosen() {
+        Verifier::Reference => 48,
+        Verifier::Avx2 => 96,
+        Verifier::Ifma => 224,
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Verifier {
     Reference,

@@ -1,8 +1,8 @@
 //! The threads that serve connections.
 //!
-//! One **socket thread** watches every socket, and serves them all for as long as it keeps up, since each hop between
-//! threads costs a wake-up. When it falls behind, the node goes **wide** for a while: each connection moves to a pool of
-//! helpers at its next event, and the core's turns and jobs leave the socket thread too.
+//! One **socket thread** watches every socket, and does all the work for as long as it keeps up, since each hop between
+//! threads costs a wake-up. When it falls behind, the node **splits** for a while: the core's turns and jobs leave it.
+//! If it still falls behind, the node goes **wide**, and each connection moves to a pool of helpers at its next event.
 
 use crate::metrics::Stages;
 use crate::tick::Tick;
@@ -23,9 +23,12 @@ const MOST_BUSY_PERCENT: u32 = 60;
 const BURST: Duration = Duration::from_millis(2);
 /// Reading a thread's processor time takes a system call.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// How long the node stays wide. It doubles each time that one thread soon proves too few again.
-const SHORTEST_WIDE: Duration = Duration::from_millis(25);
-const LONGEST_WIDE: Duration = Duration::from_secs(3);
+/// How long the node stays split, or wide. It doubles each time that fewer threads soon prove too few again.
+const SHORTEST_STAY: Duration = Duration::from_millis(25);
+const LONGEST_STAY: Duration = Duration::from_secs(3);
+/// The socket thread has time to spare while it has lately worked for less than this share of the time.
+const SPARE_PERCENT: u32 = 45;
+const LATELY: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// Only the socket thread has one.
@@ -38,20 +41,42 @@ struct Load {
     looked_at: Duration,
     worked: Duration,
     excess: Duration,
-    wide_for: Duration,
-    wide_until: Duration,
+    /// About how much of the last [`LATELY`] it has worked.
+    lately: Duration,
+    split: Stay,
+    wide: Stay,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stay {
+    length: Duration,
+    until: Duration,
+}
+
+impl Stay {
+    fn begin(&mut self, now: Duration) {
+        let is_again = now < self.until + SHORTEST_STAY;
+        self.length = (2 * u32::from(is_again) * self.length).clamp(SHORTEST_STAY, LONGEST_STAY);
+        self.until = now + self.length;
+    }
 }
 
 impl Load {
     fn look(&mut self, worked: Duration, now: Duration) {
-        let allowed = (now - self.looked_at) * MOST_BUSY_PERCENT / 100;
-        self.excess = (self.excess + worked - self.worked).saturating_sub(allowed).min(BURST);
+        let (span, work) = (now - self.looked_at, worked - self.worked);
+        self.excess = (self.excess + work).saturating_sub(span * MOST_BUSY_PERCENT / 100).min(BURST);
+        self.lately = (self.lately + work).mul_f64(LATELY.div_duration_f64(LATELY + span));
         (self.looked_at, self.worked) = (now, worked);
-        if self.excess == BURST && self.wide_until <= now {
-            let is_again = now < self.wide_until + SHORTEST_WIDE;
-            self.wide_for = (2 * u32::from(is_again) * self.wide_for).clamp(SHORTEST_WIDE, LONGEST_WIDE);
-            self.wide_until = now + self.wide_for;
+        if self.excess < BURST || now < self.wide.until {
+            return;
         }
+        if now < self.split.until {
+            self.wide.begin(now);
+            self.split.until = self.split.until.max(self.wide.until + SHORTEST_STAY);
+        } else {
+            self.split.begin(now);
+        }
+        self.excess = Duration::ZERO;
     }
 }
 
@@ -66,6 +91,7 @@ pub struct Threads {
     pub tick: Arc<Tick>,
     pub stages: Arc<Stages>,
     origin: Instant,
+    split_until_ns: AtomicU64,
     wide_until_ns: AtomicU64,
     worked_ns: AtomicU64,
 }
@@ -109,6 +135,7 @@ impl Threads {
             tick,
             stages,
             origin: Instant::now(),
+            split_until_ns: AtomicU64::new(0),
             wide_until_ns: AtomicU64::new(0),
             worked_ns: AtomicU64::new(0),
         };
@@ -124,16 +151,31 @@ impl Threads {
         Duration::from_nanos(self.worked_ns.load(Relaxed))
     }
 
-    /// On the socket thread, this also looks whether that has fallen behind.
-    pub fn is_wide(&self) -> bool {
+    /// Whether the caller is the socket thread, and could take on more work.
+    pub fn has_time_to_spare() -> bool {
+        LOAD.get().is_some_and(|load| load.lately < LATELY * SPARE_PERCENT / 100)
+    }
+
+    /// A wide node is split too.
+    pub fn is_split(&self) -> bool {
+        self.look() < Duration::from_nanos(self.split_until_ns.load(Relaxed))
+    }
+
+    fn is_wide(&self) -> bool {
+        self.look() < Duration::from_nanos(self.wide_until_ns.load(Relaxed))
+    }
+
+    /// Returns the time. On the socket thread, this also looks whether that has fallen behind.
+    fn look(&self) -> Duration {
         let now = self.origin.elapsed();
         if let Some(mut load) = LOAD.get().filter(|load| load.looked_at + LOOK_EVERY <= now) {
             load.look(worked(), now);
-            self.wide_until_ns.store(load.wide_until.as_nanos() as u64, Relaxed);
+            self.split_until_ns.store(load.split.until.as_nanos() as u64, Relaxed);
+            self.wide_until_ns.store(load.wide.until.as_nanos() as u64, Relaxed);
             self.worked_ns.store(load.worked.as_nanos() as u64, Relaxed);
             LOAD.set(Some(load));
         }
-        now < Duration::from_nanos(self.wide_until_ns.load(Relaxed))
+        now
     }
 
     /// Runs a connection on the socket thread, or on the helpers while the node is wide.
@@ -166,14 +208,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_lasting_work_makes_a_node_wide_and_for_longer_each_time() {
+    fn only_lasting_work_splits_a_node_and_then_makes_it_wide_and_for_longer_each_time() {
         let (ms, mut load) = (Duration::from_millis, Load::default());
         (1..=1000).for_each(|at| load.look(ms(at / 2), ms(at)));
-        assert!(load.wide_until.is_zero());
-        (1..=10).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
-        assert_eq!(load.wide_for, SHORTEST_WIDE);
-        (11..=9000).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
-        assert_eq!(load.wide_for, LONGEST_WIDE);
+        assert!(load.split.until.is_zero() && (LATELY * 9 / 20..LATELY * 11 / 20).contains(&load.lately));
+        (1..=6).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        assert_eq!([load.split.length, load.wide.length], [SHORTEST_STAY, Duration::ZERO]);
+        (7..=12).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        assert_eq!(load.wide.length, SHORTEST_STAY);
+        (13..=9000).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        assert!(load.wide.length == LONGEST_STAY && load.split.until > load.wide.until);
+    }
+
+    #[test]
+    fn a_node_that_keeps_up_once_it_is_split_never_goes_wide() {
+        let (ms, mut load, mut worked) = (Duration::from_millis, Load::default(), Duration::ZERO);
+        for at in (1..=9000).map(ms) {
+            worked += if at <= load.split.until { ms(1) / 2 } else { ms(1) };
+            load.look(worked, at);
+        }
+        assert_eq!([load.split.length, load.wide.length], [LONGEST_STAY, Duration::ZERO]);
     }
 
     #[test]
