@@ -4,12 +4,14 @@
 //! gateways hold the requests until they are answered.
 
 use super::Forward;
+use crate::host::Host;
 use keelway_flow::Bundle;
 use keelway_format::wire::Request;
-use keelway_format::{Decline, PublicKey, Refusal, limits};
+use keelway_format::{Decline, Member, PublicKey, Refusal, limits};
 use keelway_marks::mark;
-use keelway_peer::{Forwarded, OVERHEAD_BYTES, request_bytes};
+use keelway_peer::{Forwarded, OVERHEAD_BYTES, Throttle, request_bytes};
 use keelway_raft::Term;
+use keelway_roster::Site;
 use std::time::Duration;
 
 const FULL_RETRY_MS: u32 = 50;
@@ -27,9 +29,20 @@ pub(super) struct Forwarder {
     confirmed: u64,
     /// How many of the last requests were tickets, which are of no use without the creation after them.
     tickets: usize,
+    /// The least time between two bundles, while the committee is busy.
+    pub pace: Option<Duration>,
 }
 
 impl Forwarder {
+    /// Gateways have gathered their writes already, and send them just after their receipts. So a member in its leader's
+    /// site waits half as long, and they make the next batch. From further away, each bundle costs readings of clocks too.
+    pub fn hear_pace(&mut self, throttle: Throttle, leader: Option<Member>, host: &mut Host) {
+        let site = |node| host.nodes.get(&node).map(|info| Site(&info.site));
+        let is_near = || leader.is_some_and(|leader| site(leader.node) == site(host.out.me));
+        self.pace = throttle.pace().map(|pace| if is_near() { pace / 2 } else { pace });
+        host.link.tick.hear_pace(self.pace, host.now.elapsed);
+    }
+
     /// Returns whether the bundle is full. No more than `credit` bytes are ever on their way to the leader, because
     /// this member's acknowledgements wait behind them, and a link that overflows breaks.
     pub fn push(&mut self, gateway: PublicKey, request: Forwarded, credit: usize) -> Result<bool, Decline> {

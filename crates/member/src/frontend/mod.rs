@@ -274,12 +274,9 @@ impl Frontend {
     fn send_bundle(&mut self, host: &mut Host) {
         let Some((term, leader)) = self.serving else { return };
         let now = host.now.elapsed;
-        if let Some(mut bundle) = self.forwarder.take(
-            term,
-            self.throttle.pace().unwrap_or_default(),
-            host.tuning.forward_bytes,
-            now,
-        ) {
+        if let Some(mut bundle) =
+            self.forwarder.take(term, self.forwarder.pace.unwrap_or_default(), host.tuning.forward_bytes, now)
+        {
             host.link.liveness.forwarded(leader.node, self.committee, now, &host.tuning);
             timed::ask_for_readings(&mut bundle, self.envelope(leader), host);
             host.out.send(leader.node, Message::Forward(self.envelope(leader), bundle));
@@ -311,7 +308,7 @@ impl Frontend {
             return;
         }
         (self.throttle, self.challenge) = (throttle, challenge.or(self.challenge));
-        host.link.tick.hear_pace(throttle.pace(), host.now.elapsed);
+        self.forwarder.hear_pace(throttle, self.serving.map(|(_, leader)| leader), host);
         self.latest = latest.map(|latest| (index, latest)).or(self.latest);
         self.samples.batched(&answers, &mut host.out.trace, host.now.elapsed);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;
