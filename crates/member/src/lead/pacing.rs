@@ -8,8 +8,8 @@ use crate::link::beat::Load;
 use crate::messages::batch::Batch;
 use std::time::Duration;
 
-/// After a batch of the largest size over this, the next does not wait for the beat, which would limit the committee's rate.
-const LARGE_BATCH_DIVISOR: usize = 4;
+/// Once the largest batch's size over this is ready, waiting for more saves little and would limit the committee's rate.
+const LARGE_BATCH_DIVISOR: usize = 2;
 /// A sender's pace is half a beat, or the quickest flight over this if that is longer.
 const SENDS_PER_FLIGHT: u32 = 10;
 /// A shorter wait would cost more in timers than it saves in packets.
@@ -18,7 +18,6 @@ const LEAST_PACE: Duration = Duration::from_micros(250);
 #[derive(Default)]
 pub(super) struct Pacing {
     last_batch_at: Duration,
-    was_large: bool,
     /// A running mean of the time from a batch to its certificate.
     pub flight_time: Duration,
     last_flight: Duration,
@@ -43,7 +42,6 @@ impl Pacing {
     pub fn proposed(&mut self, batch: &Batch, members: usize, host: &mut Host) {
         let (writes, tuning, now) = (batch.write_count(), &host.tuning, host.now.elapsed);
         host.link.beat.proposed(writes, members, tuning, now);
-        self.was_large = batch.data.len() >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
         self.last_batch_at = now;
     }
 
@@ -64,11 +62,13 @@ impl Pacing {
 
     /// When the next batch may be made. While others are in flight over a long distance the batches are spread out,
     /// or they would all go at once and then stall.
-    pub fn next_batch_at(&self, has_flights: bool, host: &Host) -> Duration {
+    pub fn next_batch_at(&self, has_flights: bool, ready_bytes: usize, host: &Host) -> Duration {
         let (tuning, now) = (&host.tuning, host.now.elapsed);
-        let beat = if self.was_large { now } else { host.link.beat.next_at(now) };
+        let is_large = ready_bytes >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
+        let (beat, pace) =
+            if is_large { (now, Duration::ZERO) } else { (host.link.beat.next_at(now), tuning.pace) };
         let spread = self.flight_time * 4 / (3 * tuning.batches_in_flight as u32);
-        let gap = (self.flight_time * 5 / 6).min(tuning.pace.max(spread));
+        let gap = (self.flight_time * 5 / 6).min(pace.max(spread));
         if has_flights { beat.max(self.last_batch_at + gap) } else { beat }
     }
 

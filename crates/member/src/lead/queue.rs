@@ -323,6 +323,11 @@ impl Queues {
         self.ready + self.next.len() > 0
     }
 
+    /// The bytes of the requests that a batch could take now. It looks at only a few queues, so it may fall short.
+    pub fn ready_bytes(&self) -> usize {
+        self.next.iter().take(FEW_QUEUES).filter_map(|(_, ns)| Some(self.queues.get(ns)?.bytes)).sum()
+    }
+
     /// Returns how many turns may be taken. No namespace gets two in a round.
     pub fn start_round(&mut self, time: Time, now: Duration) -> usize {
         self.stamped = Some((time, now));

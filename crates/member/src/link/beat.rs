@@ -57,6 +57,8 @@ pub struct Beat {
     length: Duration,
     /// The gateways that have asked since the last batch, and whether each has done so more than once.
     gateways: HashMap<PublicKey, bool>,
+    /// Saves a look-up for the rest of a bundle.
+    last_with_several: Option<PublicKey>,
 }
 
 /// The batches of one turn.
@@ -69,13 +71,18 @@ struct Round {
 
 impl Beat {
     pub(crate) fn asked(&mut self, gateway: PublicKey) {
-        self.gateways.entry(gateway).and_modify(|has_several| *has_several = true).or_default();
+        if self.last_with_several != Some(gateway) {
+            let has_several =
+                self.gateways.entry(gateway).and_modify(|has_several| *has_several = true).or_default();
+            self.last_with_several = has_several.then_some(gateway);
+        }
     }
 
     pub(crate) fn proposed(&mut self, writes: usize, members: usize, tuning: &Tuning, now: Duration) {
         if self.round.at != now {
             self.length = std::mem::replace(&mut self.round, Round { at: now, ..Round::default() }).cost;
         }
+        self.last_with_several = None;
         let gateways = self.gateways.drain().filter(|(_, has_several)| *has_several).count();
         let cost = MEMBER_COST * members as u32 + GATEWAY_COST * gateways as u32;
         self.round.cost = tuning.longest_beat.min(self.round.cost + cost);
