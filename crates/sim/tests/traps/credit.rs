@@ -66,7 +66,7 @@ fn no_credit_is_lost_or_made_up_by_a_failover_a_move_or_a_broken_link() {
             let mut stage = Stage::with(scarce())?;
             let user = stage.via(D);
             expect(credit_at_rest(&mut stage, user)? == 8, "D has credit for eight")?;
-            let bids = flood(&mut stage, user, 400);
+            let bids = flood(&mut stage, user, 1200);
             stage.run_for(ms(10))?;
             fault(&mut stage)?;
             let bids = outcomes(&mut stage, bids)?;
