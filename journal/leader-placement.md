@@ -31,3 +31,9 @@ The first version moved the lead twice a second among equal members when delays 
 On 15 machines in three sites, the lead changed in mid-auction in two of five runs without a fault. In one of them it went from the second-best site to the best, whose true paths are 37.5 and 34 ms.
 That is less than a tenth, but queues had lengthened the leader's own shortest round trips. The change cost writers 289 ms and readers 413, and the p99 of a second was 72 ms both before and after it.
 The path must now shrink by a fifth and by 5 ms. A leader that is alone in the farthest site still hands over, since that gains a third.
+
+## The closing time's round trip counts
+
+Under a closing time, a bid from the leader's own site [waits for two round trips to a majority](closing-time.md#why-the-leaders-own-site-still-pays), and the path left that out.
+Three runs on 15 machines were led from the farthest site, which held two members. Its path was taken for 45.5 ms against the best one's 37.5, so the lead stayed. In the one run without a fault, that site's bids waited 71 ms at the median, and the other sites' 42 and 51.
+The true paths were 56 and 40 ms. A leader now counts that round trip if most of its writes are timed.

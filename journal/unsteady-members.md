@@ -23,7 +23,7 @@ It then sends one gateway away every 50 ms, and offers to serve only reluctantly
 
 A leader hands over if its own pauses give 15 ms for a second, while a follower's jitter and that follower's own pauses are under half of that. It is then benched like [a sick one](sick-leaders.md).
 
-The lead is also [placed](leader-placement.md) in the first two seconds of a busy spell if that shortens the path by a tenth, and later only for a quarter. With a fifth throughout, a marginal case moved the lead in the 17th second of a run, which cost 330 ms.
+A leader under which a committee turns busy also looks for a better [placed](leader-placement.md) member ten times in the first two seconds. With three looks and then one every 5 s, a marginal case moved the lead in the 17th second of a run, which cost 330 ms.
 
 ## What it gains
 

@@ -2,6 +2,8 @@
 //!
 //! A write goes from its member to the leader, and is certified about one round trip to a majority later. So the
 //! longest path under a leader is half its round trip to the farthest writers, plus its round trip to a majority.
+//! Under a closing time, a write from the leader's own site first waits for a majority's clocks. So its path is two
+//! round trips to a majority, which is mostly the longest.
 //!
 //! Only writers in a member's own site count. Others leave whichever member leads, so the lead would chase them for ever.
 
@@ -23,8 +25,7 @@ const SAME_SITE: Duration = Duration::from_millis(5);
 /// A leader with no such neighbour serves its site's readers itself, on the link that carries its batches.
 const LONELY_PENALTY_PERCENT: u32 = 15;
 /// A change of leader holds writes up for a few round trips, which alone can spoil an auction's tail. So the path must
-/// shrink by this much, and by a quarter, which is more than queues add to the shortest of a few round trips.
-/// As an auction opens a tenth will do, since all of it gains.
+/// shrink by this much, and by a fifth, which is more than queues add to the shortest of a few round trips.
 const LEAST_GAIN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub(super) struct Distances {
     round_trips: BTreeMap<(u32, u32), (Duration, Option<Duration>)>,
     /// Since the last survey, by the member that took them, or None if they came from another site than its own.
     writes: Vec<(Option<PublicKey>, u64)>,
+    /// How many timed writes have come since then.
+    pub timed_writes: u64,
     surveys: u32,
     next_at: Duration,
     is_opening: bool,
@@ -93,16 +96,24 @@ impl Distances {
             writes.iter().any(|(via, count)| *via == Some(voter.node) && count * WRITERS_SHARE > all)
         };
         let writers: Vec<Member> = voters.iter().copied().filter(has_writers).collect();
-        let own = self.path(me, me, voters, &writers).filter(|_| self.surveys > FIRST_SURVEYS && all > 0)?;
+        let is_timed =
+            2 * std::mem::take(&mut self.timed_writes) > all && rule("core.paths_count_the_clocks");
+        let path = |leader| self.path(me, leader, voters, (&writers, is_timed));
+        let own = path(me).filter(|_| self.surveys > FIRST_SURVEYS && all > 0)?;
         let others = voters.iter().copied().filter(|voter| *voter != me && may_lead(*voter));
-        let (path, best) =
-            others.filter_map(|voter| Some((self.path(me, voter, voters, &writers)?, voter))).min()?;
-        (path + LEAST_GAIN.max(own / if is_opening { 10 } else { 4 }) <= own).then_some(best)
+        let (path, best) = others.filter_map(|voter| Some((path(voter)?, voter))).min()?;
+        (path + LEAST_GAIN.max(own / 5) <= own).then_some(best)
     }
 
     /// None if a distance that it needs is not known. Another member than `me` is judged by its second best round trips,
     /// or jitter would pass the lead back and forth among equals.
-    fn path(&self, me: Member, leader: Member, voters: &[Member], writers: &[Member]) -> Option<Duration> {
+    fn path(
+        &self,
+        me: Member,
+        leader: Member,
+        voters: &[Member],
+        (writers, is_timed): (&[Member], bool),
+    ) -> Option<Duration> {
         let to = |other: &Member| {
             if *other == leader {
                 Some(Duration::ZERO)
@@ -114,11 +125,13 @@ impl Distances {
                 if leader == me || !rule("core.jitter_moves_no_leader") { Some(first) } else { second }
             }
         };
-        let farthest =
-            writers.iter().map(to).collect::<Option<Vec<_>>>()?.into_iter().max().unwrap_or_default();
         let mut trips: Vec<Duration> = voters.iter().filter_map(to).collect();
         trips.sort_unstable();
-        let path = farthest / 2 + *trips.get(voters.len() / 2)?;
+        let majority = *trips.get(voters.len() / 2)?;
+        let until_numbered = |trip: Duration| if is_timed && trip <= SAME_SITE { majority } else { trip / 2 };
+        let waits =
+            writers.iter().map(|writer| to(writer).map(until_numbered)).collect::<Option<Vec<_>>>()?;
+        let path = waits.into_iter().max().unwrap_or_default() + majority;
         let is_lonely = trips.get(1).is_some_and(|nearest| *nearest > SAME_SITE);
         Some(if is_lonely { path * (100 + LONELY_PENALTY_PERCENT) / 100 } else { path })
     }

@@ -147,7 +147,9 @@ impl Lead {
             self.pacing.offered(host);
         }
         host.out.trace.ended(Stage::LeaderCheck, ask.came_at, host.now.elapsed);
-        if let Some(ask) = self.recheck.foresee(ask, !self.readings.is_empty(), host) {
+        let is_timed = matches!(&ask.what, What::Write(write) if recheck::is_timed(write, host));
+        self.distances.timed_writes += u64::from(is_timed);
+        if let Some(ask) = self.recheck.foresee(ask, is_timed, !self.readings.is_empty()) {
             self.enqueue(ask, host);
         }
     }

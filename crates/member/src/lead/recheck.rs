@@ -39,7 +39,7 @@ struct Waiting {
     until: Duration,
 }
 
-fn is_timed(write: &Write, host: &Host) -> bool {
+pub(super) fn is_timed(write: &Write, host: &Host) -> bool {
     ends(&write.body.action, host.spaces.policy(write.body.ns)).next().is_some()
 }
 
@@ -50,9 +50,8 @@ impl Recheck {
 
     /// Asks ahead for a request that will need it. Returns the request, unless it waits in the lobby, as it does while
     /// `others_bring_readings`.
-    pub fn foresee(&mut self, ask: Ask, others_bring_readings: bool, host: &Host) -> Option<Ask> {
+    pub fn foresee(&mut self, ask: Ask, is_timed: bool, others_bring_readings: bool) -> Option<Ask> {
         let What::Write(write) = &ask.what else { return Some(ask) };
-        let is_timed = is_timed(write, host);
         self.want(is_timed.then_some(ask.came_at));
         let waits =
             (is_timed && others_bring_readings) || (self.lobby.has_line_for(&ask) && !is_revocation(write));

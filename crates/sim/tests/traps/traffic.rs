@@ -3,6 +3,7 @@
 use crate::audience::*;
 use crate::overload::outcomes;
 use crate::stage::*;
+use keelway_format::Change;
 use keelway_sim::{Failure, Plan, ms, us};
 use rayon::prelude::*;
 use std::time::Duration;
@@ -151,6 +152,39 @@ fn the_lead_goes_to_the_shortest_path_and_then_stays() {
     needs("core.leaders_take_the_shortest_path", SHORTEST, script);
     // Distances that a leader recalls from before its term favour it too.
     keelway_marks::without_rule("core.leaders_recall_their_distances", || holds(script));
+}
+
+/// D and E are 28 ms from A, and 35 from B and C, which are 20 from A. The path is 45.5 ms under D and 37.5 under B,
+/// which is not worth a handover. A closing time makes those 56 and 40.
+#[test]
+fn a_closing_time_takes_the_lead_to_the_nearest_majority() {
+    const MOVES: &str = "the lead moves only under a closing time";
+    let apart = |one, other| match (one, other) {
+        (A, B) => ms(10),
+        (A, D) => ms(14),
+        _ => us(17_500),
+    };
+    needs("core.paths_count_the_clocks", MOVES, || {
+        let mut stage = Stage::with(sites_apart())?;
+        stage.remove_jitter();
+        let users = [F, G, 7].map(|node| stage.via(node));
+        bid_everywhere(&mut stage, &[], ms(2_000), apart)?;
+        stage.tell("the round trips from before the sites were apart are forgotten");
+        stage.run_for(ms(600_000))?;
+        stage.make_leader(root(), D)?;
+        bid_everywhere(&mut stage, &users, ms(2_000), apart)?;
+        // A round trip counts once a second one differs from it.
+        stage.slow_down(B, C, us(50));
+        bid_everywhere(&mut stage, &users, ms(12_000), apart)?;
+        expect(stage.leader(root()) == Some(D), MOVES)?;
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(3_600_000))))?;
+        bid_everywhere(&mut stage, &users, ms(12_000), apart)?;
+        let (leader, term) = (stage.leader(root()), stage.term(B));
+        expect(matches!(leader, Some(B | C)), MOVES)?;
+        bid_everywhere(&mut stage, &users, ms(30_000), apart)?;
+        expect(stage.term(B) == term, "the lead stays there")?;
+        stage.end()
+    });
 }
 
 #[test]
