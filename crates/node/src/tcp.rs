@@ -20,13 +20,33 @@ const PROBES: u32 = 4;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 64 << 10;
 
+/// What a link may receive from the start. Linux begins with 128 KiB and needs up to a second to grow that to an auction's
+/// rate, just when a failover or a move has made a quiet link busy. `journal/cold-links.md` has the figures.
+#[cfg(target_os = "linux")]
+const FIRST_RECEIVE_BYTES: libc::c_int = 2 << 20;
+
+/// Linux makes room for a socket's low-water mark, and keeps it when the mark is lowered. `SO_RCVBUF` would be capped at
+/// about 200 KiB, and end the buffer's growth.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no safe library sets this option")]
+fn make_room_to_receive(stream: &TcpStream) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    [FIRST_RECEIVE_BYTES, 1].iter().try_for_each(|mark| {
+        let (at, len) = (std::ptr::from_ref(mark).cast(), size_of_val(mark) as libc::socklen_t);
+        // SAFETY: the kernel reads only those bytes.
+        let status =
+            unsafe { libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, at, len) };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    })
+}
+
 /// How the kernel tells that the other end has gone.
 #[derive(Clone, Copy)]
 pub struct Patience {
     /// The silence before the first probe, and the time between probes.
     idle: Duration,
     interval: Duration,
-    /// Whether the kernel holds only [`UNSENT_BYTES`] for it.
+    /// Whether the kernel holds only [`UNSENT_BYTES`] for it. If not, it may receive [`FIRST_RECEIVE_BYTES`] at once.
     holds_little: bool,
 }
 
@@ -44,6 +64,8 @@ impl Patience {
         #[cfg(target_os = "linux")]
         if self.holds_little {
             socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        } else {
+            make_room_to_receive(stream)?;
         }
         // Connections that were opened together must not all be probed together.
         let idle = rand::random_range(self.idle..self.idle * 3 / 2);
@@ -101,6 +123,21 @@ pub async fn connect_in_turn(address: &str, from: Option<IpAddr>, turn: usize) -
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    #[tokio::test]
+    async fn both_ends_of_a_new_link_have_room_for_a_burst_and_wake_for_one_byte() {
+        let listener = bind(([127, 0, 0, 1], 0).into(), "").unwrap();
+        let dialled = connect(&listener.local_addr().unwrap().to_string(), None).await.unwrap();
+        let mut ends = [dialled, accept(&listener, Patience::PEER).await.0];
+        for _ in 0..2 {
+            assert!(SockRef::from(&ends[0]).recv_buffer_size().unwrap() >= FIRST_RECEIVE_BYTES as usize);
+            let [near, far] = &mut ends;
+            let (read, written) = tokio::join!(near.read_u8(), far.write_u8(7));
+            assert_eq!((read.unwrap(), written.unwrap()), (7, ()));
+            ends.reverse();
+        }
+    }
 
     #[tokio::test]
     async fn a_link_outlasts_lost_probes_and_a_client_may_pause() {
