@@ -32,6 +32,13 @@ The simulator has five members in sites that are 10 ms apart, and bids in two si
 The readings alone gain nothing. A bid from the leader's own site still needs a clock from another, and it held up every bid behind it.
 Those bids still pay the round trip. They have the shortest path otherwise, so they do not set the tail by much.
 
+## Asking sooner, and less often
+
+The leader asked once a write's signature was checked. It now asks as the write's bundle comes, so the check, which took 1 to 2 ms between sites, is no longer on the slowest site's path.
+
+It also asked every voter in each millisecond, which could be 4,000 questions a second beside 1,000 sends of batches. It now asks at a tenth of a quorum's round trip. A voter that is much nearer or farther than that is asked as seldom as every 8 ms, since nobody waits for it.
+With the sites below that is about 1,400 questions a second, for 0.5 ms more on average. Those figures are arithmetic, and neither change was timed alone.
+
 ## What nearly went wrong
 
 The leader tells writes apart by when they came. A thread that reads two bundles in one turn gives both the same moment, so the first one's reading would have cleared the second. A bundle now takes back what was cleared for its own moment.

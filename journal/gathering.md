@@ -57,6 +57,33 @@ At 50 writes a second the seven nodes used 0.15 to 0.19 cores, against 0.12 to 0
 
 That table did show that batches pay from two signatures, where the least had been eight.
 
+## Two threads before many
+
+A leader went wide at 10,000 bids a second on a busy host, and then took 156 µs a bid where its followers took 80 to 88. Each message passed from the socket thread to a helper, to the standby and to a helper again.
+
+- **A node now splits first.** The standby takes the turns, and the connections stay on the socket thread. It goes wide only if that thread still falls behind.
+- **A socket thread that has lately worked for under 45% of the time checks up to 256 signatures itself,** and a job holds about a millisecond of them: 224 with IFMA, and 96 with AVX2.
+- **A member in its leader's site forwards and reads at half the pace.** A gateway sends just after its receipts, so a second wait of 2 ms gathered nothing and made bids miss a batch.
+
+One build with switches ran `auction.toml` for 5 s, beside 10,000 namespaces, on 32 cores without IFMA. Each figure is one run.
+
+| | Readers' median | p99 | Nodes' cores |
+|---|---|---|---|
+| None of these | 15.4, 17.0 | 22.2, 27.0 | 15.4, 15.8 |
+| Splitting | 15.1, 15.8 | 22.1, 23.6 | 15.4, 15.9 |
+| Splitting, and half the pace | 13.4 | 19.9 | 15.0 |
+| Splitting, and a quarter of the pace | 14.3 | 21.5 | 16.0 |
+| Splitting, and jobs of 200 | 15.7 | 22.8 | 15.3 |
+| Those, and checks in place | 15.2 | 22.6 | 14.2 |
+| Those, and half the pace | 15.0 | 22.0 | 14.9 |
+| Those, with a beat of 3 ms | 14.3 | 21.4 | 16.4 |
+| Those, with a beat of 5 ms | 16.5 | 29.6 | 14.9 |
+| Splitting, and an allocator that never gives memory back | 15.1 | 22.1 | 15.5 |
+
+Runs of one setting differ by as much as most settings do, so **no change's own gain is shown**. The three that were kept took turns with the build before them: a p99 of 22.5, 21.9 and 21.4 against 35.5, 23.6 and 22.9, on 15.3 to 15.8 cores against 15.3 to 17.1.
+
+I had expected a few large costs, and found none. At 10,000 bids a second a follower pays about 2 ms for each batch and a gateway 0.2 ms for each beat, and beside the signatures only the kernel's wake-ups have more than 6% of either. What is left is to wake less often, which is a longer beat.
+
 ## The roofline
 
 Without IFMA, five members' signatures take 108 µs a bid in jobs of 64, and hashing and judging about 20. The members use 250. A gateway must receive and send once for each bid, which is 10 to 15 µs with its hashing, and uses 90.

@@ -35,9 +35,34 @@ These come from comparing the code, and were not timed apart.
 | A follower's checked parts are not joined | That copied every write on the one thread |
 | New IDs are appended to chunks, behind tables of 8-byte slots | A table that split moved 48 bytes for each ID |
 
-**None of these gains has been measured yet**, and neither has the highest rate.
+These gains were not measured one by one.
 
 The table of rights keeps SipHash, since [whoever grants chooses the keys](rights.md).
+
+## The highest rate
+
+These ran `keelway bench auction --payload 64 --nodes 9 --members 3 --gateways 6 --readers 0` for 4 s, on 32 virtual cores **without IFMA**, with the two builds of a row in turn. Waits are a writer's median and p99, in ms.
+
+| Change | Offered | Without it | With it |
+|---|--:|---|---|
+| A gateway's bundle enters the intake whole, its writes are hashed together, and [signatures' scalars](four-lanes.md#eight-lanes-with-ifma) cost less. One run each | 300,000 | 72 / 370, and the leader's core is busy for 88% of the time | 44 / 66, and 75% |
+| | 450,000 | Saves 240,000 a second | Saves 278,000 |
+| A large batch waits for no pace, with the changes to [the threads](gathering.md#two-threads-before-many). Three runs each | 300,000 | 47 / 69, 50 / 76, 44 / 68 | 39 / 59, 38 / 56, 42 / 60 |
+| One run each | 380,000 | Saves 308,000 | Saves 340,000 |
+
+**I had taken the leader's thread for the only limit, and the pace was one too.** A batch holds at most 1,820 such writes, and the next waited 4 ms and then for the end of a turn. That is about 280,000 a second, whatever the thread could do.
+
+**450,000 a second is not reached on such a host.** Two limits are close together.
+
+| At 300,000 a second | Measured | What 450,000 leaves |
+|---|---|---|
+| The leader's core | 2.4 µs a write, and a follower's 2.0 | 1.6, if it is to be busy for no more than the same share |
+| All nodes and the load | 57 and 14 µs a write, of which three signature checks are about 27 by estimate | 71 if every virtual core were busy, and the runs saved less once 24 were |
+
+A write waits for about ten turns of the members' cores, each of which takes some milliseconds at that rate. So the p99 passes 50 ms well before a thread is full.
+
+The core's profile is flat. On a follower, 20% is the first reading of writes that workers made, 18% the four hashes of the two trees, 17% the IDs and 9% the rights. On the leader no function has more than the 12% of copying.
+Lanes would take the IDs and rights off that thread, but not lower the host's total. So they were not built before a host with IFMA has shown that the thread is its limit.
 
 ## Not built
 
