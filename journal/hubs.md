@@ -22,7 +22,7 @@ So neither more threads at the member nor a leaner transport can fit the spike: 
 
 | | For | Against |
 |---|---|---|
-| Clients move to a few gateways | It took 1,200 nodes from 24 cores to 13 in `786e8e4e` | It moves only idle writers that have several URLs, and no browser that follows |
+| Clients move to a few gateways | It took 1,200 nodes from 24 cores to 13 in `786e8e4e` | It moved only idle writers that have several URLs, and no browser that follows. [A later design](steering.md) moves those too, and what follows now serves the clients that stay |
 | **A longer pace.** A member that is offered over 12,000 bundles a second asks for the least pace that keeps within that | 140 lines, and no new party | Each bid waits up to 14 ms more, and 30 in the spike |
 | A gateway is a client of its hub | The gateway's retries, and the simulator, would cover it | The hub reads the writes. Any node of the roster could then get private bids by claiming to be near. A hub of the same operator would gather only about six gateways, on other machines |
 | **Sealed parcels through a hub** | No promise changes, and the core knows nothing of it | A small transport of its own, which the simulator does not run |
@@ -38,6 +38,8 @@ A hub already has a link to the member, and each leaf dials one link more.
 
 Only bundles of requests and receipts under 4 KiB go through a hub. Each is numbered, sealed with AES-GCM under a key that crossed the link's own connection, and kept until the other end confirms it.
 **Whatever goes on the link's own connection is preceded by all unconfirmed parcels.** That one rule keeps the link's order. It also heals a frozen hub with no detector of its own: a gateway that waits pings its member, and the ping takes the parcels along.
+
+A parcel over 8 KiB is dropped, since a peer could otherwise have a link keep 256 early ones of 8 MiB. That was found while the `parcels` fuzz target was written, which then ran 1.3 million scripts with no fault.
 
 A hub runs no turn of its core. It reads its leaves on a tick of 2 ms, and passes on what it has read in one write.
 

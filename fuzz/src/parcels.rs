@@ -1,7 +1,7 @@
 //! Links whose messages go through a hub.
 
 #[path = "../../crates/node/src/peers/gather/detour.rs"]
-#[expect(dead_code, reason = "the node uses the rest")]
+#[allow(dead_code, reason = "the node and the file's own tests use the rest")]
 mod detour;
 #[path = "../../crates/node/src/peers/gather/note.rs"]
 mod note;
