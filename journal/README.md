@@ -51,6 +51,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [When every address changes](new-addresses.md)
 - [Links between nodes](links.md)
 - [A thousand gateways send through hubs](hubs.md)
+- [Clients move to a few gateways](steering.md)
 - [A trace that stays in the product](trace.md)
 - [Who may send each message between nodes](senders.md)
 - [Packing writes on a link](packing-writes.md)
