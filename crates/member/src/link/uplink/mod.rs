@@ -26,6 +26,8 @@ const SLOW: Duration = Duration::from_millis(10);
 const SLOW_FOR: Duration = Duration::from_secs(1);
 /// A node that is run late cannot tell a queue of up to this long from its own lateness.
 const MOST_DOUBT: Duration = Duration::from_millis(100);
+/// A reader that asks for one page at a time pays a round to the leader for each.
+const LEAST_PAGE_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Uplink {
@@ -113,9 +115,8 @@ impl Uplink {
 
     /// How large a page of earlier entries may be. It cannot be interrupted, so on a thin link every write waits for it.
     pub(crate) fn page_bytes(&self) -> usize {
-        let fitting =
-            if rule("core.pages_fit_the_window") { self.unacked.window.bytes() / 2 } else { usize::MAX };
-        fitting.min(limits::PAGE_BYTES)
+        let window = if rule("core.pages_fit_the_window") { self.unacked.window.bytes() } else { usize::MAX };
+        window.min(2 * LEAST_PAGE_BYTES).max(window / 2).clamp(LEAST_PAGE_BYTES, limits::PAGE_BYTES)
     }
 
     /// Of the pages that wait for `gateway`.

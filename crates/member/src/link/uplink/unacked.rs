@@ -94,7 +94,7 @@ impl Unacked {
         self.window.carried(bytes, now);
         let rest = self.window.rest_after(bytes, now - at, now);
         self.rests_until = self.rests_until.max((!rest.is_zero()).then_some(now + rest));
-        self.window.acknowledged(from, Trip { took: now - at, out_bytes }, self.debts.len(), now)
+        self.window.acknowledged(from, Trip { took: now - at, out_bytes, bytes }, self.debts.len(), now)
     }
 
     pub fn lapse(&mut self, now: Duration) {

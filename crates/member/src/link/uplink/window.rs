@@ -41,6 +41,8 @@ pub(super) struct Trip {
     pub took: Duration,
     /// All that was unacknowledged when its bytes had been sent.
     pub out_bytes: usize,
+    /// What it acknowledges.
+    pub bytes: usize,
 }
 
 /// It counts only what was sent after it began, and so under the present window.
@@ -51,6 +53,8 @@ struct Round {
     /// How many of those are quick enough.
     quick: usize,
     most_gateways: usize,
+    /// What has been acknowledged quickly, whenever it was sent.
+    quick_bytes: usize,
 }
 
 pub(super) struct Window {
@@ -125,6 +129,7 @@ impl Window {
     /// Takes an acknowledgement, while so many gateways owe more. Returns whether it ends a round.
     pub fn acknowledged(&mut self, from: PublicKey, trip: Trip, owing: usize, now: Duration) -> bool {
         let (limit, round) = (self.limit(), &mut self.round);
+        round.quick_bytes += if trip.took <= limit { trip.bytes } else { 0 };
         if now < round.began + trip.took {
             return false;
         }
@@ -139,7 +144,7 @@ impl Window {
         }
         let round = std::mem::replace(round, Round { began: now, ..Round::default() });
         let mut trips = Vec::from_iter(round.quickest.into_values());
-        self.end_round(*trips.select_nth_unstable(half - 1).1, now);
+        self.end_round(*trips.select_nth_unstable(half - 1).1, round.quick_bytes, now);
         true
     }
 
@@ -153,7 +158,7 @@ impl Window {
         self.floor() * 5 / 4 + QUEUE
     }
 
-    fn end_round(&mut self, trip @ Trip { took, out_bytes }: Trip, now: Duration) {
+    fn end_round(&mut self, trip @ Trip { took, out_bytes, .. }: Trip, quick_bytes: usize, now: Duration) {
         (self.last, self.usual) = (took, self.usual.min(took));
         // A long delay varies, so an excuse goes by its longer trips, unless the link has proved thin.
         let is_thin = now < self.thin_until;
@@ -189,7 +194,8 @@ impl Window {
         }
         if is_quick {
             let growth = self.limit().div_duration_f64(took).clamp(GROWTH.0, GROWTH.1);
-            self.bytes = self.bytes.max((out_bytes as f64 * growth) as usize);
+            // A small page can pass ranges that fill the link, since they take another connection.
+            self.bytes = self.bytes.max((out_bytes.min(quick_bytes) as f64 * growth) as usize);
         } else if self.trial.is_some() || out_bytes > self.ample_bytes * 7 / 8 {
             let bytes = self.bytes();
             self.trial.get_or_insert((trip, bytes));
@@ -211,7 +217,7 @@ mod tests {
             now += took;
             window.used(1);
             window.carried(out_bytes, now);
-            window.acknowledged(PublicKey([1; 32]), Trip { took, out_bytes }, 0, now);
+            window.acknowledged(PublicKey([1; 32]), Trip { took, out_bytes, bytes: out_bytes }, 0, now);
             all.push((now, window.bytes()));
         }
         all
