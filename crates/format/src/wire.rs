@@ -213,9 +213,10 @@ pub struct Hub {
 }
 
 impl Reply {
-    /// The namespace and size of a live page. A later one that is no smaller makes it dispensable.
+    /// The namespace and last entry of a live page. A later one that reaches as far makes it dispensable. Its head may
+    /// be further, but tells a reader only that more is to come.
     pub fn live(&self) -> Option<(NsId, Seq)> {
-        if let Self::Live(page) = self { Some((page.head.item.ns, page.head.item.size)) } else { None }
+        if let Self::Live(page) = self { Some((page.head.item.ns, page.last())) } else { None }
     }
 }
 

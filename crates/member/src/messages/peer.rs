@@ -99,7 +99,7 @@ impl PeerMessage {
     pub fn live(&self) -> Option<(NsId, Seq)> {
         match &self.0 {
             Message::Gateway(ToGateway::Page { page, .. } | ToGateway::Relayed { page, .. }) => {
-                Some((page.head.item.ns, page.head.item.size))
+                Some((page.head.item.ns, page.last()))
             }
             _ => None,
         }

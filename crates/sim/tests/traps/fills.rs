@@ -237,3 +237,21 @@ fn a_burst_of_fills_is_answered_only_in_part() {
         expect((100..400).contains(&stage.entries_on_bare_connection()), FEW)
     });
 }
+
+#[test]
+fn a_page_that_ends_before_its_head_supersedes_no_later_entries() {
+    holds(|| {
+        let (mut stage, _) = followed_at_d(B)?;
+        let seq = stage.bid(A, "a bid")?;
+        stage.bid(A, "a later one")?;
+        stage.run_for(ms(21_000))?;
+        let reader = bare_reader(&mut stage, 60_000)?;
+        let token = token(&stage, &reader, 60_000);
+        let page = fill(&mut stage, token, seq, 1)?.filter(|page| page.head.item.size > seq);
+        expect(
+            page.and_then(|page| Reply::Live(page).live()) == Some((stage.app.ns, seq)),
+            "it counts for itself",
+        )?;
+        stage.end()
+    });
+}
