@@ -137,6 +137,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Followers share one copy of their gaps, and private pages are relayed](one-way-to-read.md)
 - [Readers are paced by their own acknowledgements](pacing-readers.md)
 - [A stream goes on from its cursor](resuming-streams.md)
+- [A gateway has one ordered stream](one-stream.md)
 - [Heavy pages are relayed within each site](heavy-pages.md)
 - [Relays carry pages, and nothing else](relays.md) (partly replaced since)
 - [Deputies: taking readers off the leader's link](fan-out.md) (partly replaced since)

@@ -1,5 +1,7 @@
 # Heavy pages are relayed within each site
 
+> A member now sends five copies of heavy pages, and [gaps are closed at the gateway](one-stream.md).
+
 ## The problem
 
 A full reader of the auction takes 6 MB/s, and 12 in a spike. A member sent up to 16 copies itself, whatever their size. On 15 machines, gateways left the members that were short of processor time, and the others sent 40 to 190 MB/s while ten machines with no seat had room. Their links and processors were then full, for writers too.

@@ -44,7 +44,7 @@ On 15 machines the change was not enough alone. With other tenants taking 26 of 
 
 - When a link becomes thin, a write can wait behind 300 ms of readers' bytes until the first trial, where it was about 50. In the simulator's thin link, pages took up to 0.5 s in that first stage.
 - A sudden delay of over 300 ms still holds readers back. With 200 ms more each way on every path, which also brought elections and moves, writers waited 2.4 s and readers 7 s. That was before the last changes to the trial, and was not measured again.
-- One page of up to 1 MiB is the least that can be on a link, and now and then two are. `bids_are_prompt_though_a_stall_has_met_the_first_sounding` still fails for that reason.
+- One page of up to 1 MiB was the least that could be on a link, until [pages were made to fit the window](bugs/thin-site-link-stops-writer-again.md).
 - `pages_give_way_to_the_signatures_of_followers` fails on one of the first eight seeds, where a bid waits over half a second. That was not traced.
 - A gateway answers one sounding for each 16 to 256 KiB that it is sent.
 

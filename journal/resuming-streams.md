@@ -1,5 +1,7 @@
 # A stream goes on from its cursor
 
+> The gateway now [keeps the order itself](one-stream.md), and nothing waits behind a backlog at the member.
+
 ## The problem
 
 A change of leader drops every subscription, and a gateway that changes member starts a new one at the present head. Each reader then found a gap and asked for a [fill](one-way-to-read.md), which needs a round to a majority and a read from disk. Nothing after the gap could be delivered meanwhile, so every failover cost readers that much more than writers.

@@ -11,7 +11,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
-| [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
@@ -668,6 +667,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [A simulated power cut tore a file that had been replaced and flushed](simulated-cut-tears-new-file.md) |  |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
+| [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [Readers still held up writes, where a sounding missed their bytes](site-link-holds-up-writes.md) | `site-link-holds-up-writes`, `thin-site-link-stops-writer`, `readers-hold-up-writes` |
 | [One site holds majorities if its operators type its name in different letter cases](site-spellings-share-a-majority.md) | `site-spellings-share-a-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |

@@ -1,11 +1,14 @@
 # On links of 4 Mbit/s that two members share, readers stop a writer again
 
 Scripts: `thin-site-link-stops-writer`
-State: open
+State: fixed
 
 On `053f243b` the script failed in two runs of three, on a busy host, with 19 and 23 of 70 bids ending `unknown`. It passed on `9805840e` beside them. Nothing was lost.
 
-The cause is not traced. The suspect is [the readers' new window](../one-way-to-read.md), which goes by gateways' acknowledgements and no longer sounds the fellow members. One large page takes seconds on such a link, and the rest after it is at most 700 ms (`member/link/uplink/window.rs`).
-With 20 Mbit/s, `site-link-holds-up-writes` passes on a release build, with a worst bid of 1.2 to 1.5 s against its limit of 2. It failed four times of four on a debug build.
+**The root** was the size of a page. A range came in pages of 1 MiB whatever the link, and one takes two seconds at 4 Mbit/s, so no window could keep the queue short. A page now fits the window, from 128 KiB up. The script then passed five runs of five, though the lead still changed hands two or three times in each.
+A first rule, half of the window with no floor, slowed a reader that asks for one page at a time on a starved host.
 
-The script is not among the expected failures, since it sometimes passes.
+**A second cause** made `site-link-holds-up-writes` and `readers-hold-up-writes` fail 7 runs of 18 on a crowded host, with worst bids of 2.6 to 3.8 s. A log of the window's rounds showed one quick answer taking it from 455 to 1,306 KiB. Live pages take another connection than ranges and pass them, and the window grew from all that was out. It now grows only from what has come back quickly.
+The two scripts then passed 18 runs of 18 at a load of 190, with worst bids of 0.4 to 1.9 s against their limit of 2.
+
+**A wrong guess** was that two members on one link excuse each other's queue and grow on top of it. Half of those 18 runs forbade growth under such an excuse while ranges waited, and did no better, so that is not kept.
