@@ -17,3 +17,4 @@ The sites are 20, 28 and 35 ms apart. Under the best leader a majority is 20 ms 
 A bid under a closing time from the leader's own site needs two round trips, [one of them for the clocks](closing-time.md). A third of the bids come from there, so **the limit of the p99 is about 42 ms**, with a flush of 1 ms and two checks of 0.5.
 
 The work that cannot be avoided is five checks of 3 µs for each bid, which is 1.2 of the 120 cores in the spike.
+4. With cold links mended and readers resuming from memory, what is left?
