@@ -52,6 +52,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Links between nodes](links.md)
 - [A thousand gateways send through hubs](hubs.md)
 - [Clients move to a few gateways](steering.md)
+- [A quiet link that turns busy](cold-links.md)
 - [A trace that stays in the product](trace.md)
 - [Who may send each message between nodes](senders.md)
 - [Packing writes on a link](packing-writes.md)
@@ -112,6 +113,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Every member faces gateways](members-face-gateways.md)
 - [What a member costs, and a follower that falls behind](member-cost.md)
 - [Gathering work](gathering.md)
+- [Atomic batches](batches.md)
 - [Ordered writers make batches by themselves](gathering-writes.md)
 - [The part of a write that one thread must do](serial-part.md)
 - [The core runs on whichever thread has its input](driving-the-core.md) (partly replaced since)

@@ -112,6 +112,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
+| [A leader that gave way for its thin link went on serving gateways](benched-leader-keeps-gateways.md) |  |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [The example's bidder never signed up again](bidder-stays-out-after-recovery.md) |  |
 | [An app's bans missed the lots of other creators](blind-creator-opens-lot-to-banned-key.md) | `blind-creator-opens-lot-to-banned-key` |
