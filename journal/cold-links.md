@@ -23,6 +23,7 @@ A link between two followers carries only signatures until one of them leads, an
 
 Both ends of each link between nodes ask for that room as it opens (`node/tcp.rs`). It is a limit, and takes no memory while the node reads.
 `SO_RCVBUF` cannot do it: without privileges it is capped at about 200 KiB, and it ends the buffer's growth. Raising the low-water mark for a moment has neither fault.
+Clients' connections are left as they are. With a round trip of 1 ms, six runs had a first second of 1 to 2 ms without the room.
 
 ## The congestion control stays the operator's
 
