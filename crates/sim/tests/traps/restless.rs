@@ -15,6 +15,10 @@ const RIVALS: &str = "raft.rivals_end_patience";
 const SHARED: &str = "raft.failed_terms_make_all_patient";
 const UNGATED: &str = "raft.rivals_must_be_ungated";
 
+fn among_seven() -> Plan {
+    Plan::calm(7, &[&[A, B, C, D, E]])
+}
+
 #[test]
 fn a_leader_waits_for_a_slow_catch_up_that_its_quorum_needs() {
     let script = || {
@@ -330,10 +334,7 @@ fn a_leader_that_is_handed_the_lead_again_and_cut_off_in_part_is_replaced_as_soo
 }
 
 /// A committee of five, of which E is down.
-fn with_a_patient_leader() -> Result<Stage, Failure> {
-    let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]);
-    // Members that are cut off while idle must miss their leader before its patience is over.
-    plan.tuning.ping_idle = ms(5_000);
+fn with_a_patient_leader(plan: Plan) -> Result<Stage, Failure> {
     let mut stage = Stage::with(plan)?;
     stage.kill(E);
     stage.tell("A steps down three times for want of answers, and alone has the log to win again");
@@ -356,7 +357,7 @@ fn with_a_patient_leader() -> Result<Stage, Failure> {
 #[test]
 fn a_leader_that_has_grown_patient_and_is_cut_off_in_part_is_replaced_as_soon_as_any() {
     needs(RIVALS, "it is replaced", || {
-        let mut stage = with_a_patient_leader()?;
+        let mut stage = with_a_patient_leader(among_seven())?;
         stage.tell("only B still hears A, and the others need its vote");
         stage.cut(&[A], &[C, D]);
         let (began, bid) = (stage.time(), stage.signed_bid("meanwhile", 60_000));
@@ -475,8 +476,8 @@ fn a_member_that_rejects_the_batch_of_two_that_cannot_meet_does_not_elect_them_i
 const WAITS: &str = "the leader waits for its only quorum";
 
 /// `strand` leaves C and D without a leader, and unable to elect one. Then E's answers are held up for 8 s.
-fn stall_beside_false_rivals(strand: impl Fn(&mut Stage)) -> Verdict {
-    let mut stage = with_a_patient_leader()?;
+fn stall_beside_false_rivals(plan: Plan, strand: impl Fn(&mut Stage)) -> Verdict {
+    let mut stage = with_a_patient_leader(plan)?;
     stage.start(E);
     stage.run_for(ms(3_000))?;
     strand(&mut stage);
@@ -491,19 +492,24 @@ fn stall_beside_false_rivals(strand: impl Fn(&mut Stage)) -> Verdict {
 
 #[test]
 fn members_that_hear_nobody_end_no_leaders_patience() {
+    let deafen = |stage: &mut Stage| {
+        for (from, to) in (A..=E).flat_map(|from| [(from, C), (from, D)]) {
+            stage.cut_one_way(Party::Node(from), Party::Node(to));
+        }
+    };
+    holds(|| stall_beside_false_rivals(among_seven(), deafen));
+    // Idle members that ping as seldom as usual do not even miss their leader before the stall is over.
     needs(HEARING, WAITS, || {
-        stall_beside_false_rivals(|stage| {
-            for (from, to) in (A..=E).flat_map(|from| [(from, C), (from, D)]) {
-                stage.cut_one_way(Party::Node(from), Party::Node(to));
-            }
-        })
+        let mut plan = among_seven();
+        plan.tuning.ping_idle = ms(5_000);
+        stall_beside_false_rivals(plan, deafen)
     });
 }
 
 #[test]
 fn members_that_are_gated_end_no_leaders_patience() {
     needs(UNGATED, WAITS, || {
-        stall_beside_false_rivals(|stage| {
+        stall_beside_false_rivals(among_seven(), |stage| {
             stage.cut(&[C, D], &[A]);
             for node in [C, D] {
                 stage.cut_power(node);
