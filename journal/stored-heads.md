@@ -19,7 +19,7 @@ A certificate's row goes when its last head is replaced or forgotten, so the hea
 Proofs are cut, and a follower's signatures checked, in the index's update, and only for each namespace's latest head there. The core's thread pays for one more root and two map entries for each section.
 
 **Getting certificates to followers.** My first form sent each one with its batch. That broke the script that counts a lone write's messages, and by estimate would have been 4% of a busy link. They now go together every 100 ms, without those that later ones cover.
-A lone write still costs one more message to each follower, a tenth of a second later.
+A lone write still costs one more message to each follower, which [now shares the packet of its commit](lone-writes.md).
 
 **Missed certificates** have one cure, whatever the cause: a change of leader, a restart, a copy, or data of 0.4.0. The member searches its index for entries past their heads, and asks the leader to restate those, 256 every 20 ms.
 So an upgraded folder needs no migration. One that only 0.4.0 ever ran has no heads, and all of it counts as uncovered.
