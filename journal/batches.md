@@ -39,6 +39,23 @@ A page cannot end inside a batch, since the later payloads lead to the signature
 | Who may turn them on? | Any writer | It would end every older reader unasked |
 | | **The owners, by a setting** | The setting is itself the first entry that an older client cannot read |
 
+## Figures
+
+`keelway bench workloads/batches.toml` at `d8c18218`: three members with real flushes on one quiet host of 32 AMD EPYC cores with no IFMA, batches of 250 entries of 64 bytes, and no live reader. Every entry was checked in the final log.
+
+| Three runs of each | Median wait | p99 | Cores of all three nodes | The leader's core thread | Largest node |
+|---|--:|--:|--:|--:|--:|
+| 1,000,000 entries a second, for 30 s | 9 ms | 17, 15, 15 ms | 3.7, 3.6, 3.5 | 42 to 44% | 249 to 285 MiB |
+| 2,000,000, for 10 s | 19 to 22 ms | 38, 47, 36 ms | 5.3, 5.6, 5.3 | 63 to 67% | 272 to 282 MiB |
+| 150,000 singly signed, for 5 s | 24 to 28 ms | 41, 45, 40 ms | 9.6, 9.8, 9.7 | 77 to 82% | 351 to 361 MiB |
+| The same before batches, at `66c6d4f0` | 25 to 26 ms | 46, 41, 42 ms | 9.2, 9.2, 9.1 | 78 to 80% | 286 to 332 MiB |
+
+An entry in a batch thus costs the three nodes about 3 µs, and a singly signed one 64. At 2,000,000 they write 414 MiB a second to one disk, and the worst second's p99 was 57 ms.
+The core thread is the next limit: it copies each payload into the block, and hashes the leaves and the tree.
+
+Singly signed writes wait as long as before. The 5% more processor time is not explained. Other changes lie between those commits, and profiles of the batches' commits alone, on a crowded host, showed no rise with IFMA or without.
+Weighing an index update by its rows in place of its entries came from reading, and was not timed by itself.
+
 ## Words
 
 The code already called a Raft entry a `Batch`, in hundreds of places. It keeps that name, and the new type is `AtomicBatch`. Users meet only the atomic kind, and their pages call a Raft entry a **block**.
@@ -54,10 +71,12 @@ A live page has no tag to decline. An older client gets an empty page at the sam
 
 - **That a section needed one count.** It held entries, and two places used it to find a head among the block's items, of which there is one for each write. Every member stopped half a second after its first batch.
   The first test on real nodes restarted them all before that, and passed. A stretch now has both numbers, and encodes as before when they are equal.
+- **That catch-up asks for whole writes.** It cuts its steps by counts of entries. Two steps that met inside a batch and were asked for again as one brought its end twice, and an honest copy was rejected, in one storm of 700. Such spans are now joined.
 - **That a second `Hello` tells a client of 0.5.0 to upgrade.** It changed node and tried for ever, and its writes to other namespaces took three times as long. It now gets `NotReader`, the least untrue answer that ends its read.
 
 ## Limits
 
 - A signer that randomizes Ed25519, as Safari's does, makes another salt in each run. A named batch that it repeats in a new run is then told `conflict`, at the first one's number. Nothing lands twice.
 - A member that has copied the remains of a trim, and not yet the next entries, ends inside a batch for a moment. A recovery from that copy alone loses the rest of the batch, as it does any later entry, and a retry is still told its first number.
+- A node that the stewards left behind, and that meets a batch before it has read the raise, rejects the batch and must be upgraded like any other.
 - A range that ends inside a batch brings the rest of it through the gateway.
