@@ -28,6 +28,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Our own Raft](own-raft.md)
 - [Telling overload from failure](failure-detection.md)
 - [What a lone write costs afterwards](quiet-committees.md)
+- [What quiet committees cost a crowded host](lone-writes.md)
 - [A failover at peak](failover-at-peak.md)
 - [A leader that is slow and still answers](sick-leaders.md)
 - [Members whose machines keep pausing](unsteady-members.md)
