@@ -28,7 +28,8 @@ def test_every_error_has_a_code(network: Network) -> None:
 def test_health_follows_the_nodes_and_metrics_count_calls(network: Network) -> None:
     network.cli("ns", "create", "room")
     with running(network) as proxy, httpx.Client(base_url=proxy.url, trust_env=False) as stranger:
-        assert [stranger.get(path).status_code for path in ("/livez", "/readyz", "/metrics")] == [200, 200, 401]
+        statuses = [stranger.get(path).status_code for path in ("/livez", "/readyz", "/metrics")]
+        assert statuses == [200, 200, 401]
         assert proxy.fate("write", "room", body=b"bid") == 2
         proxy.http.request("INVENTED", "/v1/ns/room/entries")
         metrics = proxy.http.get("/metrics").text
