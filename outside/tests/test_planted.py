@@ -9,7 +9,7 @@ from paper import ALICE, BOB, CHARTER, DESK, NODES, NS, OWNER, POLICY, READER, S
 
 from witness import wire
 from witness.proofs import Entry
-from witness.record import PROGRESS_LIMIT_S, Backlog, Outage, Trouble
+from witness.record import LATEST, PROGRESS_LIMIT_S, Backlog, Outage, Seen, Trouble
 from witness.wire import Cursor, Role, WriteId
 
 Plant = Callable[[Paper], None]
@@ -442,6 +442,14 @@ def backlog_outlasts_the_limit(p: Paper) -> None:
     p.events.append(Backlog(NS.hex(), [ALICE.public.hex()], end := next(p.clock)))
     p.clock = itertools.count(end + int(PROGRESS_LIMIT_S))
     p.save(write)
+
+
+@breaks("gap-free")
+def the_latest_goes_back(p: Paper) -> None:
+    p.show(READER, 2, 5, 4)
+    seen = p.events.pop()
+    assert isinstance(seen, Seen)
+    p.events.append(seen._replace(via=LATEST))
 
 
 @breaks("progress")

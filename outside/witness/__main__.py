@@ -22,14 +22,14 @@ from .load.client import Client, Stage
 from .network import Network
 from .play import play
 from .proofs import Directory
-from .record import Clock, Trouble, clock_ms, load, now
+from .record import LATEST, Clock, Trouble, clock_ms, load, now
 
 EXAMPLES_SHOWN = 3
 STEERING_NODES = 18
 """Gateways steer nobody unless their site has four nodes beside its members."""
 NEEDED = [
     *(f"saved via {via}" for via in ("socket", "http", "cli")),
-    *(f"entries read via {via}" for via in ("socket", "http", "events", "cli")),
+    *(f"entries read via {via}" for via in ("socket", "http", "events", LATEST, "cli")),
     *(f"refused: {reason}" for reason in ("revoked", "conflict", "seq_passed", "closed")),
     "not_yet: not_writer",
     "entries read by keys that were then revoked",

@@ -61,6 +61,10 @@ def glimpse_of(entry: Entry) -> Glimpse:
     return glimpse(entry.seq, entry.time, entry.write.signer.hex(), payload, entry.span())
 
 
+LATEST = "events of the latest"
+"""The way of a reader that asks only for the newest entries. It may pass over others, but never goes back."""
+
+
 class Seen(NamedTuple):
     """Entries that were handed to a reader. One `stream` must run from `start` with no gap or repeat."""
 

@@ -8,7 +8,7 @@ from itertools import accumulate
 from math import inf
 
 from ..proofs import Entry, Tree
-from ..record import Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
+from ..record import LATEST, Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
 from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, payload_hash, read_write
 from .parallel import map_all
 from .rights import Policy
@@ -229,7 +229,8 @@ class Namespace:
             who = f"{seen.via} reader {seen.stream}"
             for got in seen.entries:
                 seq = got[0]
-                if seq != (wanted := expected.get(seen.stream, seen.start or seq)):
+                wanted = expected.get(seen.stream, seen.start or seq)
+                if seq < wanted or (seq > wanted and seen.via != LATEST):
                     yield "gap-free", f"{who} got {seq} where {wanted} was due"
                 if not 1 <= seq <= len(truth) or tuple(got) != truth[seq - 1]:
                     yield "same-for-all", f"{who} got {got}, which is not in the final log"

@@ -57,7 +57,11 @@ def followers(client: Client) -> list[Awaitable[None]]:
     def events(client: Client, ns: bytes, at: Place) -> Coroutine[Any, Any, None]:
         return http.events(client, ns, client.token(client.owner, ns), at)
 
+    def latest(client: Client, ns: bytes, at: Place) -> Coroutine[Any, Any, None]:
+        return http.events(client, ns, None, at, is_latest=True)
+
     return [
+        *(_follow(client, name, latest) for name in ("mixed", ROOMS[1])),
         *(_follow(client, name, events) for name in ("auction", "private", "hall")),
         *(_follow(client, name, http.ranges) for name in ("door", ROOMS[0])),
         *(_follow(client, name, cli.follower) for name in ("auction", "private", "hall")),

@@ -8,7 +8,7 @@ from typing import Any
 
 import aiohttp
 
-from ..record import Glimpse, Head, Seen, glimpse, now
+from ..record import LATEST, Glimpse, Head, Seen, glimpse, now
 from ..wire import Write, token_text
 from .client import PUBLIC, Client, Place
 from .socket import SILENCE, Answer, attempt, expiry_of, reader_of
@@ -76,12 +76,15 @@ async def ranges(client: Client, ns: bytes, at: Place) -> None:
         await client.pause(0.1)
 
 
-async def events(client: Client, ns: bytes, token: bytes | None, at: Place) -> None:
-    """An event stream that resumes by `Last-Event-ID` on another node every few seconds, or when it breaks."""
+async def events(client: Client, ns: bytes, token: bytes | None, at: Place, is_latest: bool = False) -> None:
+    """An event stream that resumes by `Last-Event-ID` on another node every few seconds, or when it breaks.
+
+    With `is_latest` it asks only for the newest entries.
+    """
     stream, start = client.unique(), at.last + 1
-    so_far = ("events", ns.hex(), reader_of(token), stream, start)
+    so_far = (LATEST if is_latest else "events", ns.hex(), reader_of(token), stream, start)
     while True:
-        asked, url = now(), f"{client.any_url()}/v1/ns/{ns.hex()}/entries?from={start}"
+        asked, url = now(), f"{client.any_url()}/v1/ns/{ns.hex()}/entries?from={start}{'&latest=20ms' * is_latest}"
         headers = {"Accept": "text/event-stream"}
         if token:
             headers["Authorization"] = f"Bearer {token_text(token)}"

@@ -54,7 +54,8 @@ async def lose_right(
         tries = listen()
         for token in tokens:
             tries.append(group.create_task(_poll(client, ns, token, size)))
-            tries.append(group.create_task(http.events(client, ns, token, Place(size - 1))))
+            for is_latest in (False, True):
+                tries.append(group.create_task(http.events(client, ns, token, Place(size - 1), is_latest)))
         await client.pause(1.0)
         await end()
         tries += listen()
