@@ -170,6 +170,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 ### Testing
 
+- [Trying to break batches, steered clients and forgotten IDs](breaking-batches-and-hubs.md)
 - [Trying to break the later fixes and the speed work of 0.6.0](breaking-0.6.0.md)
 - [Checking recoveries from outside](recoveries-under-load.md)
 - [The simulator](simulator.md)

@@ -11,6 +11,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
+| [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
@@ -29,6 +30,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
 
 ## Limits that no design can remove
 
@@ -54,6 +56,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A client of 0.5.0 cannot read a lot that has overseers, or verify an admin's trim](old-client-cannot-read-overseen-lot.md) | `old-auditor-rejects-admins-trim` |
 | [A client of 0.4.0 is not told to upgrade](old-client-is-not-told-to-upgrade.md) | `old-client-is-not-told-to-upgrade` |
 | [A client of 0.4.0 reads nothing of a log that ages steadily](old-client-never-enters-ageing-log.md) | `old-client-never-enters-ageing-log` |
+| [A client of 0.5.0 is told that a namespace with batches is private](old-reader-of-batches-is-told-private.md) |  |
 | [After a takeover that thaws a namespace, a reader of 0.5.0 is told to undo every entry](takeover-makes-old-reader-undo-all.md) | `takeover-makes-old-reader-undo-all` |
 
 ## Fixed
@@ -786,6 +789,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
 | [Posts that wait for a dead committee shut out other namespaces' large posts and revocations](waiting-posts-shut-out-other-lots.md) | `waiting-posts-shut-out-other-lots` |
 | [A watch went on from a bare number after a recovery, and called an open lot closed](watch-skips-new-era.md) | `watch-skips-new-era` |
+| [A webhook got part of an atomic batch](webhook-gets-part-of-a-batch.md) | `webhook-gets-part-of-a-batch` |
 | [`pipe` gives up on a webhook when much of its `--timeout` is left](webhook-is-given-up-early.md) | `webhook-is-given-up-early` |
 | [A following worker keeps posting a batch that `--seek` has passed](webhook-worker-ignores-seek.md) | `webhook-worker-ignores-seek` |
 | [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
