@@ -196,6 +196,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A move hung on a dismissed learner](dismissed-learner-hangs-move.md) | `dismissed-learner-hangs-move` |
 | [`node doctor` blamed a right clock in a tie](doctor-blames-right-clock.md) | `doctor-blames-right-clock`, `doctor-blames-both-right-clocks` |
 | [`node doctor` passes a node whose peer address leads to another port or node](doctor-passes-wrong-peer-address.md) | `doctor-passes-wrong-peer-address` |
+| [A node with a new key stopped at a faulty leader's last batch](dormant-seat-rejects-for-ever.md) |  |
 | [A group's lag stays above 0 for a lot that aged out before the group began](drained-group-lags-for-ever.md) | `drained-group-lags-for-ever` |
 | [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
@@ -423,6 +424,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
 | [A new disk scattered a moved namespace](new-disk-scatters-moved-namespace.md) | `new-disk-scatters-moved-namespace` |
 | [A client called an honest node a liar just after a recovery](new-eras-answer-is-called-a-lie.md) |  |
+| [A member with a new key and a nearly full one passed the lead back and forth](new-key-and-full-member-pass-the-lead.md) |  |
 | [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart` |
 | [Each new leader gave every key its whole amount again](new-leader-renews-rates.md) |  |
 | [Loosening a rate locked a key out for hours](new-rate-locks-out-rested-key.md) | `new-rate-locks-out-rested-key` |

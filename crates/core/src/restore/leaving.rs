@@ -26,6 +26,8 @@ pub(crate) struct Leaving {
     generation: u64,
     /// A read that shows every list of nodes from before the charter.
     read: Option<FreshRead>,
+    /// A read that shows whether the roster lists this node, if its copy does not.
+    own_listing: Option<FreshRead>,
     kept_by: BTreeSet<PublicKey>,
     rounds: Rounds,
     /// When it may next ask whether the roster has been opened.
@@ -43,6 +45,7 @@ pub(crate) fn may_leave(replica: &mut Replica, host: &mut Host) -> bool {
     let mut leaving = known.unwrap_or_else(|| Leaving {
         generation,
         read: None,
+        own_listing: None,
         kept_by: BTreeSet::new(),
         rounds: Rounds::default(),
         looks_at: Duration::ZERO,
@@ -86,6 +89,14 @@ impl Leaving {
             return Some(Awaited::Opening);
         }
         folded.readings.urgent.insert(replica.committee);
+        // A copy may be older than this node's own key.
+        if !folded.roster.nodes.contains_key(&host.member.out.me) && rule("core.unlisted_leaders_read_again")
+        {
+            let read = *self.own_listing.get_or_insert_with(|| folded.readings.ask());
+            if !folded.readings.has_ended(read) {
+                return Some(Awaited::Record);
+            }
+        }
         // A retired node may have lost its right to write to the roster.
         let serves = |node| {
             folded

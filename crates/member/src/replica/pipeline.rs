@@ -190,7 +190,9 @@ impl Replica {
         // A log that cannot lead may wait long for a leader. Its tail must not keep a namespace from a child meanwhile.
         let is_idle =
             self.raft.leader().is_none() && self.raft.is_outrun() && rule("core.old_tails_hold_no_namespace");
-        let due = if is_idle { self.committed_slots() } else { self.slots.len() };
+        // A dormant seat cannot cut its log, so it must not find a batch wanting.
+        let is_dormant = self.is_dormant(host) && rule("core.dormant_tails_are_not_judged");
+        let due = if is_idle || is_dormant { self.committed_slots() } else { self.slots.len() };
         if self.checked > due {
             self.rewind(host);
         }

@@ -328,6 +328,28 @@ fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
 }
 
 #[test]
+fn a_leader_whose_copy_of_the_roster_lacks_its_new_key_does_not_hand_back_to_a_full_member() {
+    needs("core.unlisted_leaders_read_again", CHURN, || {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        stage.make_leader(child, A)?;
+        stage.run_for(ms(6_000))?;
+        stage.tell("C is down while its key is listed, and then no member reaches the roster");
+        stage.kill(C);
+        let user = stage.via(G);
+        stage.post_new_key(user, C);
+        stage.run_for(ms(3_000))?;
+        stage.cut(&FORMER, &[D, E, F, G, H, I]);
+        let room = stage.plan.tuning.reserve_bytes * 3 / 4;
+        [A, B].into_iter().for_each(|node| crate::full::leave_free(&mut stage, node, room));
+        expect(stage.take_new_key(C), "the key is listed")?;
+        stage.run_for(ms(20_000))?;
+        stage.isolate_instead(&[]);
+        stage.insist("the end of the change", |world| has_moved(world, child))?;
+        stage.end()
+    });
+}
+
+#[test]
 fn members_whose_clocks_are_ahead_of_the_rosters_still_record_their_move() {
     needs("core.posts_go_by_the_rosters_time", "the end of the move", || {
         let (mut stage, child) = apart_from_the_roster(&FORMER)?;

@@ -120,3 +120,29 @@ fn a_dormant_seats_unapplied_entries_do_not_hold_up_erasure() {
         expect(flushes(&stage) == before, "it does not keep flushing")
     });
 }
+
+#[test]
+fn a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch() {
+    const UNJUDGED: &str = "the dormant seat rejects nothing";
+    needs("core.dormant_tails_are_not_judged", UNJUDGED, || {
+        let mut stage = stage(plan())?;
+        stage.hosts[A].lacks = Some("core.policy_at_tip");
+        let user = stage.via(A);
+        stage.post_new_key(user, C);
+        stage.run_for(ms(100))?;
+        stage.tell("C's journal gets a committed batch and then a bad one, and C checks neither");
+        stage.hold(C, keelway_core::Lane::Cpu);
+        stage.bid(A, "committed")?;
+        stage.run_for(ms(100))?;
+        stage.kill(B);
+        let mut stage = crate::promises::revocation_races_bids(stage)?;
+        stage.kill(A);
+        stage.kill(C);
+        stage.release(C);
+        expect(stage.take_new_key(C), "the key is listed")?;
+        stage.run_for(ms(2_000))?;
+        expect(stage.status(C).is_some_and(|it| it.counters.batches_rejected == 0), UNJUDGED)?;
+        stage.checkpoint(C);
+        stage.run_for(ms(60_000))
+    });
+}

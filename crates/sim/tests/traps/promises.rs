@@ -19,7 +19,7 @@ fn no_node_answers_before_its_flush() {
 }
 
 /// The bidder is revoked while it sends through every node.
-fn revocation_races_bids(mut stage: Stage) -> Result<Stage, Failure> {
+pub fn revocation_races_bids(mut stage: Stage) -> Result<Stage, Failure> {
     let revoke = Action::change(Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand });
     let deadline = stage.time().plus_ms(30_000);
     let revocation = stage.world.sign(stage.app.ns, &stage.app.owner, revoke, deadline);

@@ -1,0 +1,11 @@
+# A node with a new key stopped at a faulty leader's last batch
+
+Scripts: none
+State: fixed
+
+Storm 1272 found it. A node restarted with a new key, and its former seat replayed what had been committed. Its check went on past the commit, to a bad batch of a faulty leader, and told Raft to cut that.
+A dormant seat performs none of Raft's effects, so it rejected the batch again at each turn. The next checkpoint that moved the tail then panicked, since Raft no longer held it.
+
+A dormant seat now checks only what is committed.
+
+The test is `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch`. The fix costs nothing.
