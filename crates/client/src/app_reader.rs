@@ -23,6 +23,7 @@ pub(crate) use starts::{ANY_SIZE, LOOKS_IN_FLIGHT, Leeway, Resumed};
 
 use crate::client::Client;
 use crate::group::{Claim, Shares};
+use crate::places::Places;
 use close::Close;
 use futures::stream::{self, AbortHandle, StreamExt};
 use keelway_format::{Entry, NsId};
@@ -77,7 +78,7 @@ pub struct AppReader {
     shares: Shares,
     /// The ID under which the catalog's mark is among the places.
     mark_id: NsId,
-    places: HashMap<NsId, Cursor>,
+    places: Places,
     leeways: HashMap<NsId, Leeway>,
     resumed: Resumed,
     opened: HashMap<NsId, AbortHandle>,
@@ -141,7 +142,7 @@ impl Client {
             is_unknown: !has_run && !is_fixed,
             ..AppReader::new(self, read, catalog, Rules::default())
         };
-        reader.seek(Shares::ALL, places.into_values(), leeways, Resumed::default());
+        reader.seek(Shares::ALL, places.into_values().collect(), leeways, Resumed::default());
         reader.open_unlisted(|ns| members.contains(&ns) || listers.counts(ns).is_some());
         Ok(reader)
     }
@@ -164,7 +165,7 @@ impl AppReader {
             met: 0,
             noted: 0,
             shares: Shares::NONE,
-            places: HashMap::new(),
+            places: Places::default(),
             leeways: HashMap::new(),
             resumed: Resumed::default(),
             opened: HashMap::new(),
@@ -184,8 +185,12 @@ impl AppReader {
             Ok(pieces) => {
                 let mut batch = AppBatch::from_iter(pieces);
                 let mut moved = HashMap::<_, _>::from_iter(batch.cursors.drain(..).map(|one| (one.ns, one)));
-                moved
-                    .extend(self.untold.iter_mut().flat_map(std::mem::take).map(|ns| (ns, self.places[&ns])));
+                moved.extend(
+                    self.untold
+                        .iter_mut()
+                        .flat_map(std::mem::take)
+                        .filter_map(|ns| Some((ns, self.places.get(ns)?))),
+                );
                 batch.cursors.extend(moved.into_values());
                 self.sort(&mut batch.cursors);
                 Turn::Entries(batch)
@@ -200,12 +205,12 @@ impl AppReader {
 
     /// Takes a namespace back to before a write or a notice that the worker has rejected.
     pub(crate) fn hold(&mut self, piece: Piece, error: String) {
-        self.places.insert(piece.ns(), piece.before);
+        self.places.insert(piece.before);
         // Its close may have been among the later pieces, which the worker does not get.
         let id = notes::closed_id(piece.ns());
-        if piece.tells_close || !self.places.get(&id).is_some_and(|note| notes::is_told(note, &piece.before))
+        if piece.tells_close || !self.places.get(id).is_some_and(|note| notes::is_told(&note, &piece.before))
         {
-            self.places.remove(&id);
+            self.places.remove(id);
         }
         let mut part = self.part(piece.before);
         part.hold_rejected(piece, error);
@@ -214,9 +219,14 @@ impl AppReader {
 
     /// The place after the last entry given, in each namespace, with the reader's notes.
     pub fn cursors(&self) -> impl ExactSizeIterator<Item = Cursor> {
-        let mut all = Vec::from_iter(self.places.values().copied());
+        let mut all = Vec::from_iter(self.places());
         self.sort(&mut all);
         all.into_iter()
+    }
+
+    /// The same, in no order.
+    pub(crate) fn places(&self) -> impl Iterator<Item = Cursor> {
+        self.places.iter()
     }
 
     /// A consumer that stores only the first few has no place without its notes, and no mark without its places.
@@ -228,14 +238,14 @@ impl AppReader {
     pub(crate) fn seek(
         &mut self,
         shares: Shares,
-        places: impl IntoIterator<Item = Cursor>,
+        mut places: Places,
         leeways: HashMap<NsId, Leeway>,
         resumed: Resumed,
     ) {
-        let places = places.into_iter().filter(|cursor| shares.covers(cursor.ns));
-        let before = std::mem::replace(&mut self.places, places.map(|cursor| (cursor.ns, cursor)).collect());
+        places.retain(|ns| shares.covers(ns));
+        let before = std::mem::replace(&mut self.places, places);
         let Shared { read, rules, .. } = &*self.shared;
-        let is_same = |id: &NsId| before.get(id) == self.places.get(id);
+        let is_same = |id: &NsId| before.get(*id) == self.places.get(*id);
         let stays = |ns: &NsId| {
             let has_same_close = || rules.closes.is_none() || is_same(&notes::closed_id(*ns));
             read.follow && shares.covers(*ns) && is_same(ns) && has_same_close()
@@ -244,7 +254,7 @@ impl AppReader {
         (self.shares, self.leeways, self.resumed, self.met) = (shares, leeways, resumed, 0);
         match self.next_mark() {
             Err(_) if rules.skip_trimmed => {
-                let mut part = self.part(self.places[&self.mark_id]);
+                let mut part = self.part(self.places.get(self.mark_id).expect("only a mark can be passed"));
                 part.hold_missed(self.catalog.mark_at_floor());
                 self.run(part);
             }
@@ -256,9 +266,10 @@ impl AppReader {
 
     /// A trim or a recovery may have taken the listing of a namespace that has a place.
     pub(crate) fn open_unlisted(&mut self, is_ours: impl Fn(NsId) -> bool) {
-        for place in
-            Vec::from_iter(self.cursors().filter(|place| self.catalog.covers(place) && is_ours(place.ns)))
-        {
+        let is_owed = |place: &Cursor| {
+            self.catalog.covers(place) && !self.opened.contains_key(&place.ns) && is_ours(place.ns)
+        };
+        for place in Vec::from_iter(self.places().filter(is_owed)) {
             self.open(place);
         }
     }
@@ -281,7 +292,8 @@ impl AppReader {
 
     /// Gives each newly listed namespace a place, and only then moves the catalog's.
     fn meet_listed(&mut self) {
-        while let Some(&note) = self.catalog.notes().get(self.noted) {
+        loop {
+            let Some(note) = self.catalog.notes(self.noted).next() else { break };
             self.noted += 1;
             self.keep_note(note);
         }
@@ -289,8 +301,8 @@ impl AppReader {
             self.met += 1;
             if self.shares.covers(ns) {
                 let held =
-                    self.places.get(&ns).filter(|place| !(ns == self.shared.read.ns && place.is_mark()));
-                let place = held.copied().unwrap_or_else(|| {
+                    self.places.get(ns).filter(|place| !(ns == self.shared.read.ns && place.is_mark()));
+                let place = held.unwrap_or_else(|| {
                     self.set_untold(match self.shared.read.from {
                         Start::At(seq @ 2..) => Cursor::ahead(ns, seq - 1),
                         _ => Cursor::bare(ns, 0, 0),
@@ -312,17 +324,17 @@ impl AppReader {
     }
 
     fn next_mark(&self) -> Result<Option<Cursor>, ReadError> {
-        self.catalog.next_mark_under(self.mark_id, self.places.get(&self.mark_id).copied())
+        self.catalog.next_mark_under(self.mark_id, self.places.get(self.mark_id))
     }
 
     fn keep_note(&mut self, note: Cursor) {
-        if self.untold.is_some() && !self.places.get(&note.ns).is_some_and(Cursor::is_mark) {
+        if self.untold.is_some() && !self.places.get(note.ns).is_some_and(|held| held.is_mark()) {
             self.set_untold(note);
         }
     }
 
     fn set_untold(&mut self, place: Cursor) -> Cursor {
-        self.places.insert(place.ns, place);
+        self.places.insert(place);
         self.untold.iter_mut().for_each(|untold| untold.push(place.ns));
         place
     }
@@ -338,7 +350,7 @@ impl AppReader {
         let mut part = Part::new(self.shared.clone(), place, self.leeways.remove(&place.ns), self.resumed);
         part.is_listed = self.catalog.lists(place.ns);
         let is_told =
-            || self.places.get(&notes::closed_id(place.ns)).is_some_and(|note| notes::is_told(note, &place));
+            || self.places.get(notes::closed_id(place.ns)).is_some_and(|note| notes::is_told(&note, &place));
         if self.shared.rules.closes.is_some() && !is_told() {
             part.close = Close::unknown();
         }
@@ -376,7 +388,7 @@ impl AppReader {
         {
             match step {
                 Ok(piece) => {
-                    self.places.extend(piece.cursors().map(|cursor| (cursor.ns, cursor)));
+                    self.places.extend(piece.cursors());
                     moved.insert(piece.ns());
                     (weight, has_work) = (weight + piece.weight, has_work || piece.is_work());
                     pieces.push(*piece);

@@ -43,6 +43,7 @@ mod metered;
 mod names;
 mod options;
 mod outgoing;
+mod places;
 mod proofs;
 mod reader;
 mod roster;

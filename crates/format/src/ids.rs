@@ -45,7 +45,9 @@ macro_rules! hex_id {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&hex::encode(self.0))
+                let mut digits = [0; 2 * $bytes];
+                hex::encode_to_slice(self.0, &mut digits).expect("each byte has room for two digits");
+                f.pad(str::from_utf8(&digits).expect("digits are ASCII"))
             }
         }
 

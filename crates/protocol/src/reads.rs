@@ -52,8 +52,8 @@ enum Arrival {
 pub(crate) struct Reads {
     pub queries: Queries,
     pub view: View,
-    readers: BTreeMap<Id, Reader>,
-    ended: BTreeMap<Id, Reader>,
+    readers: BTreeMap<Id, Box<Reader>>,
+    ended: BTreeMap<Id, Box<Reader>>,
     budget: Budget,
     groups: Groups,
     /// When a page of entries that was asked for last came.
@@ -102,7 +102,7 @@ impl Reads {
             self.audit_at.get_or_insert(link.after(link.tuning.audit_every));
         }
         read.group.into_iter().for_each(|number| self.groups.join(number));
-        self.readers.insert(id, Reader::new(read));
+        self.readers.insert(id, Reader::new(read).into());
         self.ask_for_start(link, id);
     }
 
@@ -270,7 +270,7 @@ impl Reads {
         }
     }
 
-    fn stop(&mut self, link: &mut Link, id: Id) -> Option<Reader> {
+    fn stop(&mut self, link: &mut Link, id: Id) -> Option<Box<Reader>> {
         let mut reader = self.readers.remove(&id)?;
         self.followers.remove(&(reader.read.ns, id));
         self.giving_way.remove(&id);
@@ -284,7 +284,7 @@ impl Reads {
     }
 
     /// A read that has ended stays in the budget until its consumer has taken what it delivered.
-    fn charge_ended(&mut self, link: &Link, id: Id, mut reader: Reader) {
+    fn charge_ended(&mut self, link: &Link, id: Id, mut reader: Box<Reader>) {
         charge(&mut self.budget, self.groups.get_mut(reader.read.group), id, &mut reader, link);
         if reader.share.used_bytes > 0 {
             self.ended.insert(id, reader);
@@ -518,7 +518,7 @@ impl Reads {
     /// Whether a follow has ended, or is granted and has delivered all that it has heard of.
     pub fn stands_alone(&self, id: Id) -> bool {
         let is_level = |reader: &Reader| self.is_granted(id) && reader.height().size <= reader.delivered();
-        self.readers.get(&id).is_none_or(is_level)
+        self.readers.get(&id).is_none_or(|reader| is_level(reader))
     }
 
     /// Now and then, opens one quiet follow afresh. A node cannot forge entries, but it could keep

@@ -308,13 +308,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
           else if (part.close && batch.entries.some(bearsOnClose))
             this.awaitClose(ns, Object.assign(part, { close: { kind: "open", dueAt: 0 } }));
           this.rota.wake(feed);
-        } else if (feed.isDone) {
-          const { polls } = part;
-          this.stop(part);
-          if (polls) this.revisit(ns, part, POLL_MS);
-          if (polls) this.awaitClose(ns, part);
-          else if (part.close) void this.finish(ns, part);
-        }
+        } else if (feed.isDone) this.ended(ns, part);
       } catch (error) {
         this.failed(ns, part, error as Error);
       }
@@ -461,6 +455,15 @@ export class AppReader implements AsyncIterable<AppBatch> {
     }
   }
 
+  private ended(ns: string, part: Part): void {
+    const { polls } = part;
+    this.stop(part);
+    if (polls) this.revisit(ns, part, POLL_MS);
+    if (polls) this.awaitClose(ns, part);
+    else if (part.close) void this.finish(ns, part);
+    if (this.running.size === 0) this.rota.wake();
+  }
+
   /** A read that has ended looks for the close once, and goes on if more entries came before that. */
   private async finish(ns: string, part: Part): Promise<void> {
     this.running.add(part);
@@ -482,6 +485,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
     this.running.add(part);
     try {
       await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
+      const mayRest = (!plan.follow || part.polls) && !part.close && place.era! >= (this.resumed?.era ?? 0);
+      if (mayRest && (await looks.isLevel(ns, place)))
+        return this.running.has(part) ? this.ended(ns, part) : undefined;
       let start = after(place);
       if (part.isOvertaken) start = { from: "earliest", floor: undefined };
       else if (leeway?.asOf !== undefined)

@@ -106,6 +106,18 @@ export class Looks {
     return this.session.queries.ask(ns, query, this.access, this.timeoutMs);
   }
 
+  /** Whether a log ends at a place. A head that anybody may ask for shows that, with no token to sign and to check. */
+  async isLevel(ns: string, { seq, root, era }: Place): Promise<boolean> {
+    if (root === undefined) return false;
+    const answer = await this.session.queries.ask(ns, TIME, {}, this.timeoutMs).catch((error: unknown) => {
+      if (isError(error, "stopped", ...NO_ANSWER)) throw error;
+    });
+    const head = answer?.head;
+    return (
+      head?.item.size === seq && toHex(head.item.root) === root && eraOf(head.certificate.statement) === era
+    );
+  }
+
   /** Throws if a trim or a recovery has passed a place. That shows only with the entry after it. */
   async check(ns: string, place: Place): Promise<void> {
     const span = {

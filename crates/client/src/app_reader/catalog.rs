@@ -23,7 +23,7 @@ pub(crate) struct Catalog {
     is_listed: HashSet<NsId>,
     pub listers: Arc<Listers>,
     /// Those of the listers that it has read itself, in order.
-    notes: Vec<Cursor>,
+    notes: Vec<(NsId, Seq)>,
     /// The last entry read.
     seq: Seq,
     /// The last entry that was trimmed before the first read.
@@ -105,7 +105,7 @@ impl Catalog {
 
     fn take(&mut self, entries: &[Entry]) {
         for (listing, note) in entries.iter().filter_map(|entry| self.listers.take(entry)) {
-            self.notes.extend(note);
+            self.notes.extend(note.map(|note| (note.ns, note.seq)));
             self.listed.extend(self.is_listed.insert(listing.ns).then_some(listing.ns));
         }
         self.seq = entries.last().map_or(self.seq, |entry| entry.seq);
@@ -125,8 +125,9 @@ impl Catalog {
         &self.listed
     }
 
-    pub fn notes(&self) -> &[Cursor] {
-        &self.notes
+    /// Those after the first so many.
+    pub fn notes(&self, after: usize) -> impl ExactSizeIterator<Item = Cursor> {
+        self.notes[after..].iter().map(|(id, seq)| Cursor::mark(*id, *seq))
     }
 
     /// Whether one of a group's places is only a note.

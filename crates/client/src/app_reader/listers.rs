@@ -42,8 +42,8 @@ impl Listers {
 
     /// Whether an owner has listed a namespace, or None if it has no note.
     pub fn counts(&self, ns: NsId) -> Option<bool> {
-        let [first, last] =
-            [0, u8::MAX].map(|byte| notes::lister_id(self.catalog, ns, &PublicKey([byte; 32])));
+        let first = notes::lister_id(self.catalog, ns, &PublicKey([0; 32]));
+        let last = notes::of_key(first, &PublicKey([u8::MAX; 32]));
         let (owners, ids) = &*self.known();
         ids.range(first..=last).map(|id| owners.ever.iter().any(|key| notes::names(*id, key))).max()
     }
@@ -60,11 +60,21 @@ impl Listers {
         if self.counts(place.ns) != Some(false) {
             return Ok(());
         }
+        Err(self.refusal(client, place, is_listed, access).await)
+    }
+
+    pub async fn refusal(
+        &self,
+        client: &Client,
+        place: Cursor,
+        is_listed: bool,
+        access: &Access,
+    ) -> ReadError {
         let read = Read { access: access.clone(), ..Read::new(place.ns) };
         match client.look(&read, Start::At(1)).await {
-            Err(error @ (ReadError::NotFound | ReadError::Deleted { .. } | ReadError::Stopped)) => Err(error),
-            _ if is_listed || place.root.is_some() => Err(ReadError::Foreign),
-            _ => Err(ReadError::NotReader),
+            Err(error @ (ReadError::NotFound | ReadError::Deleted { .. } | ReadError::Stopped)) => error,
+            _ if is_listed || place.root.is_some() => ReadError::Foreign,
+            _ => ReadError::NotReader,
         }
     }
 }

@@ -23,7 +23,11 @@ pub(super) fn member_id(catalog: NsId, ns: NsId) -> NsId {
 
 /// Its second half is that of the key. The note's number is the time of that key's first listing.
 pub(super) fn lister_id(catalog: NsId, ns: NsId, signer: &PublicKey) -> NsId {
-    let mut id = id(format!("keelway lister {catalog} {ns}"));
+    of_key(id(format!("keelway lister {catalog} {ns}")), signer)
+}
+
+/// That of another lister of the same namespace.
+pub(super) fn of_key(mut id: NsId, signer: &PublicKey) -> NsId {
     id.0[16..].copy_from_slice(&signer.0[16..]);
     id
 }

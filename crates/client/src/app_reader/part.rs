@@ -4,11 +4,13 @@ use super::close::Close;
 use super::letters::DeadLetters;
 use super::listers::Listers;
 use super::piece::{Notice, Piece};
-use super::starts::{LOOKS_IN_FLIGHT, Leeway, Resumed};
+use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{NsId, Seq, Time};
-use keelway_protocol::{Cursor, Doubt, Read, ReadError, Start};
+use keelway_protocol::{Access, Answer, Cursor, Doubt, Question, Read, ReadError, Start};
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -25,6 +27,10 @@ const REVISIT: (Duration, Duration) = (Duration::from_secs(5), Duration::from_mi
 /// The same for the namespaces that the node has no room to follow. Each visit asks for a follow, and failing that
 /// reads to the head.
 const POLL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(1));
+
+/// So many namespaces are opened at once, since that takes far more memory than following them. One that has not
+/// answered within the time lets the next begin.
+const OPENING: (usize, Duration) = (4096, Duration::from_millis(500));
 
 /// When the last of a reader's visits of each kind is due.
 #[derive(Default)]
@@ -58,13 +64,23 @@ pub(super) struct Shared {
     pub rules: Rules,
     listers: Arc<Listers>,
     revisits: Revisits,
-    surveys: Semaphore,
+    turns: Semaphore,
 }
 
 impl Shared {
     pub fn new(client: Client, read: Read, listers: Arc<Listers>, rules: Rules) -> Arc<Self> {
-        let (revisits, surveys) = (Revisits::default(), Semaphore::new(LOOKS_IN_FLIGHT));
-        Arc::new(Self { client, read, rules, listers, revisits, surveys })
+        let (revisits, turns) = (Revisits::default(), Semaphore::new(OPENING.0));
+        Arc::new(Self { client, read, rules, listers, revisits, turns })
+    }
+
+    async fn in_turn<F: Future>(&self, begin: impl FnOnce() -> F) -> F::Output {
+        let turn = self.turns.acquire().await;
+        let mut work = Box::pin(begin());
+        if let Ok(done) = Box::pin(tokio::time::timeout(OPENING.1, &mut work)).await {
+            return done;
+        }
+        drop(turn);
+        work.await
     }
 }
 
@@ -189,7 +205,7 @@ impl Part {
             if self.hold.take_if(|hold| matches!(**hold, Hold::Backlog)).is_some() {
                 return Some(None);
             } else if let Some(hold) = self.hold.take() {
-                match Box::pin(self.get_past(*hold)).await {
+                match Box::pin(self.get_past(hold)).await {
                     Some(step) => return Some(Some(step)),
                     None => continue,
                 }
@@ -232,10 +248,10 @@ impl Part {
     }
 
     /// Nothing is passed over before the dead-letter namespace has it, and only a loss is passed over without one.
-    async fn get_past(&mut self, hold: Hold) -> Option<Step> {
+    async fn get_past(&mut self, hold: Box<Hold>) -> Option<Step> {
         let shared = self.shared.clone();
         let Shared { client, read, rules, .. } = &*shared;
-        let (mut piece, mut error, is_rejected) = match hold {
+        let (mut piece, mut error, is_rejected) = match *hold {
             Hold::Rejected(piece, error) => (piece, error, true),
             Hold::Missed(piece) => (piece, "the entries were trimmed".into(), false),
             Hold::Backlog => return None,
@@ -298,8 +314,8 @@ impl Part {
     async fn next_piece(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
         loop {
             if self.reader.is_none() {
-                let piece = Box::pin(self.begin()).await?;
-                if piece.is_some() || self.hold.is_some() {
+                let piece = self.shared.clone().in_turn(|| self.begin()).await?;
+                if piece.is_some() || self.hold.is_some() || self.reader.is_none() {
                     return Ok(piece);
                 }
             }
@@ -319,33 +335,67 @@ impl Part {
                 self.hold = Some(Hold::Backlog.into());
                 return Ok(None);
             }
-            let reader = self.reader.as_mut().expect("it has begun");
-            match if size.is_some() { Some(reader.next_batch().await) } else { None } {
-                Some(Some(batch)) => {
-                    let (batch, after) = (batch?, reader.cursor());
-                    self.close.see(&batch.entries);
-                    let piece = Piece::of_batch(self.place, batch, after);
-                    return Ok(Some(Piece { tries: std::mem::take(&mut self.tries), ..piece }.into()));
-                }
+            if size.is_some()
+                && let Some(piece) = poll_fn(|cx| self.poll_piece(cx)).await?
+            {
+                return Ok(Some(piece));
+            }
+            match self.close {
                 // The last entries came after the read had begun.
-                Some(None) if matches!(self.close, Close::Found { .. }) => self.reader = None,
-                Some(None) if self.close.due().is_none_or(|due| due > Instant::now()) => return Ok(None),
-                _ => self.close = Box::pin(self.survey()).await?,
+                Close::Found { .. } => self.reader = None,
+                Close::Open(Some(due)) if due <= Instant::now() => {
+                    self.close = Box::pin(self.survey()).await?
+                }
+                _ => return Ok(None),
             }
         }
     }
 
-    async fn survey(&self) -> Result<Close, ReadError> {
-        let Shared { client, rules, surveys, .. } = &*self.shared;
-        let _turn = surveys.acquire().await;
-        Close::survey(client, &self.read(), rules.closes.unwrap_or_default()).await
+    fn poll_piece(&mut self, cx: &mut Context) -> Poll<Result<Option<Box<Piece>>, ReadError>> {
+        let reader = self.reader.as_mut().expect("it has begun");
+        let Some(batch) = ready!(reader.poll_batch(cx)).transpose()? else { return Poll::Ready(Ok(None)) };
+        self.close.see(&batch.entries);
+        let piece = Piece::of_batch(self.place, batch, reader.cursor());
+        Poll::Ready(Ok(Some(Piece { tries: std::mem::take(&mut self.tries), ..piece }.into())))
     }
 
-    /// Opens the read. It gives a piece if no entry is there to bring its start to the consumer.
+    async fn survey(&self) -> Result<Close, ReadError> {
+        let (Shared { client, rules, .. }, read) = (&*self.shared, self.read());
+        self.shared.in_turn(|| Close::survey(client, &read, rules.closes.unwrap_or_default())).await
+    }
+
+    /// Whether a read that ends would give nothing. A head that anybody may ask for shows that, with no token to sign
+    /// and to check.
+    async fn is_level(&self) -> Result<bool, ReadError> {
+        let Cursor { ns, seq, root, era, .. } = self.place;
+        let ends = !self.shared.read.follow || self.polls;
+        if !(ends
+            && root.is_some()
+            && era >= self.resumed.era
+            && matches!(self.close, Close::Done | Close::Open(None)))
+        {
+            return Ok(false);
+        }
+        match self.shared.client.ask(ns, Access::Public, Question::AnyHead).await {
+            Ok(Answer::Head(head)) => {
+                Ok((head.item.size, Some(head.item.root), head.certificate.statement.era())
+                    == (seq, root, era))
+            }
+            Err(error @ (ReadError::Timeout(_) | ReadError::Stopped)) => Err(error),
+            _ => Ok(false),
+        }
+    }
+
+    /// Opens the read, unless that has nothing to give. It gives a piece if no entry is there to bring its start to the consumer.
     async fn begin(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
         let Shared { client, read, listers, .. } = &*self.shared;
-        listers.admit(client, self.place, self.is_listed, &read.access).await?;
-        let reader = self.reader.insert(self.open().await?.into());
+        if listers.counts(self.place.ns) == Some(false) {
+            return Err(Box::pin(listers.refusal(client, self.place, self.is_listed, &read.access)).await);
+        } else if self.is_level().await? {
+            self.failures = 0;
+            return Ok(None);
+        }
+        let reader = self.reader.insert(Box::pin(self.open()).await?.into());
         let cursor = reader.cursor();
         (self.failures, self.has_left, self.size) = (0, false, reader.head().item.size);
         if std::mem::take(&mut self.is_overtaken) {

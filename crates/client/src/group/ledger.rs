@@ -5,6 +5,7 @@
 use super::record::{Record, Snapshot};
 use super::{Claim, Shares};
 use crate::app_reader::{ANY_SIZE, Catalog, Resumed};
+use crate::places::Places;
 use keelway_format::{Era, NsId, Seq, Time};
 use keelway_protocol::Cursor;
 use serde::{Deserialize, Serialize};
@@ -50,9 +51,9 @@ pub(super) struct Ledger {
     workers: BTreeMap<String, Member>,
     /// For each share, the entry as of which it was last called done.
     done_at: [Seq; Shares::COUNT as usize],
-    places: BTreeMap<NsId, Cursor>,
+    places: Places,
     /// Where the group began or was last moved to, or nothing for entry 0. No worker's copy of a place is one.
-    starts: BTreeMap<NsId, Cursor>,
+    starts: Places,
     /// For each start that may still move past a trim, the last entry from before the group.
     older: BTreeMap<NsId, Seq>,
 }
@@ -69,7 +70,7 @@ impl Default for Ledger {
             workers,
             done_at: [0; _],
             places,
-            starts: BTreeMap::new(),
+            starts: Places::default(),
             older,
         }
     }
@@ -83,16 +84,16 @@ impl Ledger {
             Some(Record::Begin { places, sizes, forget }) => {
                 for copy in forget {
                     if self.place(copy.ns) == Some(copy) {
-                        self.places.remove(&copy.ns);
-                        self.starts.remove(&copy.ns);
+                        self.places.remove(copy.ns);
+                        self.starts.remove(copy.ns);
                     }
                 }
                 for start in places {
-                    self.places.entry(start.ns).or_insert_with(|| {
+                    if self.place(start.ns).is_none() {
                         self.older.extend(sizes.get(&start.ns.to_string()).map(|size| (start.ns, *size)));
-                        self.starts.extend((start.seq > 0 && !start.is_mark()).then_some((start.ns, start)));
-                        start
-                    });
+                        self.starts.extend((start.seq > 0 && !start.is_mark()).then_some(start));
+                        self.places.insert(start);
+                    }
                 }
             }
             Some(Record::Claim { worker, lease_ms, shares, own_places }) => {
@@ -124,7 +125,7 @@ impl Ledger {
                 let places = places.into_iter().filter(|cursor| shares.covers(cursor.ns));
                 let passes_trim =
                     |place: &Cursor| place.root.is_none() && self.older.get(&place.ns) >= Some(&place.seq);
-                self.starts.extend(places.clone().filter(passes_trim).map(|start| (start.ns, start)));
+                self.starts.extend(places.clone().filter(passes_trim));
                 self.set_places(places);
                 // Those that it owes to a newcomer are for that one to finish, from its own places.
                 let (due, at) = (self.due(&worker), if as_of > 0 { as_of } else { seq });
@@ -138,7 +139,7 @@ impl Ledger {
                 self.drop_workers(|_, _| true);
                 self.done_at.fill(0);
                 self.doubts_until = self.doubts_until.min(time.0);
-                self.starts.extend(places.iter().map(|start| (start.ns, *start)));
+                self.starts.extend(places.iter().copied());
                 self.set_places(places);
             }
             Some(Record::Snapshot(_)) | None => {}
@@ -147,7 +148,7 @@ impl Ledger {
 
     fn set_places(&mut self, places: impl IntoIterator<Item = Cursor>) {
         for cursor in places {
-            self.places.insert(cursor.ns, cursor);
+            self.places.insert(cursor);
             self.older.remove(&cursor.ns);
         }
     }
@@ -203,23 +204,28 @@ impl Ledger {
     }
 
     pub fn place(&self, ns: NsId) -> Option<Cursor> {
-        self.places.get(&ns).copied()
+        self.places.get(ns)
     }
 
     pub fn places(&self) -> impl ExactSizeIterator<Item = Cursor> {
-        self.places.values().copied()
+        self.places.iter()
+    }
+
+    /// Where a worker goes on that keeps no places of its own.
+    pub fn kept(&self) -> Places {
+        self.places.clone()
     }
 
     /// Where a worker goes on that has these places of its own. They are only those that batches have moved, so the
     /// starts and the catalog's mark come from here.
-    pub fn with_own(&self, own: Vec<Cursor>, catalog: &Catalog) -> Vec<Cursor> {
-        let start = |copy: Cursor| match self.starts.get(&copy.ns) {
+    pub fn with_own(&self, own: Vec<Cursor>, catalog: &Catalog) -> Places {
+        let start = |copy: Cursor| match self.starts.get(copy.ns) {
             _ if catalog.is_mark(&copy) => copy,
-            Some(start) => *start,
+            Some(start) => start,
             None => Cursor::bare(copy.ns, 0, 0),
         };
         let copies = self.places().filter(|copy| !catalog.is_note(copy));
-        let mut places = BTreeMap::from_iter(copies.map(|copy| (copy.ns, start(copy))));
+        let mut places = Places::from_iter(copies.map(start));
         for place in own {
             let place = match self.place(place.ns) {
                 Some(mark) if catalog.is_mark(&mark) => catalog.moved_by_hand(mark, Some(&place)),
@@ -227,9 +233,9 @@ impl Ledger {
                 Some(copy) if place.root.is_none() && place.era == 0 => Cursor { era: copy.era, ..place },
                 _ => place,
             };
-            places.insert(place.ns, place);
+            places.insert(place);
         }
-        places.into_values().collect()
+        places
     }
 
     /// Whether this worker is the one that keeps the log short.
@@ -257,11 +263,11 @@ impl Ledger {
     }
 
     pub fn snapshot(&self) -> Vec<Record> {
-        let (mut places, parts) = (self.places(), self.places.len() / PLACES_PER_PART + 1);
+        let (mut places, parts) = (self.places.sorted(), self.places().len() / PLACES_PER_PART + 1);
         let part = |part| {
             let (workers, done_at) = (self.workers.clone(), self.done_at.into());
             let places = Vec::from_iter(places.by_ref().take(PLACES_PER_PART));
-            let starts = places.iter().filter_map(|place| self.starts.get(&place.ns).copied()).collect();
+            let starts = places.iter().filter_map(|place| self.starts.get(place.ns)).collect();
             let Self { seq: at, era, doubts_until, last_join, has_own_places: own_places, .. } = *self;
             Record::Snapshot(Snapshot {
                 at,
@@ -293,7 +299,7 @@ impl Ledger {
                 (ledger.doubts_until, ledger.last_join, ledger.has_own_places) =
                     (one.doubts_until, one.last_join, one.own_places);
                 ledger.set_places(one.places.iter().copied());
-                ledger.starts.extend(one.starts.iter().map(|start| (start.ns, *start)));
+                ledger.starts.extend(one.starts.iter().copied());
                 if found.len() == one.parts {
                     return Some(ledger);
                 }
@@ -349,7 +355,7 @@ mod tests {
             }
             let state = json!({
                 "fences": BTreeMap::from_iter(ledger.workers.iter().map(|(worker, member)| (worker, member.fence))),
-                "places": Vec::from_iter(ledger.places()),
+                "places": Vec::from_iter(ledger.places.sorted()),
                 "older": ledger.older,
                 "last_join": ledger.last_join,
                 "done_at": ledger.done_at[1],

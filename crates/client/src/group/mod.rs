@@ -25,6 +25,7 @@ use record::Record;
 use seat::{Ask, Seat};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
 
 /// A group, and how one worker takes part in it.
 #[derive(Clone, Debug)]
@@ -118,10 +119,16 @@ impl Group {
     /// All of it is safe to repeat, also if an earlier try's writes still land.
     async fn open(&self, client: &Client) -> Result<(Log, AppReader), GroupError> {
         let read = Read { from: Start::Earliest, follow: self.follow, ..self.read(self.source) };
+        // The log of a group that exists is read beside the catalog, since each may be long.
+        let (mut early, own, log) = (JoinSet::new(), client.clone(), self.read(self.id(client)).follow());
+        early.spawn(async move { Log::open(&own, log).await });
         let catalog = Catalog::open(client, &read, self.is_app).await?;
         self.check_dead_letter(client).await?;
         self.create(client).await?;
-        let log = Log::open(client, self.read(self.id(client)).follow()).await?;
+        let log = match early.join_next().await {
+            Some(Ok(Ok(log))) if log.ledger.place(self.source).is_some() => log,
+            _ => Log::open(client, self.read(self.id(client)).follow()).await?,
+        };
         let mut began = log.ledger.place(began_id());
         if log.ledger.place(self.source).is_none() {
             let new = catalog.listed().iter().copied().filter(|ns| log.ledger.place(*ns).is_none()).collect();
@@ -132,7 +139,7 @@ impl Group {
                 client.send(self.draft(client, &record)).await.saved()?;
             }
             let has_run = copies().any(|place| place.root.is_some());
-            let mut starts = Vec::from_iter(catalog.notes().iter().map(|note| (*note, Leeway::Older(0))));
+            let mut starts = Vec::from_iter(catalog.notes(0).map(|note| (note, Leeway::Older(0))));
             starts.extend(client.starts(&read.clone().start(self.from), new, catalog.time, has_run).await?);
             // A start that is yet to be found has no record.
             if starts.iter().any(|(_, leeway)| matches!(leeway, Leeway::AsOf { .. })) {

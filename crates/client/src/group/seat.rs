@@ -8,6 +8,7 @@ use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
 use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
 use crate::client::Client;
+use crate::places::Places;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
 use keelway_protocol::{Batch, Cursor, Doubt, Draft, Outcome, ReadError};
 use std::collections::BTreeMap;
@@ -171,7 +172,7 @@ impl Seat {
                 Some(Ask::PutBack) => self.put_back(),
                 Some(Ask::Reject(error)) => self.reject(error),
                 Some(Ask::Flush(done)) => _ = done.send(()),
-                Some(Ask::Resume(places)) => self.resume(places),
+                Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
                 None => {}
             },
             () = tokio::time::sleep_until(self.renew_at), if stage.is_some() => {}
@@ -240,16 +241,15 @@ impl Seat {
         if self.group.own_places && claim.shares != Shares::NONE {
             self.give(Turn::Claimed(claim));
         } else {
-            self.resume(self.log.ledger.places().collect());
+            self.resume(self.log.ledger.kept());
         }
     }
 
-    fn resume(&mut self, places: Vec<Cursor>) {
+    fn resume(&mut self, places: Places) {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
             (*stage, self.sieve) = (Stage::Reading, Sieve::default());
             let ledger = &self.log.ledger;
             self.reader.catalog.listers.recall(ledger.places());
-            let places = ledger.with_own(places, &self.reader.catalog);
             let older = ledger.older().iter().filter(|_| !self.has_put_back);
             let leeways = older.map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
             self.reader.seek(claim.shares, places, leeways, ledger.doubted());
@@ -263,11 +263,11 @@ impl Seat {
                     && !catalog.lists(own.ns)
                     && catalog.covers(own)
             };
-            self.reader.check(self.reader.cursors().filter(may_be_lost).collect());
+            self.reader.check(self.reader.places().filter(may_be_lost).collect());
             let differs = |own: &Cursor| {
                 ledger.place(own.ns).map_or(self.reader.catalog.lists(own.ns), |copy| copy != *own)
             };
-            let differing = self.reader.cursors().filter(differs);
+            let differing = self.reader.places().filter(differs);
             self.unsaved = differing.map(|cursor| (cursor.ns, cursor)).collect();
         }
     }
@@ -321,13 +321,15 @@ impl Seat {
         let (catalog, ledger) = (&self.reader.catalog, &self.log.ledger);
         let held = self.unsaved.get(&self.group.source).copied().or(ledger.place(self.group.source));
         let mark = catalog.next_mark(held).ok().flatten().filter(|_| moves_mark);
-        let mut new = catalog.notes()[self.noted..].to_vec();
-        self.noted = catalog.notes().len();
+        let is_new = |place: &Cursor| ledger.place(place.ns).is_none();
+        let mut new = Vec::from_iter(catalog.notes(self.noted).filter(is_new));
+        self.noted += catalog.notes(self.noted).len();
         if mark.is_some() {
-            new.extend(catalog.listed()[self.placed..].iter().map(|ns| Cursor::bare(*ns, 0, 0)));
+            new.extend(
+                catalog.listed()[self.placed..].iter().map(|ns| Cursor::bare(*ns, 0, 0)).filter(is_new),
+            );
             self.placed = catalog.listed().len();
         }
-        new.retain(|place| ledger.place(place.ns).is_none());
         for places in new.chunks(PLACES_PER_RECORD) {
             self.post(&Record::Begin { places: places.into(), sizes: BTreeMap::new(), forget: Vec::new() })
                 .await?;
