@@ -46,14 +46,15 @@ impl DeadLetters {
     }
 }
 
-fn letters_of(Entry { seq, time, write }: &Entry) -> Vec<Value> {
+fn letters_of(entry @ Entry { seq, time, write }: &Entry) -> Vec<Value> {
     let (kind, signer) = (write.body.action.kind(), write.signatures().next().map(|(key, _)| key));
-    let with = |mut more: Value| {
-        let place = json!({"ns": write.body.ns, "seq": seq, "time": time.0, "kind": kind, "signer": signer});
-        more.as_object_mut()
-            .into_iter()
-            .for_each(|more| more.extend(place.as_object().cloned().unwrap_or_default()));
-        more
+    let with = |mut letter: Value| {
+        (letter["ns"], letter["seq"], letter["time"]) = (json!(write.body.ns), json!(seq), json!(time.0));
+        (letter["kind"], letter["signer"]) = (json!(kind), json!(signer));
+        if let Some(batch) = entry.batch() {
+            letter["batch"] = json!({"first": batch.start(), "last": batch.end()});
+        }
+        letter
     };
     let Some(payload) = write.payload() else { return vec![with(json!({}))] };
     match str::from_utf8(payload) {

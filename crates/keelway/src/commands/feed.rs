@@ -44,20 +44,27 @@ impl<'a> Line<'a> {
         with_eras(batch).map(move |(entry, era)| Self::new(entry, era, with_ns))
     }
 
-    /// What was missed comes before the entries, and closes come after them.
     pub fn all(batch: &AppBatch, with_ns: bool) -> Vec<u8> {
-        let mut lines = Vec::new();
-        let tell = |lines: &mut Vec<u8>, kind: &str| {
+        Self::with_cuts(batch, with_ns).0
+    }
+
+    /// The lines, and the lengths after which they may be cut, none of which is within an atomic batch. What was missed
+    /// comes before the entries, and closes come after them.
+    pub fn with_cuts(batch: &AppBatch, with_ns: bool) -> (Vec<u8>, Vec<usize>) {
+        let (mut lines, mut cuts) = (Vec::new(), Vec::new());
+        let tell = |lines: &mut Vec<u8>, cuts: &mut Vec<usize>, kind: &str| {
             for notice in for_sinks(batch).filter(|notice| notice.kind() == kind) {
                 print::json_line(&mut *lines, notice).expect("a notice is JSON");
+                cuts.push(lines.len());
             }
         };
-        tell(&mut lines, "missed");
-        for line in Line::each(batch, with_ns) {
+        tell(&mut lines, &mut cuts, "missed");
+        for (line, entry) in Line::each(batch, with_ns).zip(&batch.entries) {
             print::json_line(&mut lines, &line).expect("an entry is JSON");
+            cuts.extend(entry.ends_write().then_some(lines.len()));
         }
-        tell(&mut lines, "closed");
-        lines
+        tell(&mut lines, &mut cuts, "closed");
+        (lines, cuts)
     }
 }
 

@@ -28,9 +28,10 @@ function lettersOf({
   time,
   kind,
   signer,
+  batch,
   data,
 }: Entry): { seq: number; kind: string; part?: number }[] {
-  const place = { ns, seq, time, kind, signer };
+  const place = { ns, seq, time, kind, signer, batch };
   if (kind !== "data") return [place];
   const text = data.length <= TEXT_BYTES ? textOf(data) : undefined;
   const parts = Math.ceil(data.length / PART_BYTES);

@@ -207,7 +207,7 @@ impl Sink {
                 }
                 Ok(())
             }
-            Self::Webhook(webhook) => webhook.post(fence, Line::all(batch, true).into(), stop, is_owed).await,
+            Self::Webhook(webhook) => webhook.post(fence, Line::with_cuts(batch, true), stop, is_owed).await,
         }
     }
 }

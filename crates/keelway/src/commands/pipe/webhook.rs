@@ -9,7 +9,7 @@ use reqwest::{StatusCode, Url, header, redirect};
 use std::time::{Duration, SystemTime};
 use tokio_util::sync::CancellationToken;
 
-/// Only a single line makes a longer body. It is within the usual servers' limit.
+/// Only a single line or atomic batch makes a longer body. It is within the usual servers' limit.
 const BODY_BYTES: usize = 1_000_000;
 /// A longer `Retry-After` counts as this.
 const LONGEST_ASKED: Duration = Duration::from_secs(60);
@@ -51,14 +51,16 @@ impl Webhook {
     pub async fn post(
         &mut self,
         fence: Option<u64>,
-        mut lines: Bytes,
+        (lines, cuts): (Vec<u8>, Vec<usize>),
         stop: &CancellationToken,
         is_owed: impl Fn() -> bool,
     ) -> Result<()> {
         // They count from the first failure, which may itself take the whole time-out.
         let mut tries = None;
-        while !lines.is_empty() && is_owed() {
-            let body = lines.slice(..first_lines(&lines, self.body_bytes));
+        let (lines, mut sent) = (Bytes::from(lines), 0);
+        let end = |sent, most_bytes| end_of_body(&cuts, sent, most_bytes).unwrap_or(lines.len());
+        while sent < lines.len() && is_owed() {
+            let body = lines.slice(sent..end(sent, self.body_bytes));
             let mut request =
                 self.http.post(self.url.clone()).header(header::CONTENT_TYPE, "application/x-ndjson");
             if let Some(fence) = fence {
@@ -76,8 +78,8 @@ impl Webhook {
             };
             let status = answer.status();
             if status.is_success() {
-                (lines, tries) = (lines.slice(body.len()..), None);
-            } else if status == StatusCode::PAYLOAD_TOO_LARGE && first_lines(&body, 0) < body.len() {
+                (sent, tries) = (sent + body.len(), None);
+            } else if status == StatusCode::PAYLOAD_TOO_LARGE && end(sent, 0) < sent + body.len() {
                 self.body_bytes = body.len() / 2;
             } else {
                 let is_busy = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
@@ -102,12 +104,8 @@ fn wait_in(text: &str) -> Option<Duration> {
     text.parse().map(Duration::from_secs).ok().or_else(|| httpdate::parse_http_date(text).ok().map(until))
 }
 
-/// The length of as many whole lines as fit, and at least one.
-fn first_lines(lines: &[u8], most_bytes: usize) -> usize {
-    let is_end = |byte: &u8| *byte == b'\n';
-    let end = lines[..most_bytes.min(lines.len())]
-        .iter()
-        .rposition(is_end)
-        .or_else(|| lines.iter().position(is_end));
-    end.map_or(lines.len(), |end| end + 1)
+/// The last cut that fits a body which begins at `start`, or else the first after that.
+fn end_of_body(cuts: &[usize], start: usize, most_bytes: usize) -> Option<usize> {
+    let later = &cuts[cuts.partition_point(|cut| *cut <= start)..];
+    later.get(later.partition_point(|cut| cut - start <= most_bytes).saturating_sub(1)).copied()
 }
