@@ -35,8 +35,8 @@ pub(crate) enum Message {
 pub(crate) enum Listener {
     Write(Callback),
     Answer(oneshot::Sender<Result<Answer, ReadError>>),
-    /// Boxed, since a channel takes room for 32 at once, and a client may have 65,536.
-    Read(mpsc::UnboundedSender<Box<ReadEvent>>),
+    /// Tokio's channel takes a kilobyte while it is empty, and a client may have 65,536.
+    Read(futures::channel::mpsc::UnboundedSender<ReadEvent>),
 }
 
 /// The machine bounds how many of these are under way.
@@ -292,7 +292,7 @@ impl Driver {
 
     fn tell_reader(&self, id: Id, event: ReadEvent) {
         if let Some(Listener::Read(reader)) = self.listeners.get(&id) {
-            drop(reader.send(event.into()));
+            drop(reader.unbounded_send(event));
         }
     }
 

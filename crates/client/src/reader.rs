@@ -2,13 +2,12 @@
 
 use crate::client::Client;
 use crate::driver::{Listener, ReadEvent};
-use futures::Stream;
+use futures::{Stream, StreamExt, channel::mpsc};
 use keelway_format::{Certified, Entry, Head, Page, Seq};
 use keelway_protocol::{Batch, Command, Cursor, Id, Lineage, Place, Read, ReadError};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use tokio::sync::mpsc;
 
 /// Yields consecutive verified entries, with no gap and no repeat, across any number of nodes. It
 /// fetches a bounded amount ahead, so it may be left unread for any time. An error ends it.
@@ -21,7 +20,7 @@ pub struct Reader {
     last: Seq,
     skipped: Seq,
     /// What is left of the batch that is being yielded entry by entry.
-    rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>, Lineage)>,
+    rest: Option<(std::vec::IntoIter<Entry>, Arc<Page>, Box<Lineage>)>,
 }
 
 /// Ends the read when dropped, also while it is being opened.
@@ -29,7 +28,7 @@ pub struct Reader {
 struct Feed {
     client: Client,
     id: Id,
-    events: mpsc::UnboundedReceiver<Box<ReadEvent>>,
+    events: mpsc::UnboundedReceiver<ReadEvent>,
     /// The next event, if it has been looked at. It still counts against the budget.
     peeked: Option<Box<ReadEvent>>,
     unreported_bytes: usize,
@@ -40,11 +39,11 @@ struct Feed {
 
 impl Reader {
     pub(crate) async fn open(client: Client, read: Read) -> Result<Self, ReadError> {
-        let (id, (sender, events)) = (client.id(), mpsc::unbounded_channel());
+        let (id, (sender, events)) = (client.id(), mpsc::unbounded());
         let is_paced = read.latest.is_some();
         client.command(id, Command::Read(read), Some(Listener::Read(sender)));
         let mut feed = Feed { client, id, events, peeked: None, unreported_bytes: 0, is_paced, ended: false };
-        match feed.events.recv().await.map(|event| *event) {
+        match feed.events.next().await {
             Some(ReadEvent::Started(head, cursor)) => Ok(Self {
                 feed,
                 head: *head,
@@ -61,6 +60,12 @@ impl Reader {
     /// The namespace's head when the read started.
     pub fn head(&self) -> &Certified<Head> {
         &self.head
+    }
+
+    /// The same head's size. Its proof is let go, for one of very many readers.
+    pub(crate) fn take_size(&mut self) -> Seq {
+        self.head.proof.siblings = Vec::new();
+        self.head.item.size
     }
 
     /// How many entries it passed over just before the last batch, as one that follows the [latest](Read::latest) does.
@@ -90,7 +95,7 @@ impl Reader {
     /// Waits until [`Reader::next_batch`] has an answer, and gives the size of that batch's head, or 0 at the end.
     pub(crate) async fn peek_size(&mut self) -> Seq {
         if self.feed.peeked.is_none() && !self.feed.ended {
-            self.feed.peeked = self.feed.events.recv().await;
+            self.feed.peeked = self.feed.events.next().await.map(Box::new);
         }
         if let Some(ReadEvent::Entries(batch)) = self.feed.peeked.as_deref() {
             batch.page.head.item.size
@@ -105,7 +110,7 @@ impl Reader {
             self.rest = None;
             let Some(batch) = ready!(self.poll_feed(cx)?) else { return Poll::Ready(None) };
             self.place.descend(batch.lineage);
-            self.rest = Some((batch.entries.into_iter(), batch.page, batch.lineage));
+            self.rest = Some((batch.entries.into_iter(), batch.page, batch.lineage.into()));
         }
         Poll::Ready(Some(Ok(())))
     }
@@ -118,7 +123,9 @@ impl Reader {
 
     pub fn poll_batch(&mut self, cx: &mut Context) -> Poll<Option<Result<Batch, ReadError>>> {
         let next = match self.rest.take().filter(|(entries, ..)| entries.len() > 0) {
-            Some((entries, page, lineage)) => Some(Ok(Batch { entries: entries.collect(), page, lineage })),
+            Some((entries, page, lineage)) => {
+                Some(Ok(Batch { entries: entries.collect(), page, lineage: *lineage }))
+            }
             None => ready!(self.poll_feed(cx)),
         };
         if let Some(Ok(Batch { entries, page, lineage })) = &next
@@ -158,10 +165,10 @@ impl Feed {
             self.report();
         }
         let event = match self.peeked.take() {
-            Some(event) => Some(event),
-            None => ready!(self.events.poll_recv(cx)),
+            Some(event) => Some(*event),
+            None => ready!(self.events.poll_next_unpin(cx)),
         };
-        let end = match event.map(|event| *event) {
+        let end = match event {
             Some(ReadEvent::Entries(batch)) => {
                 self.unreported_bytes += batch.weight();
                 // It is reported in steps, so that a small live page costs no message.

@@ -99,6 +99,7 @@ impl Open {
     /// A read counts for the page that it will bring, and a look-up for its chain of handovers.
     fn session_bytes(&self) -> usize {
         match &self.ask.what {
+            What::Query(asked) if asked.query == Query::TIME => self.bytes(),
             _ if self.brings_entries() => limits::PAGE_BYTES / 4,
             What::Query(asked) if asked.query.locates() => LOCATION_BYTES,
             _ => self.bytes(),

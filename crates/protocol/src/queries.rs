@@ -333,7 +333,9 @@ impl Queries {
 
     fn next_to_send(&mut self) -> Option<Tag> {
         while let Some(tag) = self.calls.next_queued() {
-            if !matches!(self.calls.get(tag)?.what.asker, Asker::Reader(_)) {
+            let Open { asker, query, .. } = self.calls.get(tag)?.what;
+            // A reader of an app asks for each namespace's head.
+            if !matches!((asker, query), (Asker::Reader(_), _) | (Asker::Caller(_), Query::TIME)) {
                 return Some(tag);
             }
             self.calls.set(tag, Stage::Held);

@@ -365,6 +365,10 @@ impl Reader {
         {
             let Opened { page, mut entries, end } = held.remove();
             self.early_bytes -= weight(&page);
+            if self.early.is_empty() {
+                // An emptied map keeps its room, and a follow may now be idle for long.
+                self.early = BTreeMap::new();
+            }
             if end.left.size() < position {
                 continue;
             }

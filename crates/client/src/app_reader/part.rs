@@ -397,7 +397,7 @@ impl Part {
         }
         let reader = self.reader.insert(Box::pin(self.open()).await?.into());
         let cursor = reader.cursor();
-        (self.failures, self.has_left, self.size) = (0, false, reader.head().item.size);
+        (self.failures, self.has_left, self.size) = (0, false, reader.take_size());
         if std::mem::take(&mut self.is_overtaken) {
             // Only a node's word moves a start, and this one has taken that back.
             if cursor.seq <= self.place.seq {
