@@ -82,8 +82,24 @@ The host had a load of about 78 on 32 cores, and the command line was a `dev` bu
 
 Three sessions at 11.6 µs allow 260,000 a second, so the database is not the bound. Three Python workers at 31.7 µs, start-up included, would be near the target if each had a core. It needs a run on a calm host.
 
+## An app of 70,000 namespaces
+
+The targets are a pass with nothing new in under 2 s, and a following worker in under 400 MB. **Neither is reached.** `workloads/idle-app.py` measures both. These are single runs of the same commands, with three nodes and release builds without LTO, on a host with a load of 75 to 150 on 32 cores.
+
+| Step | A pass: seconds | The worker's processor, s | Its peak, MB | A follow, MB |
+|---|---|---|---|---|
+| Before | 16.6 | 9.9 | 1,607 | About 1,400 |
+| Heads with no token, 4,096 openings at once, places without room for a lineage, and boxed events | 15.2, and 154 namespaces failed as busy | 7.9 | 295 | 615 |
+| Such a head no longer counts as a quarter of a page, 2,048 are asked at once, and an idle read lets go of its proof, its empty map and Tokio's channel | 8.7 and 7.9 | 4.0 | 274 | 539 |
+
+The first guess was that the worker was the bound, since a third of its time went to signing tokens. But the leader now spends 7.2 s of processor on a pass, which is 100 µs for each head, and the followers 2 to 3 s each. Its profile is flat: it looks each sleeping namespace up in the index, states its head in a batch, and reads its policy in a job.
+No change to a client gets that to 2 s. It needs a question that names many namespaces, or that asks a committee which of its namespaces have grown since a batch.
+
+A followed namespace still costs about 6 KB, by the sizes of its types. Six copies of a lineage are 1.2 KB of that, and the two readers' own structs 2 KB.
+
 ## What went wrong
 
+- A webhook's bodies were cut at any line, so it could apply 75 entries of an atomic batch whose rest it rejected. They are now cut only between writes.
 - A worker that was done renewed its lease for ever, because it looked for the end only in turns in which it had not renewed. Three tests hung.
 - A worker with a long lease took 20 s to notice a dead one's lease of 2 s, since only an entry shows that time has passed. Each now also writes when another's lease is due to end.
 
