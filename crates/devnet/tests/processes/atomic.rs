@@ -3,7 +3,12 @@
 use crate::support::{Net, PATIENCE, eventually, sign};
 use futures::TryStreamExt;
 use keelway_client::{Client, Options, Read};
-use keelway_format::{Action, Body, Change, Entry, NsId, Setting, WriteId};
+use keelway_format::version::{UNNAMED, V0_6};
+use keelway_format::wire::{self, Query, Reply, Request};
+use keelway_format::{
+    Action, Body, Change, Decline, Entry, NotYet, NsId, Setting, WriteId, decode_all, encode,
+};
+use std::cell::RefCell;
 use std::path::Path;
 
 fn line(seq: u64) -> String {
@@ -54,7 +59,7 @@ async fn a_batch_takes_its_numbers_once_and_is_read_from_any_of_them() {
     (0..3).for_each(|at| net.devnet.restart(at).unwrap());
     assert_eq!(net.post(2, &named(90_000, lines(3..=1026))).1["seq"], 3);
     assert_eq!(net.post(0, &named(90_000, lines(3..=1025))).1["reason"], "conflict");
-    for (at, first, last) in [(0, 3, 1030), (1, 500, 1026), (2, 1026, 1027)] {
+    for (at, first, last) in [(0, 3, 1030), (1, 500, 501), (2, 1026, 1029)] {
         assert_lines(&read(&net, at, Read::new(ns).from(first).to(last)).await, first..=last);
     }
     let batches = read(&net, 0, Read::new(ns).from(1026).to(1030)).await;
@@ -74,4 +79,33 @@ async fn a_trim_inside_a_batch_erases_just_the_entries_below_its_floor() {
     (0..3).for_each(|at| net.devnet.restart(at).unwrap());
     assert_lines(&read(&net, 1, Read::new(ns).from(50).to(102)).await, 50..=102);
     assert_eq!(net.get(0, &format!("/v1/ns/{ns}/entries?from=49&timeout=60s")).0, 410);
+}
+
+#[test]
+fn an_older_client_is_never_sent_a_batch_and_is_served_elsewhere() {
+    let net = Net::start(1);
+    let (ns, plain) = (with_batches(&net), net.create("plain", true));
+    for (version, why) in [(V0_6, Decline::NotYet(NotYet::Outdated)), (UNNAMED, Decline::NotReader)] {
+        let url = net.url(0, wire::PATH).replace("http", "ws");
+        let socket = RefCell::new(tungstenite::connect(url).unwrap().0);
+        let send = |request: Request| socket.borrow_mut().send(encode(&request).into()).unwrap();
+        let messages = std::iter::repeat_with(|| socket.borrow_mut().read().unwrap().into_data());
+        let mut replies = messages.flat_map(|message| decode_all::<Reply>(&message).unwrap());
+        let mut next = || replies.find(|reply| !matches!(reply, Reply::Hello { .. })).unwrap();
+        let ask = |tag, ns, query| send(Request::Query { tag, ns, token: None, query });
+        (version > UNNAMED).then(|| send(Request::speaks(version)));
+
+        ask(1, ns, Query::Follow);
+        let Reply::Page { page, .. } = next() else { panic!("a follow starts with a head") };
+        let first = page.first();
+        net.save(0, ns, lines(first..=first + 2));
+        let Reply::Live(page) = next() else { panic!("the head grows") };
+        assert_eq!((page.open().unwrap().0, page.head.item.size), (Vec::new(), first + 2));
+        for query in [Query::Fill { from: first, limit: 3 }, Query::Policy { from: 1 }] {
+            ask(2, ns, query);
+            assert_eq!(next(), Reply::Declined { tag: 2, why });
+        }
+        ask(3, plain, Query::Read { from: 1, limit: 9 });
+        assert!(matches!(next(), Reply::Page { tag: 3, page } if page.entries() == 1));
+    }
 }
