@@ -9,6 +9,8 @@ from . import batches, cli, council, hall, http, lots, oddities, readers, retent
 from .client import ROOMS, Client, Place, Stage, perform
 
 RUSH_PER_PROCESS = 1250
+RUSH_WAIT_S = 20
+"""The rush's backlog can outlast the usual wait. It would be sent for ever, as a late answer settles nothing."""
 ROAMERS = 3
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -115,6 +117,8 @@ class Rusher:
         self.rate, self.__name__ = rate, f"rusher-{number}"
 
     def __call__(self, client: Client) -> list[Awaitable[None]]:
+        for socket in client.sockets:
+            socket.answer_wait_s = RUSH_WAIT_S
         return [writers.steady(client, "rush", self.rate)]
 
 
