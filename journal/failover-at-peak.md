@@ -113,6 +113,8 @@ The likely reason is that each key has one connection, and the hottest key makes
 | Before the four-lane check, on a busy host | 70,000 to 130,000 | 17.4 s | Not in 8 s |
 | After it and other savings, on a quiet host | 180,000 to 220,000 | 12.4 s | 4 s |
 
+`lose-all.toml`, with its 200 nodes and 200,000 quiet namespaces on 32 cores without IFMA, was normal again 8 s after the nodes were started on `9f03475f`. With steered clients it took 9 s, and 10 for readers. Each is one run, and the longest second's p99 was 14.8 and 17.3 s.
+
 A site that was lost for 10 s cost at most 301 ms, and its return raised the p99 from 77 to 97 ms for 4 s.
 
 ## Floods

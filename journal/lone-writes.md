@@ -47,6 +47,22 @@ These are the counts on processes, in each second, from one run each on a host t
 The kill of 77 nodes costs about 130 elections, which are the least of it. In the next two seconds the gateways ask again for 1,500 follows. Each takes a batch, and most take one or two dials, so dials rise from 900 to 6,000 a second.
 Then the leaders kept dialling each dead member twice a second, and asked 16 witnesses in every review. Those two are gone, and so are half of the follows' flushes. The follows' batches and dials remain, and yield to nothing.
 
+## Tidewell on one host is still missed
+
+These ran on 32 cores without IFMA that ran nothing else, though other tenants took 3 to 9 of them. Each is one run, with the counting patch. The later build also has all else that changed meanwhile, and ran on another host, so no row is one change's gain. Counts are of each second before the kill.
+
+| | `9f03475f`, 16 s | With these changes, 20 s |
+|---|--:|--:|
+| Turns | 70,000 | 53,000 |
+| Pings | 8,900 | 2,700 |
+| `Who` questions; in the three seconds after the kill | 2,000; 10,000 | 750; 4,200 |
+| A quiet write's median and p99, ms | 421, 1,465 | 166, 766 |
+| A bid's median and p99 at a reader, ms | 16,359, 28,738 | **8,528, 23,413** |
+
+A second run of the later build did not end within 200 s, and a run with only the first build's changes never recovered from the kill. Two cores at most were idle, and a flush took 160 to 185 ms on average.
+So that host is still over the edge at which its disk slows down. No run with IFMA had a host to itself. What a quiet write still costs is about ten flushes, five updates of an index, three loads and two dials, since its gateway has seldom met its committee.
+The next savings are to choose a member that the gateway already has a link to, and to store a certificate without an update.
+
 ## Not kept
 
 - **Followers that watch a lone batch late.** Its gateway watches the leader anyway. But a leader that froze right after a write was then replaced later than the scripts of `traps/strain.rs` allow.

@@ -47,6 +47,8 @@ Release builds on 32 quiet cores without IFMA, three runs each in turn. All have
 
 So rounds are not kept: their gain at full load does not pay for five times the wait at a light one. A sleeping namespace probably waited for two rounds, since its load begins only at the first cut.
 
+Later builds had a p99 of 107, 104 and 125 ms on 21, 22 and 20 cores, in one run each on hosts without IFMA. Gateways sent 37,000 to 40,000 bundles a second for the 50,000 writes, and a write's way from its gateway and back took 19 to 25 ms, of which its batch's flight was 7 to 11.
+
 ## Wrong guesses, and what is left
 
 - I took batches for the main cost. With rounds there can be at most 2,700 a second, and the cores did not move. Nor did the socket writes, so most of those must be between gateways and leaders: a gateway has 78 writes a second for each committee, and sends and is answered for nearly each alone. Gateways would have to gather too, or clients be steered to their committees. No profile of this state was made.

@@ -10,4 +10,18 @@ One cause is inside a node. Signature checks are shared out by connection, since
 
 The other is that the benchmark's nodes share a host, whose processors the wave fills. No queue inside one node can help there. [Gathering in rounds](../scattered-writes.md) was tried, and gained little.
 
+A profile of the wave has all 200 nodes about equally busy, on 22 cores, with three tenths of that on the threads that load namespaces and update indexes.
+
+**Sweeping the committees in turn** is kept as [a patch](../sweeping-waves.patch). A gateway that has more than 500 writes a second for committees that it seldom uses holds each until the wall clock comes round to its committee, so all gateways' writes meet in few batches.
+Each row is one run with 200,000 quiet namespaces, on 32 cores without IFMA, in ms. Other tenants took 2 to 6 cores in the first and third, and none in the others.
+
+| The sweep's period | The bids' p99 | The wave's median and p99 | The mean wait in a leader's queue |
+|---|--:|--:|--:|
+| None | 8,192 | 5,468, 7,193 | 53 |
+| 0.5 s | 22,217 | 2,714, 5,317 | 46 |
+| 2 s | 6,046 | 3,414, 5,050 | 57 |
+| 4 s | 3,903 | 2,068, 4,049 | 9 |
+
+It is far from 100 ms, and would hold every write of such a gateway for seconds even where processors are free, so it is not kept. With 4 s the auction's members had short waits, and its bids were still held at a gateway for 300 ms on average. That was not traced, and is where to look next.
+
 Sharing the checks by key was weighed, but anybody can make keys. What is left to try is a share for the namespaces that a gateway has lately saved writes to, and slowing quiet committees as their flights lengthen. Judging either needs a host of its own.
