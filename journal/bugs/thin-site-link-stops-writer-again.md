@@ -8,7 +8,7 @@ On `053f243b` the script failed in two runs of three, on a busy host, with 19 an
 **The root** was the size of a page. A range came in pages of 1 MiB whatever the link, and one takes two seconds at 4 Mbit/s, so no window could keep the queue short. A page now fits the window, from 128 KiB up. The script then passed five runs of five, though the lead still changed hands two or three times in each.
 A first rule, half of the window with no floor, slowed a reader that asks for one page at a time on a starved host.
 
-**A second cause** made `site-link-holds-up-writes` and `readers-hold-up-writes` fail 7 runs of 18 on a crowded host, with worst bids of 2.6 to 3.8 s. A log of the window's rounds showed one quick answer taking it from 455 to 1,306 KiB. Live pages take another connection than ranges and pass them, and the window grew from all that was out. It now grows only from what has come back quickly.
+**A second cause** made `site-link-holds-up-writes` and `readers-hold-up-writes` fail 7 runs of 24 on a crowded host, with worst bids of 2.6 to 3.8 s. A log of the window's rounds showed one quick answer taking it from 455 to 1,306 KiB. Live pages take another connection than ranges and pass them, and the window grew from all that was out. It now grows only from what has come back quickly.
 The two scripts then passed 18 runs of 18 at a load of 190, with worst bids of 0.4 to 1.9 s against their limit of 2.
 
 **A wrong guess** was that two members on one link excuse each other's queue and grow on top of it. Half of those 18 runs forbade growth under such an excuse while ranges waited, and did no better, so that is not kept.
