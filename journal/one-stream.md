@@ -36,6 +36,7 @@ On 15 machines at full size, the ordered stream ran together with steering and o
 | With the stream, and later speed work | 145, 99, 99 | 211, 183, 247 |
 
 What was left was a reader whose own gateway died, at 450 to 590 ms, and each move between members, at 300. Both read the disk, which led to the cursor and the kept batches.
+With those and other changes, readers had 107, 147 and 332 where writers had 97, 112 and 247. A killed gateway cost its reader 190. The longest waits of writers and readers were 267 and 301 when the leader was killed, and 719 and 794 when it froze.
 
 In the simulator, 15 readers of 6 MB/s had every node paused at random for 30 to 300 ms at a time. No reader had to fill a gap. These are p99s in ms, for four seeds.
 
@@ -57,6 +58,7 @@ With 2%, relayed pages had a p99 of 190 to 205 and direct ones 103 to 162. So he
 
 - Arrears stay, for a reader that is revoked while its gateway has no subscription. So do fills, for a reader that is slow itself, starts far back, or runs an older client.
 - A log whose entries age out gives a returning reader nothing with its grant.
+- A move between members still costs readers 200 to 300 ms on those machines, where writers see 130. That was not traced. The new member's window starts small, and keeping the old member until the first page would hide it.
 - A frozen relay still holds its leaves for up to 300 ms, and no writer.
 - A member that does not answer for a gap holds its gateway's readers for 2 s, where it was 1.
 - Stolen processor time can still pass for a thin link, and then cuts the readers' window.
