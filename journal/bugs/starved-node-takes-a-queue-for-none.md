@@ -22,4 +22,4 @@ Other work shared the host, so these figures are rough. The last column is the c
 A stall that meets a node's first sounding [still passes for up to 150 ms of distance](stall-passes-for-distance.md), and a write still waits for the pages that are on the link.
 `bids_are_prompt_though_a_stall_has_met_the_first_sounding` failed until [pages fitted the window](thin-site-link-stops-writer-again.md).
 
-That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings.
+That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings. With the new one, `site-link-holds-up-writes` [fails about one run in four](thin-site-link-stops-writer-again.md) on such a host.

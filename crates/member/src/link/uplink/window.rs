@@ -108,12 +108,13 @@ impl Window {
         }
     }
 
-    /// How long readers must rest after so many bytes took so long. A page that is far larger than a thin link's window
-    /// has held writes up for all that time, and they get as long to catch up.
+    /// How long readers must rest after so many bytes took so long. A page that takes most of a thin link's window
+    /// has held writes up for all that time, and they get as long to catch up, or half as long after a small one.
     pub fn rest_after(&self, bytes: usize, took: Duration, now: Duration) -> Duration {
         let has_held_up =
-            bytes > FIRST_BYTES.max(self.bytes()) && took > self.limit() && now < self.thin_until;
-        if has_held_up { took.min(LONGEST_REST) } else { Duration::ZERO }
+            bytes > (2 * LEAST_BYTES).max(self.bytes() / 2) && took > self.limit() && now < self.thin_until;
+        let rest = if bytes > FIRST_BYTES { took } else { took / 2 };
+        if has_held_up { rest.min(LONGEST_REST) } else { Duration::ZERO }
     }
 
     /// So many gateways now owe acknowledgements.
