@@ -13,6 +13,7 @@ const RESUMED: &str = "gateway.streams_resume_at_their_cursor";
 const NO_GAP: &str = "no reader has a gap to fill";
 const FROM_MEMORY: &str = "core.backlogs_come_from_memory";
 const GO_ON: &str = "the other readers are soon live";
+const SOON: &str = "no writer or reader waits long";
 const NODES: usize = 12;
 const SERVED: std::ops::Range<usize> = 5..IDLE;
 /// A gateway with no writers.
@@ -37,7 +38,15 @@ fn delay(stage: &mut Stage, more_ms: u64) {
 }
 
 /// Bids for four seconds, and calls `fault` with the time each millisecond. Compares the longest waits.
-fn readers_keep_up((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut Stage, u64)) -> Verdict {
+fn readers_keep_up(auction: (Stage, Vec<Id>), fault: impl Fn(&mut Stage, u64)) -> Verdict {
+    readers_keep_up_within(u64::MAX, auction, fault)
+}
+
+fn readers_keep_up_within(
+    most_ms: u64,
+    (mut stage, readers): (Stage, Vec<Id>),
+    fault: impl Fn(&mut Stage, u64),
+) -> Verdict {
     let users = Vec::from_iter(SERVED.map(|node| stage.via(node)));
     let (mut open, mut unread, mut longest) = (Vec::new(), Vec::new(), (0, 0));
     // The slowest reader's position at each millisecond.
@@ -66,6 +75,7 @@ fn readers_keep_up((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut S
     }
     println!("LONGEST writers {} ms, readers {} ms", longest.0, longest.1);
     expect(open.is_empty(), "all bids are saved")?;
+    expect(longest.0.max(longest.1) <= most_ms, SOON)?;
     expect(longest.1 <= longest.0 * 5 / 4 + 20, KEEP_UP)?;
     stage.mend();
     stage.end()
@@ -211,8 +221,8 @@ fn heavy_auction() -> Result<(Stage, Vec<Id>), Failure> {
 
 #[test]
 fn a_member_whose_link_carries_half_of_its_readers_has_them_relay() {
-    needs("feed.heavy_pages_are_relayed", KEEP_UP, || {
-        readers_keep_up(heavy_auction()?, |stage, now| match now {
+    needs("feed.heavy_pages_are_relayed", SOON, || {
+        readers_keep_up_within(500, heavy_auction()?, |stage, now| match now {
             1_000 => stage.hosts[B].link_rate = Some(12_000_000),
             4_000 => stage.hosts[B].link_rate = None,
             _ => {}
