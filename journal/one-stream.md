@@ -46,7 +46,7 @@ In the simulator, 15 readers of 6 MB/s had every node paused at random for 30 to
 | 10% | 289, 321, 348, 380 | 304, 368, 350, 381 |
 | 25% | 400, 427, 477, 435 | 408, 446, 516, 462 |
 
-With 2%, relayed pages had a p99 of 190 to 205 and direct ones 103 to 162. So heavy pages now go straight to five gateways, where seven in one site had two relays. That change was not measured alone. It may have a price: in the simulator, where a member's link carries six of its twelve readers, the longest wait was 11 ms with three copies and is 357 on a later build with five.
+With 2%, relayed pages had a p99 of 190 to 205 and direct ones 103 to 162. So heavy pages now go straight to five gateways, where seven in one site had two relays. That change was not measured alone. It has a price: in the simulator, where a member's link carries six of its twelve readers, the longest wait is 11 ms with three copies and 357 with five. Why five do not fit was not traced.
 
 ## Wrong guesses
 
