@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -27,6 +27,12 @@ cli("dev", "--detach", "--nodes", "3", "--tickets");
 cli("ticket", "use", cli("ticket", "issue", "dev", "--key", "dev-operator").trim());
 after(() => {
   cli("dev", "stop");
+  for (const log of readdirSync(home, { recursive: true, encoding: "utf8" }).filter((name) =>
+    name.endsWith(".log"),
+  )) {
+    const crash = /.*(panicked|ERROR)[^]*/.exec(readFileSync(join(home, log), "utf8"));
+    if (crash) console.error(`${log}: ${crash[0].slice(0, 2000)}`);
+  }
   rmSync(home, { recursive: true });
 });
 
