@@ -190,7 +190,8 @@ fn every_mistake_has_a_documented_code_and_a_hint() {
     let token = keelway_format::Token::sign(&net.owner, net.devnet.network(), now().plus_ms(600_000));
     let usage = format!("usage?app={}&token={token}", net.owner.public());
     for (path, calls) in document["paths"].as_object().unwrap() {
-        let url = net.url(0, &path.replace("{id}", &ns.to_string()).replace("usage", &usage));
+        let filled = path.replace("{id}", &ns.to_string()).replace("usage", &usage);
+        let url = net.url(0, &filled.replace("events", &format!("events?ns={ns}")));
         let status = agent().get(url).call().unwrap().status();
         assert_eq!(status, if calls["get"].is_object() { 200 } else { 405 }, "{path}");
     }
