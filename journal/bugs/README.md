@@ -173,6 +173,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A reader's cursor outlasted the entries that it had passed](cursor-outlasts-output.md) | `cursor-outlasts-output` |
 | [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
 | [`--arrive` passes a copy whose archive is cut, and the move then deletes the last copy](cut-archive-arrives.md) | `cut-archive-arrives` |
+| [A batch that a recovery had cut short still counted as saved](cut-batch-counts-as-saved.md) |  |
 | [A lot whose name ended in half an emoji was missed by bans](cut-emoji-hides-lot-from-bans.md) | `cut-emoji-hides-lot-from-bans` |
 | [An HTTP answer that was cut short paired its `next` with the `era` of entries that it did not send](cut-page-names-wrong-era.md) | `cut-page-names-wrong-era` |
 | [The nightly job replaces a sound backup with a damaged one that gives nothing back](damaged-backup-replaces-sound-one.md) | `damaged-backup-replaces-sound-one` |

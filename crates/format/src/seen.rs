@@ -60,6 +60,14 @@ impl Seen {
         *self.covers().end()
     }
 
+    /// The same row, for no entry past `last`.
+    pub fn up_to(self, last: Seq) -> Self {
+        if self.is_id() {
+            return self;
+        }
+        Self::span(self.seq, self.last().min(last).saturating_sub(self.seq) as u32)
+    }
+
     /// Whether a copy of these entries needs it.
     pub fn bears_on(&self, seqs: &RangeInclusive<Seq>) -> bool {
         self.seq.max(*seqs.start()) <= self.last().min(*seqs.end())

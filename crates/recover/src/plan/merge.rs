@@ -3,6 +3,7 @@
 //! The copy with the latest `Resume` wins, and then the longest. It must extend every other copy that has the same
 //! `Resume`, and each of their certified heads. The backups are merged by ID, so memory does not grow with them.
 
+mod cut;
 mod sites;
 mod splice;
 
@@ -18,6 +19,7 @@ use crate::error::Error;
 use crate::holdings::Holding;
 use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
+use cut::Cut;
 use keelway_format::{
     Change, Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket,
     Time, Write, encode,
@@ -222,8 +224,11 @@ impl<R: Read + Seek> Backups<R> {
         let prefixes = Vec::from_iter(others.filter(|(_, claim)| claim.is_meant_as_prefix_of(&best.claim)));
         checker.begin((best.at, &best.claim), &prefixes);
         let Self { names, readers, .. } = self;
-        let take =
-            |data| take(&data).and_then(|()| checker.take(data).map_err(|fault| explain(names, fault)));
+        let cut = Cut::find(&best, (names, readers))?;
+        let take = |mut data| {
+            cut.iter().for_each(|cut| cut.disown(&mut data));
+            take(&data).and_then(|()| checker.take(data).map_err(|fault| explain(names, fault)))
+        };
         best.read((names, readers), take)?;
         checker.end().map_err(|fault| explain(names, fault))?;
         Ok(Some((best.at, best.claim)))

@@ -1,5 +1,6 @@
 //! Recovery by decree, from the nodes' side. The stewards' tools are the real ones.
 
+mod batches;
 mod clearing;
 mod crashes;
 mod drops;

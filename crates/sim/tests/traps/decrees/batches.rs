@@ -1,0 +1,53 @@
+//! A recovery from a copy that ends inside an atomic batch.
+
+use super::*;
+use keelway_format::{Action, Change, Setting};
+use keelway_protocol::Outcome;
+
+#[test]
+fn a_batch_that_a_recovery_cuts_short_is_saved_anew() {
+    const ANEW: &str = "a retry saves the whole batch again";
+    needs("recover.cut_batches_are_lost", ANEW, || {
+        let mut plan = two_committees(7);
+        (plan.tuning.log_window_bytes, plan.tuning.index_every) = (1, ms(1));
+        let mut stage = staged(plan, right())?;
+        // Without a retention, a plan passes over a copy that has not reached its trim.
+        stage.change(Change::set([Setting::Batches(true), Setting::MaxAge(Some(86_400_000))]))?;
+        stage.settle()?;
+        stage.kill(C);
+        let deadline = stage.time().plus_ms(200_000);
+        let batches = [10, 100].map(|count| Action::batch(vec![vec![7; 20]; count]));
+        let [whole, cut] =
+            batches.map(|batch| stage.world.sign(stage.app.ns, &stage.bidder, batch, deadline));
+        let outcomes = [stage.offer(A, &whole)?, stage.offer(A, &cut)?];
+        expect(outcomes == [5, 15].map(Outcome::Saved), "both are saved")?;
+        stage.change(Change::Trim { floor: 50 })?;
+        stage.run_for(ms(20_000))?;
+        stage.start(C);
+        let (ns, disk) = (stage.app.ns, stage.hosts[C].memory.disk());
+        let size = || keelway_store::size(&disk, ns).unwrap_or(0);
+        stage.demand("C has the trimmed entries", |_| size() >= 49)?;
+        let backups = stage.backups(&[C])?;
+        expect(size() == 49, "C's copy ends inside the batch")?;
+        stage.lose(&[A, B, C])?;
+        stage.renew(&[A, B, C])?;
+        let plan = stage.recover_with(PlanInputs { backups, ..PlanInputs::default() })?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+
+        let late = stage.heirs(&plan, left())[0];
+        expect(stage.offer(G, &whole)? == Outcome::Saved(5), "the earlier batch is still known")?;
+        expect(stage.offer(G, &cut)? == Outcome::Saved(51), ANEW)?;
+        stage.tell("a member that has lost its disk copies those remains, and the batch");
+        stage.settle()?;
+        stage.lose(&[late])?;
+        stage.renew(&[late])?;
+        stage.run_for(ms(60_000))?;
+        let holds_all = |node: &usize| {
+            keelway_store::size(&stage.hosts[*node].memory.disk(), ns).is_ok_and(|size| size == 150)
+        };
+        expect(stage.nodes().filter(holds_all).count() >= 3, "three members hold it again")?;
+        expect(stage.offer(G, &cut)? == Outcome::Saved(51), "it is saved only once more")?;
+        stage.end()
+    });
+}
