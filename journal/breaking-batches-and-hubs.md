@@ -1,6 +1,6 @@
 # Trying to break batches, steered clients and forgotten IDs
 
-These tries were made on real processes, apart from the work that they test. The host was shared, at a load average of 100 to 480 on 32 cores, so no wait here is a measurement.
+These tries were made on real processes, apart from the work that they test. The host was shared, at a load average of 30 to 480 on 32 cores, so no wait here is a measurement.
 
 ## What was found
 
@@ -13,6 +13,7 @@ These tries were made on real processes, apart from the work that they test. The
 | [Readers of 0.5.0 dialled for ever, and are now told "private"](bugs/old-reader-of-batches-is-told-private.md) | By running the released clients |
 | [A signer that randomizes gets `conflict` for a repeated batch](batches.md#limits) | By reading alone. No such signer was tried |
 
+Two faults of key rotation that storms found were fixed beside this: [a dormant seat's panic](bugs/dormant-seat-rejects-for-ever.md) and [a lead that went back and forth](bugs/new-key-and-full-member-pass-the-lead.md).
 The stall after fast clocks is [fixed in part](bugs/log-time-ahead-forgets-new-writes.md).
 
 ## What held
@@ -38,6 +39,13 @@ No run found a lost write or a wrong answer.
 | `381a0843` | `--power-cuts --seed 9` | Passed, through 10 faults |
 | The same | `--hubs --nodes 18 --rush 3700 --seed 8` | Passed, with hubs killed, frozen and cut off |
 | The same | `--relays --nodes 12 --seed 3` | **Failed `progress`.** Eight readers stayed behind, while the one Python process that carries the links was starved |
+| `3a9b6dac` | The rush below | **Failed `progress`**, by the check's fault. Its writers gave an answer 2 s, so they sent 48,000 saved writes again for ever. They now wait 20 s |
+| The same | The same, with that wait | Passed, with 26,806 writes in the busiest second |
+| `da1e2ac7` | The same, on a calmer host | Passed, with 286,774 entries and 45,284 writes in the busiest second |
+| The same | `--power-cuts --seed 10`, with two rounds of five kinds of fault | Passed, with 288,057 entries |
+| The same | `--relays --nodes 12 --seed 3` | **Failed `progress`**, which is [still open](bugs/heavy-readers-stay-behind.md) |
+
+The rush is `outside/run --rush 40000 --rate 300 --rounds 1 --sideshows batches --faults kill,freeze,reboot --seed 40`. Its writers keep at most 48,000 writes open, so it reaches that rate in its best seconds and does not hold it.
 
 ## Second readings
 
