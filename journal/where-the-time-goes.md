@@ -18,3 +18,4 @@ A bid under a closing time from the leader's own site needs two round trips, [on
 
 The work that cannot be avoided is five checks of 3 µs for each bid, which is 1.2 of the 120 cores in the spike.
 4. With cold links mended and readers resuming from memory, what is left?
+5. What do the final build, `09b51ef6`, clients that stay and the sketch of the floor give in turn?

@@ -140,7 +140,7 @@ fn a_slow_disk_in_the_majority_costs_time_and_no_rate() {
 
 #[test]
 fn a_leader_that_has_given_way_for_its_link_gets_no_gateways_back() {
-    needs("core.benched_nodes_serve_last", "keeps up", || {
+    needs_beside("core.unsteady_followers_are_left", "core.benched_nodes_serve_last", "keeps up", || {
         let mut auction = Auction::new(2, 1, |_| ())?;
         auction.stage.hosts[A].link_rate = Some(100_000);
         for _ in 0..13 {
