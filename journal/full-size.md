@@ -90,7 +90,9 @@ This is `053f243b` on a seventh set, with IFMA. The full size has 4 million name
 **The ranges overlap, so no gain in the main figure is shown.** All machines together took 54 to 55 cores at full size in place of 65 to 67. On 75 nodes the nodes took 14 in place of 11.5.
 On one host without IFMA, `auction.toml` for 10 s had a readers' p99 of 25.3, 24.9 and 23.8 against 33.4, 32.4 and 33.9, on as many cores, and namespaces were created at 67,000 to 70,000 a second against 40,000 to 46,000.
 
-## What is left
+## What was left at `053f243b`
+
+[Where the time goes](where-the-time-goes.md) has what came of these.
 
 - **The spike is more than the members' machines carry.** Before it the readers' p99 is mostly 115 to 260 in each second, and the seconds begin with it, before the operator is lost. The worst site is one whose follower's machine is at 5.5 cores or more, with checks of 524 at the p99.
   The follower is 1.3 of those cores. The rest is the machine's other 79 nodes, the tunnel and the load, so the largest lever is what a gateway pays for one bid.
