@@ -11,6 +11,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
 | [A nearly full member and one that is changing its key pass the lead back and forth](full-and-leaving-members-pass-the-lead.md) |  |
+| [One random restore in 2,500 stalls or replaces too much](recoveries-that-stall.md) |  |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
