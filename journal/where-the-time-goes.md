@@ -12,6 +12,8 @@ These need the machines, since one host has neither their links nor their limits
 3. What do steering the clients, the readers' one stream, and leaving members that pause each gain there?
 4. With cold links mended and readers resuming from memory, what is left?
 5. What do the final build, `09b51ef6`, clients that stay and the sketch of the floor give in turn?
+6. How long does a bare thread pause on a starved machine, and is it waking that costs or running?
+7. What do a second member for each hub, and fewer hand-overs between threads, each gain there?
 
 ## The limit
 

@@ -12,11 +12,12 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from trials import Failure, Json
+from trials import Failure, Json, pauses
 from trials.machine import STEP_LIMIT_S, WARM_UP_S, Machine, Node, add_arguments, call, retry, run
 from trials.meter import Meter, sleep_until
 from trials.systems import SYSTEMS, operators
@@ -124,9 +125,11 @@ class Trial:
         pids = {name: child.pid for name, child in machine.children.items()}
         watched = [*committee["members"], "load"]
         meter = Meter(machine.hosts[machine.index - 1], pids, watched, started + WARM_UP_S, machine.seconds)
+        machine.spawn("pauses", [sys.executable, pauses.__file__, started + WARM_UP_S, machine.seconds])
         if self.args.fault:
             self.strike(started + WARM_UP_S, committee)
         result = meter.result() | machine.output("load", self.args.drain + STEP_LIMIT_S)
+        result |= machine.output("pauses", STEP_LIMIT_S)
         machine.meeting.gather("draining", limit_s=self.args.drain + STEP_LIMIT_S)
         result |= {"before": before, "after": self.system.observe(self.serving)}
         self.note_changes(committee)
