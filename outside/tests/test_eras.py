@@ -42,7 +42,9 @@ SOUND: list[Event] = [
         ("revoked", None, [Banned("bob", 5, 6)]),
         ("gap-free", Undone(NS, "python_app", 2), []),
         ("gap-free", None, [seen("http_ranges", CREATED, NEW)]),
+        ("gap-free", None, [seen("pipe_archive", CREATED, NEW)]),
         ("told-of-loss", None, [seen("typescript_app", CREATED, KEPT, LOST)]),
+        ("told-of-loss", None, [seen("pipe_archive", CREATED, KEPT, LOST)]),
         ("groups", SOUND[-1], [seen("pipe_group", CREATED, NEW)]),
     ],
 )

@@ -11,14 +11,17 @@ import signal
 import sys
 import tempfile
 from collections import Counter
+from math import ceil
 from pathlib import Path
 
 from .eras import judge as eras
 from .faults import BEFORE_UPGRADE, KINDS, ON_OWN_DISKS, SURVIVABLE, Faults
 from .judge import LATE_EXPIRIES, judge
+from .judge.pace import HELD
 from .judge.paths import BY_FOLLOWERS
 from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
+from .load.rush import RATE_PER_PROCESS
 from .network import Network
 from .play import play
 from .proofs import Directory
@@ -49,12 +52,15 @@ NEEDED_OF = {
         *("not_yet: no_batches", "refused: malformed", "lines that an ordered writer gathered"),
     ],
     "councils": ["changes: set_owners", "changes: delete", "refused: deleted", "floors set by a retention"],
+    "tickets": ["not_yet: ticket_lapsed", "writes sent after their ticket had lapsed", "tickets renewed"],
+    "workers": ["entries that workers took", "dead letters"],
 }
 NEEDED_OF_FAULT = {
     "overload": "unknown: busy",
     "fill": "not_yet: disk_full",
     "hub": "counted by nodes: visitors of hubs that then failed",
     "clocks": "counted by nodes: clock_faults",
+    "rekey": "answers since a key was replaced",
 }
 
 
@@ -83,6 +89,7 @@ def arguments() -> argparse.Namespace:
     add("--hubs", action="store_true", help="gateways use hubs and steer clients, however few they are")
     add("--relays", action="store_true", help="the hall's pages are so heavy that gateways pass them on")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
+    add("--roll-with", type=Path, metavar="BINARY", help="a neighbouring build, which half of the nodes start as")
     add("--disasters", type=int, default=0, help="play an app's life through this many recoveries, as the load")
     add("--rounds", type=int, default=2, help="how often each kind comes")
     add("--hold", type=float, default=2.0, help="about how many seconds a fault lasts")
@@ -93,12 +100,14 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     usual = [fault.__name__ for fault in SURVIVABLE + ON_OWN_DISKS * args.power_cuts] + ["clocks"] * args.clock_jumps
     usual += ["hub"] * bool(args.hubs and args.sdks and args.nodes >= STEERING_NODES)
+    usual += ["rekey"] * (args.members >= 5)
     args.faults = [] if args.network else args.faults or usual
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
-    # An earlier release knows neither the rules of lots nor batches.
-    args.extras = args.sdks + [one for one in args.sideshows if not (one in ("lots", "batches") and args.upgrade_from)]
+    # An earlier release knows only some of the load, and tickets take an operator's key.
+    unfit = ["lots", "batches", "tickets", "workers"] if args.upgrade_from else ["tickets"] * bool(args.network)
+    args.extras = args.sdks + [one for one in args.sideshows if one not in unfit]
     if args.disasters:
         args.extras = [one for one in args.extras if one == "batches"]
     if not (args.judge or args.binary) or bool(args.network) != bool(args.urls):
@@ -107,6 +116,8 @@ def arguments() -> argparse.Namespace:
 
 
 def record(args: argparse.Namespace, folder: Path) -> None:
+    operator = secrets.token_bytes(32) if "tickets" in args.extras else b""
+
     def stage(network: str, urls: list[str]) -> Stage:
         shared = multiprocessing.get_context("spawn")
         binary, name = args.binary.resolve(), secrets.token_hex(8)
@@ -129,13 +140,23 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             hubs=args.hubs,
             relays=args.relays,
             rush=args.rush,
+            owed=shared.RawArray("q", ceil(args.rush / RATE_PER_PROCESS)),
+            operator=operator,
         )
 
     if args.network:
         return asyncio.run(play(stage(args.network, args.urls), args.extras, lambda *_: asyncio.sleep(args.seconds)))
     first_build = (args.upgrade_from or args.binary).resolve()
     network = Network(
-        first_build, folder / "network", args.nodes, args.members, args.power_cuts, args.clock_jumps, args.hubs
+        first_build,
+        folder / "network",
+        args.nodes,
+        args.members,
+        args.power_cuts,
+        args.clock_jumps,
+        args.hubs,
+        operator,
+        args.roll_with and args.roll_with.resolve(),
     )
 
     async def disturb(client: Client, directory: Directory) -> None:
@@ -145,7 +166,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         if args.upgrade_from:
             await faults.run(BEFORE_UPGRADE, 1)
             await faults.run(["upgrade"], 1)
-        await faults.run(args.faults, args.rounds)
+        await faults.run(args.faults, args.rounds, last=["promote"] * bool(args.roll_with))
 
     try:
         own = stage(network.id, [node.url for node in network.nodes])
@@ -185,6 +206,7 @@ def report(folder: Path, args: argparse.Namespace) -> bool:
         needed.append(LATE_EXPIRIES)
     needed += ["counted by nodes: parcels_carried", "counted by nodes: hubs_lost"] * args.hubs
     needed += ["counted by nodes: relayed_pages"] * args.relays
+    needed += [HELD] * bool(args.rush and not args.network)
     if args.disasters:
         needed = eras.NEEDED + ["entries of atomic batches in final logs"] * ("batches" in args.extras)
     if missing := [name for name in needed if not verdict.counts[name]]:

@@ -6,15 +6,17 @@ import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 from . import wire
+from .commands import NOT_YET, UNKNOWN, demand
 from .load import cli
 from .load.client import ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
 from .proofs import Charter, Directory, bits, charter_name, prefix_text
-from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Trouble, Upgraded, now
+from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Replaced, Rushed, Trouble, Upgraded, now
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
@@ -34,6 +36,7 @@ BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
 FLOOD_WRITES, FLOOD_PAYLOAD_BYTES, STARVED_SHARE = 400, 128 << 10, 0.75
 """More than a node takes from one connection."""
+RUSH_LAG_S = 0.3
 WITHIN_RESERVE_BYTES = 450 << 20
 CLOCK_JUMP_S = 2 * 86_400
 """Past the auction's closing time and its retention."""
@@ -46,13 +49,17 @@ class Faults:
         self.by_key = {node.key: node for node in self.nodes}
         self._counted: dict[tuple[str, str], int] = {}
 
-    async def run(self, kinds: Sequence[str], rounds: int) -> None:
+    async def run(self, kinds: Sequence[str], rounds: int, last: Sequence[str] = ()) -> None:
         """Each round has every kind once, in an order that the seed picks."""
         stage = self.client.stage
         targets = ["rush"] if stage.rush else TARGETS + ["reel"] * 3 * stage.batches + ["hall"] * 9 * stage.relays
-        for _ in range(rounds):
-            for kind in self.random.sample(kinds, len(kinds)):
+        await self.await_rush()
+        start = now()
+        for round_kinds in (*[kinds] * rounds, last):
+            for kind in self.random.sample(round_kinds, len(round_kinds)):
                 await self.strike(KINDS[kind], FIXED_TARGETS.get(kind) or self.random.choice(targets))
+        if stage.rush:
+            self.client.record(Rushed(stage.ns("rush").hex(), stage.rush, start, now()))
 
     async def strike(self, kind: "Kind", name: str) -> None:
         """Aims one fault at the committee of the namespace with this name."""
@@ -63,7 +70,18 @@ class Faults:
         self.client.record(Fault(what, start, undone := now()))
         await self.recover()
         await self.await_seats(self.nodes)
+        await self.await_rush()
         print(f": held {undone - start:.1f} s, whole again in {now() - undone:.1f} s", flush=True)
+
+    async def await_rush(self) -> None:
+        """Waits until the rush has made good what it owed, and has then kept to its timetable for a second."""
+        stage, level_since, limit = self.client.stage, now(), now() + PROGRESS_LIMIT_S
+        while stage.rush and now() < level_since + 1:
+            if sum(stage.owed) > stage.rush * RUSH_LAG_S:
+                level_since = now()
+            if level_since > limit:
+                raise Stuck(f"the rush stays {sum(stage.owed)} writes behind")
+            await asyncio.sleep(0.05)
 
     async def await_seats(self, nodes: Sequence[Node]) -> None:
         """Waits until the hall's readers on these nodes have been pushed an entry that is written now."""
@@ -246,6 +264,50 @@ async def upgrade(faults: Faults, target: Target) -> None:
     await faults.recover()
     await asyncio.sleep(faults.hold_s)
     faults.client.stage.upgrading.clear()
+
+
+async def _install(faults: Faults, node: Node, neighbour: Path | None) -> None:
+    """Once `ok-to-stop` has said yes, every namespace must save a write without the node."""
+    client, spared = faults.client, [faults.client.stage.ns(name) for name in STANDING]
+    await demand(client, "node", "ok-to-stop", node.name, "--config", node.config, again=(UNKNOWN, NOT_YET))
+    await stop_cleanly(faults, node)
+    start = now()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(PROGRESS_LIMIT_S):
+            await asyncio.gather(*(client.change(ns, data(client.payload())) for ns in spared))
+    client.record(Outage([], [ns.hex() for ns in spared], start, now()))
+    node.neighbour = neighbour
+    node.start()
+    await faults.recover()
+
+
+async def roll(faults: Faults, target: Target) -> None:
+    """Each member in turn stops with leave, and starts as the other of the two builds, if there are two."""
+    for node in target.members:
+        await _install(faults, node, None if node.neighbour else faults.network.neighbour)
+
+
+async def promote(faults: Faults, _: Target) -> None:
+    """The remaining nodes go to the neighbouring build, and the stewards raise the version if they can."""
+    for node in faults.nodes:
+        if not node.neighbour:
+            await _install(faults, node, faults.network.neighbour)
+    before = (await faults.admin(faults.nodes[0], "/status"))["data_version"]
+    await demand(faults.client, "network", "upgrade", "--key", "steward", again=(UNKNOWN, NOT_YET))
+    await faults.hold()
+    after = (await faults.admin(faults.nodes[0], "/status"))["data_version"]
+    faults.client.record(Counted("versions raised", after - before))
+
+
+async def rekey(faults: Faults, target: Target) -> None:
+    """The leader replaces its key, which needs committees of five."""
+    node = target.leader
+    words = ("node", "rotate-key", "--config", node.config, "--key", f"operator{node.index + 1}")
+    await demand(faults.client, *words, again=(UNKNOWN, NOT_YET))
+    faults.client.record(Replaced(node.key, now()))
+    await faults.recover()
+    node.key = (await faults.admin(node, "/status"))["node"]
+    faults.by_key[node.key] = node
 
 
 async def freeze(faults: Faults, target: Target) -> None:
@@ -558,9 +620,11 @@ async def rollback(faults: Faults, _: Target) -> None:
 
 SURVIVABLE = [
     *(kill, reboot, blackout, terminate, freeze, cut, followers, restore, wipe),
-    *(lose, vouch, move, shuffle, carve, outage, backlog, overload, storm),
+    *(lose, vouch, move, shuffle, carve, outage, backlog, overload, storm, roll),
 ]
 ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
 """These leave the old build's disks with moves, splits and copied data."""
-KINDS: dict[str, Kind] = {f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, hub, clocks, upgrade, rollback)}
+KINDS: dict[str, Kind] = {
+    f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, hub, clocks, upgrade, promote, rekey, rollback)
+}

@@ -1,4 +1,4 @@
-"""A proxy on every link between nodes, in a process of its own, so that links can be cut one way or both.
+"""A proxy on every link between nodes, in one process for each node, so that links can be cut one way or both.
 
 It listens at the address that the roster gives for each node, and knows the caller by its source address.
 """
@@ -23,8 +23,11 @@ class Links:
         context = multiprocessing.get_context("spawn")
         self._count = len(ports)
         self._cut = context.RawArray("b", self._count**2)
-        self._process = context.Process(target=_main, args=(ports, self._cut), daemon=True)
-        self._process.start()
+        self._processes = [
+            context.Process(target=_main, args=(ports, callee, self._cut), daemon=True) for callee in range(len(ports))
+        ]
+        for process in self._processes:
+            process.start()
 
     def cut(self, senders: Iterable[int], receivers: Sequence[int]) -> None:
         """Holds back all bytes, silently, as a lost route does. They arrive late if the link outlives the cut."""
@@ -36,10 +39,11 @@ class Links:
         self._cut[:] = [0] * self._count**2
 
     def close(self) -> None:
-        self._process.kill()
+        for process in self._processes:
+            process.kill()
 
 
-def _main(ports: Sequence[int], cut: Any) -> None:
+def _main(ports: Sequence[int], callee: int, cut: Any) -> None:
     callers = {host_of(node): node for node in range(len(ports))}
 
     async def carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, link: int) -> None:
@@ -54,7 +58,7 @@ def _main(ports: Sequence[int], cut: Any) -> None:
                 await sink.drain()
         sink.close()
 
-    async def listen(callee: int) -> None:
+    async def listen() -> None:
         async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             with suppress(OSError):
                 caller = callers[writer.get_extra_info("peername")[0]]
@@ -67,7 +71,4 @@ def _main(ports: Sequence[int], cut: Any) -> None:
 
         await (await asyncio.start_server(accept, "127.0.0.1", ports[callee])).serve_forever()
 
-    async def serve() -> None:
-        await asyncio.gather(*map(listen, range(len(ports))))
-
-    asyncio.run(serve())
+    asyncio.run(listen())

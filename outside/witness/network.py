@@ -18,6 +18,7 @@ import tomli_w
 
 from .disks import Disk
 from .links import Links, host_of
+from .load.client import OPERATOR
 
 REPAIR = {"review_every": "1s", "dead_after": "6s"}
 """So short that self-repair runs in the midst of other faults."""
@@ -67,13 +68,16 @@ class Node:
             **{"clients": {"listen": clients, "advertise": self.url}, "admin": {"listen": admin}},
         }
         self.config.write_text(tomli_w.dumps(settings))
-        _keelway(binary, home, "key", "new", operator)
+        if not (home / "keys" / f"{operator}.key").exists():
+            _keelway(binary, home, "key", "new", operator)
         card = ["--name", self.name, "--site", f"site{index % SITES + 1}", "--operator", operator]
         self.key: str = json.loads(_keelway(binary, home, "node", "init", "--config", self.config, *card, "--json"))[
             "key"
         ]
         self.process: subprocess.Popen[bytes] | None = None
         self.environment = dict(os.environ)
+        self.neighbour: Path | None = None
+        """The build that it runs as in place of `binary`, which stays its operator's command line."""
 
     def set_clock(self, ahead_s: int) -> None:
         """The first call must come before the node starts."""
@@ -89,7 +93,7 @@ class Node:
 
     def start(self, *flags: str) -> None:
         self.notes.mkdir(parents=True, exist_ok=True)
-        words = [self.binary, "node", "run", "--config", self.config, *flags]
+        words = [self.neighbour or self.binary, "node", "run", "--config", self.config, *flags]
         with (self.folder / "node.log").open("a") as log:
             self.process = subprocess.Popen([str(word) for word in words], stdout=log, stderr=log, env=self.environment)
 
@@ -145,13 +149,20 @@ class Network:
         power_cuts: bool,
         clock_jumps: bool,
         hubs: bool,
+        ticket_issuer: bytes,
+        neighbour: Path | None,
     ) -> None:
         self.notes, self.claims = Path(tempfile.mkdtemp(prefix="keelway-outside-", dir="/dev/shm")), ExitStack()
-        ports = _free_ports(self.claims)
+        ports, self.neighbour = _free_ports(self.claims), neighbour
+        if ticket_issuer:
+            (home / "keys").mkdir(parents=True)
+            (home / "keys" / f"{OPERATOR}.key").touch(0o600)
+            (home / "keys" / f"{OPERATOR}.key").write_text(ticket_issuer.hex())
         self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
         keelway = partial(_keelway, binary, home)
         keelway("key", "new", "steward")
-        terms = ["--stewards", "steward", "--members", str(members), "--no-tickets", "--out", str(home / "network.bin")]
+        terms = ["--stewards", "steward", "--members", str(members), "--out", str(home / "network.bin")]
+        terms += ["--no-tickets"] * (not ticket_issuer)
         self.id = keelway("network", "found", *(node.folder / "card.toml" for node in self.nodes), *terms)
         self.links = Links([node.port for node in self.nodes])
         try:
@@ -160,6 +171,7 @@ class Network:
                     node.set_clock(0)
                 if hubs:
                     node.use_hubs()
+                node.neighbour = neighbour if node.index % 2 else None
                 node.start()
             entrance = ["--network", self.id, "--node", self.nodes[0].url, "--timeout", "60s"]
             keelway("network", "open", "--key", "steward", *entrance)

@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 from collections.abc import Awaitable, Callable, Sequence
+from itertools import pairwise
 from multiprocessing.process import BaseProcess
 
 from . import wire
@@ -14,6 +15,8 @@ from .record import PROGRESS_LIMIT_S, Attempt, Founding, Logged, load
 Disturbance = Callable[[Client, Directory], Awaitable[None]]
 WARM_UP_S = 3.0
 """For the clients' processes to connect. Only a follow that has begun is promised to outlast faults."""
+STRETCH_ENTRIES = 100_000
+"""One process reads so much of the rush's log, which has no batches."""
 
 
 async def play(stage: Stage, extras: Sequence[str], disturb: Disturbance) -> None:
@@ -72,7 +75,7 @@ async def _read_everything(client: Client) -> None:
     stage = client.stage
     on_record: dict[str, int] = {}
     deleted: set[str] = set()
-    for event in load(sorted(stage.folder.glob("*.jsonl"))):
+    for event in load(file for file in sorted(stage.folder.glob("*.jsonl")) if not file.name.startswith("rusher")):
         if isinstance(event, Attempt):
             on_record.setdefault(event.ns, 0)
         elif isinstance(event, Logged):
@@ -95,6 +98,10 @@ async def _read_log(client: Client, ns: bytes, start: int | None) -> None:
             while (answer := await socket.write(write)).outcome != "saved":
                 client.demand_progress(f"a write to {name} through {socket.url} is {answer}")
                 await client.pause(0.2)
+    if start and client.stage.rush and ns == client.stage.ns("rush"):
+        starts = range(start, await client.size(ns), STRETCH_ENTRIES)
+        await join([spawn(client.stage, cast.Scribe(ns, first, end)) for first, end in pairwise(starts)])
+        start = starts[-1]
     if start:
         await client.put_on_record(ns, start)
     await client.insist(f"locating {name}", lambda socket: socket.locate(ns))

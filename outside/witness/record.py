@@ -200,6 +200,39 @@ class Banned(NamedTuple):
     done: float
 
 
+class Ticketed(NamedTuple):
+    """An operator signed a ticket for this namespace's app, which replaces the last, or began to withdraw that."""
+
+    ns: str
+    at: float
+    writes_until: int | None
+    is_withdrawal: bool = False
+
+
+class Worked(NamedTuple):
+    """A group's sink has `taken` or `rejected` these entries, or its dead-letter namespace has a `letter` of each."""
+
+    ns: str
+    how: str
+    entries: Sequence[Glimpse]
+
+
+class Replaced(NamedTuple):
+    """The command that replaces this key of a node had succeeded by then."""
+
+    key: str
+    at: float
+
+
+class Rushed(NamedTuple):
+    """From before the first fault until after the last, so many writes a second were due in this namespace."""
+
+    ns: str
+    rate: float
+    start: float
+    end: float
+
+
 class Counted(NamedTuple):
     """The rise of a node's own counter. It proves no promise, only that the load reached that code."""
 
@@ -231,10 +264,15 @@ Event = (
     | Disaster
     | Undone
     | Banned
+    | Ticketed
+    | Worked
+    | Replaced
+    | Rushed
     | Counted
     | Trouble
 )
 KINDS = {k.__name__: k for k in Event.__args__}
+_ENCODE = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
 
 
 class Recorder:
@@ -242,7 +280,7 @@ class Recorder:
         self._file = (folder / f"{name}.jsonl").open("a")
 
     def __call__(self, event: Event) -> None:
-        self._file.write(json.dumps([type(event).__name__, *event], separators=(",", ":")) + "\n")
+        self._file.write(_ENCODE([type(event).__name__, *event]) + "\n")
 
     def close(self) -> None:
         self._file.close()

@@ -130,6 +130,13 @@ class Key:
     def token(self, ns: bytes, expires: int) -> bytes:
         return b"\0" + self.public + u64(expires) + self.sign(b"token", digest(12, ns, u64(expires)))
 
+    def ticket(self, network: bytes, app: bytes, issued: int, writes_until: int | None) -> bytes:
+        """It lets the app create for a day, with limits that no run reaches."""
+        terms = b"\0" + app + u64(issued) + u64(issued + 86_400_000) + u64(1 << 30) + u64(1 << 50)
+        lapse = b"" if writes_until is None else u64(writes_until)
+        signature = self.sign(b"tickt", digest(43 if lapse else 16, network, terms, lapse))
+        return (lapse and b"\xff" + lapse) + b"\0" + self.public + terms + signature
+
     def invite(self, ns: bytes, guest: bytes, expires: int) -> bytes:
         signature = self.sign(b"invit", invitation_digest(ns, guest, False, expires))
         return b"\0" + self.public + b"\0" + u64(expires) + signature
@@ -255,7 +262,7 @@ class Batch:
         return Batch(self.count, self.index + count, self.link_after(count), self.payloads[count:])
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Write:
     raw: bytes
     ns: bytes
@@ -421,8 +428,11 @@ def sign(
             b"\0" if isinstance(signers, Key) else b"\1" + u32(len(keys)),
         ]
     )
-    signed = read_write(Cursor(unsigned + b"".join(b"\0" + key.public + bytes(64) for key in keys))).digest
-    return read_write(Cursor(unsigned + b"".join(b"\0" + key.public + key.sign(b"write", signed) for key in keys)))
+    write = read_write(Cursor(unsigned + b"".join(b"\0" + key.public + bytes(64) for key in keys)))
+    write.signatures = [key.sign(b"write", write.digest) for key in keys]
+    write.raw = unsigned + b"".join(b"\0" + key.public + one for key, one in zip(keys, write.signatures, strict=True))
+    write.hash = digest(5, write.digest, write.raw[len(unsigned) - (1 if isinstance(signers, Key) else 5) :])
+    return write
 
 
 def forge(write: Write, old: bytes, new: bytes) -> Write:

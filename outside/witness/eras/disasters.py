@@ -5,7 +5,7 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
-from ..commands import NOT_YET, UNKNOWN, attempt, demand, end, spawn
+from ..commands import UNKNOWN, attempt, demand, end, spawn
 from ..faults import Faults, Target, stop_cleanly
 from ..load.client import ROOMS
 from ..network import Node
@@ -143,15 +143,6 @@ async def relocate(faults: Faults, target: Target) -> None:
         await asyncio.to_thread(shutil.copytree, node.data, node.folder / "copy")
         await asyncio.to_thread(node.put_data, node.folder / "copy")
         node.start("--arrive")
-
-
-async def rekey(faults: Faults, target: Target) -> None:
-    """The leader replaces its key, which needs committees of five."""
-    node = target.leader
-    words = ("node", "rotate-key", "--config", node.config, "--key", f"operator{node.index + 1}")
-    await demand(faults.client, *words, again=(UNKNOWN, NOT_YET))
-    await faults.recover()
-    node.key = (await faults.admin(node, "/status"))["node"]
 
 
 DISASTERS = [all_disks, most_disks, old_copies]

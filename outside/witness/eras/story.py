@@ -18,7 +18,7 @@ from ..play import WARM_UP_S, join, spawn
 from ..proofs import Directory
 from ..record import PROGRESS_LIMIT_S, now
 from . import archives, mirrors, writers
-from .disasters import APP, DISASTERS, LEDGER, LOTS, MARGIN_S, EraFaults, all_disks, rekey, relocate
+from .disasters import APP, DISASTERS, LEDGER, LOTS, MARGIN_S, EraFaults, all_disks, relocate
 from .mirrors import Mirror
 
 FAULTS: list[usual.Kind] = [
@@ -86,7 +86,7 @@ async def _upgrade(faults: usual.Faults) -> None:
 
 async def _disturb(faults: EraFaults, args: argparse.Namespace) -> None:
     """The faults are spread before, between and after the disasters."""
-    random, kinds = faults.random, (FAULTS + [rekey, rekey] * (args.members >= 5)) * args.rounds
+    random, kinds = faults.random, (FAULTS + [usual.rekey] * 2 * (args.members >= 5)) * args.rounds
     random.shuffle(kinds)
     spells = [kinds[number :: args.disasters + 1] for number in range(args.disasters + 1)]
 

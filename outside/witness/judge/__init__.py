@@ -21,16 +21,23 @@ from ..record import (
     Head,
     Logged,
     Outage,
+    Replaced,
+    Rushed,
     Seen,
+    Ticketed,
     Trouble,
     Upgraded,
     Vouched,
+    Worked,
 )
 from ..wire import Change, Cursor, PolicyChange
 from .floors import judge_floors
+from .groups import judge_group
 from .namespace import History, Namespace
+from .pace import count_pace
 from .parallel import map_all
 from .paths import count_paths
+from .tickets import judge_tickets
 
 LAST_MOMENT_MS = 200
 LATE_EXPIRIES = "pages read just before a token expired, once faults had begun"
@@ -49,12 +56,15 @@ def judge(events: Iterable[Event]) -> Verdict:
     histories: dict[str, History] = defaultdict(History)
     founding, found, outages = Founding("", ""), [], []
     backlogs: list[Backlog] = []
+    replaced: list[Replaced] = []
+    rushes: list[Rushed] = []
+    fault_starts: list[float] = []
     upgraded_at: dict[str, float] = {}
     by_old_build: list[Trouble] = []
     handovers: dict[str, None] = {}
     vouched: dict[Vouched, None] = {}
     counts: Counter[str] = Counter()
-    first_fault, last_moments, clock_ms = inf, [], inf
+    last_moments, clock_ms = [], inf
     for event in events:
         match event:
             case Attempt():
@@ -89,11 +99,19 @@ def judge(events: Iterable[Event]) -> Verdict:
                 founding = event
             case Fault():
                 counts[f"fault: {event.what.split()[0]}"] += 1
-                first_fault = min(first_fault, event.start)
+                fault_starts.append(event.start)
             case Outage():
                 outages.append(event)
             case Backlog():
                 backlogs.append(event)
+            case Ticketed():
+                histories[event.ns].tickets.append(event)
+            case Worked():
+                histories[event.ns].worked.append(event)
+            case Replaced():
+                replaced.append(event)
+            case Rushed():
+                rushes.append(event)
             case Counted():
                 counts[f"counted by nodes: {event.name}"] += event.rise
             case Trouble():
@@ -101,11 +119,18 @@ def judge(events: Iterable[Event]) -> Verdict:
     counts.update(count_paths(vouched, histories))
     claims = list(dict.fromkeys(one[:3] for one in vouched))
     counts.update(namespaces=len(histories), certificates=len(claims), handovers=len(handovers))
-    counts[LATE_EXPIRIES] += sum(done > first_fault for done in last_moments)
-    found += _certificates(founding, handovers, claims)
+    counts[LATE_EXPIRIES] += sum(done > min(fault_starts, default=inf) for done in last_moments)
+    directory = Directory(bytes.fromhex(founding.policy))
+    found += _certificates(directory, founding, handovers, claims)
+    for key in replaced:
+        found += _replaced(key, directory, histories, counts)
+    for rush in rushes:
+        counts.update(count_pace(rush, histories[rush.ns].attempts, fault_starts))
     for ns, history in histories.items():
         namespace = Namespace(founding.network, ns, history, clock_ms)
         found += namespace.judge()
+        for promise, what in (*judge_tickets(namespace, counts), *judge_group(namespace, counts)):
+            found.append(Trouble(promise, f"{ns[:12]}: {what}"))
         for promise, what, is_old in judge_floors(namespace, upgraded_at):
             (by_old_build if is_old else found).append(Trouble(promise, f"{ns[:12]}: {what}"))
         changes = (entry.write.action for entry in namespace.log if isinstance(entry.write.action, PolicyChange))
@@ -131,9 +156,8 @@ def judge(events: Iterable[Event]) -> Verdict:
 
 
 def _certificates(
-    founding: Founding, handovers: Iterable[str], vouched: list[tuple[str, str, str]]
+    directory: Directory, founding: Founding, handovers: Iterable[str], vouched: list[tuple[str, str, str]]
 ) -> Iterator[Trouble]:
-    directory = Directory(bytes.fromhex(founding.policy))
     if directory.network.hex() != founding.network:
         yield Trouble("certified", "the founding policy does not hash to the network ID")
     for text in handovers:
@@ -155,6 +179,24 @@ def _fault_in(directory: Directory, claim: tuple[str, str, str]) -> str | None:
     if not bits(ns).startswith(certificate.committee):
         return f"it speaks for {ns.hex()[:12]}, which is not its own"
     return directory.fault_in(certificate, root)
+
+
+def _replaced(
+    replaced: Replaced, directory: Directory, histories: dict[str, History], counts: Counter[str]
+) -> Iterator[Trouble]:
+    """No committee that still seats the key answers what was asked afterwards."""
+    seating = {
+        charter_name(charter)
+        for charter in directory.charters.values()
+        if any(seat[:32].hex() == replaced.key for seat in (*charter.members.values(), *charter.outgoing.values()))
+    }
+    for history in histories.values():
+        answers: list[Attempt | Head] = [a for a in history.attempts if a.charter and a.sent > replaced.at]
+        answers += (h for h in history.heads if h.charter and h.asked and h.asked > replaced.at)
+        counts["answers since a key was replaced"] += len(answers)
+        for answer in answers:
+            if answer.charter in seating:
+                yield Trouble("replaced-keys", f"{replaced.key[:12]} still had a seat for {answer}")
 
 
 def _backlog(backlog: Backlog, history: History) -> Iterator[Trouble]:

@@ -8,7 +8,7 @@ from itertools import accumulate
 from math import inf
 
 from ..proofs import Entry, Tree
-from ..record import LATEST, Attempt, Floor, Head, Logged, Seen, Trouble, glimpse_of
+from ..record import LATEST, Attempt, Floor, Head, Logged, Seen, Ticketed, Trouble, Worked, glimpse_of
 from ..wire import Cursor, FirstPolicy, Write, holds, invitation_digest, payload_hash, read_write
 from .parallel import map_all
 from .rights import Policy
@@ -27,6 +27,8 @@ class History:
     heads: list[Head] = field(default_factory=list)
     floors: list[Floor] = field(default_factory=list)
     logged: list[Logged] = field(default_factory=list)
+    tickets: list[Ticketed] = field(default_factory=list)
+    worked: list[Worked] = field(default_factory=list)
 
 
 def identity(write: Write) -> Identity:

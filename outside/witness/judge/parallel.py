@@ -1,6 +1,7 @@
 """Spreads signature checks over processes."""
 
 import multiprocessing
+import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import TypeVar
@@ -9,7 +10,7 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 ITEMS_PER_TASK = 5000
-PROCESSES = 6
+PROCESSES = min(16, os.cpu_count() or 1)
 
 
 def map_all(work: Callable[[T], R], items: Sequence[T]) -> list[R]:

@@ -2,15 +2,26 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from math import ceil
 from typing import Any
 
-from . import batches, cli, council, hall, http, lots, oddities, readers, retention, typescript_sdk, writers
+from . import (
+    batches,
+    cli,
+    council,
+    hall,
+    http,
+    lots,
+    oddities,
+    readers,
+    retention,
+    rush,
+    tenants,
+    typescript_sdk,
+    workers,
+    writers,
+)
 from .client import ROOMS, Client, Place, Stage, perform
 
-RUSH_PER_PROCESS = 1250
-RUSH_WAIT_S = 20
-"""The rush's backlog can outlast the usual wait. It would be sent for ever, as a late answer settles nothing."""
 ROAMERS = 3
 
 Part = Callable[[Client], list[Awaitable[None]]]
@@ -110,16 +121,35 @@ def racing_batchers(client: Client) -> list[Awaitable[None]]:
     return [race(client) for race in (*races, batches.forgers, batches.reel)]
 
 
+def ticket_holders(client: Client) -> list[Awaitable[None]]:
+    return [tenants.tenants(client, withdraws) for withdraws in (False, False, True)]
+
+
+def group_workers(client: Client) -> list[Awaitable[None]]:
+    return [workers.play(client)]
+
+
 class Rusher:
     """One process's share of the rush."""
 
     def __init__(self, number: int, rate: float) -> None:
-        self.rate, self.__name__ = rate, f"rusher-{number}"
+        self.number, self.rate, self.__name__ = number, rate, f"rusher-{number}"
 
     def __call__(self, client: Client) -> list[Awaitable[None]]:
-        for socket in client.sockets:
-            socket.answer_wait_s = RUSH_WAIT_S
-        return [writers.steady(client, "rush", self.rate)]
+        return [rush.rush(client, self.number, self.rate)]
+
+
+class Scribe:
+    """Puts one stretch of a long log on record."""
+
+    def __init__(self, ns: bytes, start: int, end: int) -> None:
+        self.ns, self.start, self.end, self.__name__ = ns, start, end, f"scribe-{ns.hex()[:12]}-{start}"
+
+    def __call__(self, client: Client) -> list[Awaitable[None]]:
+        return [self._copy(client)]
+
+    async def _copy(self, client: Client) -> None:
+        await client.put_on_record(self.ns, self.start, self.end)
 
 
 def rush_races(client: Client) -> list[Awaitable[None]]:
@@ -173,13 +203,15 @@ SIDESHOWS: dict[str, Parts] = {
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
     "batches": ([batchers, racing_batchers], []),
+    "tickets": ([ticket_holders], []),
+    "workers": ([group_workers], []),
 }
 
 
 def parts(extras: Sequence[str], stage: Stage) -> Parts:
     chosen: list[Parts] = [([bids, rooms, races], [followers]), *((SDKS | SIDESHOWS)[name] for name in extras)]
     chosen.append(([], [Seat(node) for node in range(len(stage.seats))]))
-    if count := ceil(stage.rush / RUSH_PER_PROCESS):
+    if count := len(stage.owed):
         chosen.append(([rush_races, *(Rusher(n, stage.rush / count) for n in range(count))], [rush_follower]))
     return [part for first, _ in chosen for part in first], [part for _, last in chosen for part in last]
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..record import Attempt, Head, Seen, Trouble, now
-from ..wire import WriteId, batch, payload_hash
+from ..wire import WriteId, batch, payload_hash, token_text
 from .client import Client, Place
 from .http import LINE_BYTES, glimpse_of_json
 
@@ -26,7 +26,11 @@ async def make_profile(client: Client) -> None:
         (keys / f"{name}.key").touch(0o600)
         (keys / f"{name}.key").write_text(stage.key(name).seed.hex())
     add = ["profile", "add", "outside", "--network", stage.network, "--key", "owner", "--node"]
-    for words in (*([*add, url] for url in stage.urls), ["profile", "use", "outside"]):
+    commands = [*([*add, url] for url in stage.urls), ["profile", "use", "outside"]]
+    if stage.operator:
+        (file := stage.folder / "owner.ticket").write_text(token_text(stage.ticket(client.owner.public)))
+        commands.append(["ticket", "use", str(file)])
+    for words in commands:
         if (await run(client, *words))[0] != 0:
             raise RuntimeError(f"`keelway {' '.join(words)}` failed: see cli.log in the record")
 
@@ -136,10 +140,12 @@ async def follower(client: Client, ns: bytes, at: Place) -> None:
     stream = client.unique()
     async with started(client, "read", ns.hex(), "--follow", "--timeout", "60s", "--node", client.any_url()) as process:
         assert process.stdout
-        async for line in process.stdout:
-            entry = glimpse_of_json(json.loads(line))
-            client.record(Seen("cli", ns.hex(), client.owner.public.hex(), stream, 1, now(), [entry]))
-            at.last = entry[0]
+        rest = b""
+        while chunk := await process.stdout.read(LINE_BYTES):
+            done, (*whole, rest) = now(), (rest + chunk).split(b"\n")
+            if entries := [glimpse_of_json(entry) for entry in json.loads(b"[" + b",".join(whole) + b"]")]:
+                client.record(Seen("cli", ns.hex(), client.owner.public.hex(), stream, 1, done, entries))
+                at.last = entries[-1][0]
         client.record(Trouble("progress", f"`read --follow` ended at {at.last} with {await process.wait()}"))
 
 

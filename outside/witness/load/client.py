@@ -23,6 +23,8 @@ T = TypeVar("T")
 DEADLINE_MS = 30_000
 TOKEN_LIFE_MS = 1_800_000
 INVITATION_LIFE_MS = 600_000
+HOUR_MS = 3_600_000
+OPERATOR = "operator1"
 WRITERS = 64
 PAGE_ENTRIES = 2000
 BURST_WRITES = 1500
@@ -65,6 +67,10 @@ class Stage:
     """The hall's pages are so heavy that gateways pass them on."""
     rush: float = 0
     """Further writes a second, all to one namespace."""
+    owed: Any = ()
+    """Shared memory: for each process of the rush, how many writes are due and have no verdict."""
+    operator: bytes = b""
+    """The secret of the operator who issues tickets, if the network needs them."""
 
     def key(self, name: str) -> Key:
         return Key(hashlib.sha256(f"{self.run} {name}".encode()).digest())
@@ -74,6 +80,11 @@ class Stage:
 
     def ns(self, name: str) -> bytes:
         return wire.digest(2, self.policy(name))
+
+    def ticket(self, app: bytes, issued: int = 0, writes_until: int | None = None) -> bytes:
+        """Unless it says when it was issued, it is the same each time that hour."""
+        issued = issued or clock_ms() // HOUR_MS * HOUR_MS
+        return Key(self.operator).ticket(bytes.fromhex(self.network), app, issued, writes_until)
 
     def busiest(self) -> bytes:
         return self.ns("rush" if self.rush else "auction")
@@ -154,8 +165,10 @@ class Client:
 
         Unless `patient`, it also gives up at `not_yet`.
         """
+        needs_tickets = self.stage.operator and isinstance(write.action, wire.FirstPolicy)
+        tickets = [self.stage.ticket(key) for key in write.keys] if needs_tickets else []
         while True:
-            answer = await (socket or self.any_socket()).write(write)
+            answer = await (socket or self.any_socket()).write(write, tickets)
             if answer.outcome in ("saved", "refused") or (answer.outcome == "not_yet" and not patient):
                 return answer
             self.demand_progress(f"write {write.id.identity()} to {write.ns.hex()[:12]} is {answer}")
@@ -187,15 +200,19 @@ class Client:
         token = self.token(self.owner, ns)
         return (await self.insist(f"the head of {ns.hex()[:12]}", lambda s: s.read(ns, PAST_THE_END, 0, token))).size
 
-    async def put_on_record(self, ns: bytes, start: int) -> int:
-        """Records the log from `start` to its end as final, and returns the next number."""
+    async def put_on_record(self, ns: bytes, start: int, end: int = PAST_THE_END) -> int:
+        """Records the log from `start` as final, up to its last entry or the one before `end`. Returns the next number.
+
+        A batch must not span `end`.
+        """
         name, token = ns.hex()[:12], self.token(self.owner, ns)
         while True:
-            page = await self.insist(f"reading {name}", lambda s: s.read(ns, start, PAGE_ENTRIES, token))  # noqa: B023
+            limit = min(PAGE_ENTRIES, end - start)
+            page = await self.insist(f"reading {name}", lambda s: s.read(ns, start, limit, token))  # noqa: B023
             for event in logged(ns, page.entries):
                 self.record(event)
             start += len(page.entries)
-            if start > page.size:
+            if start > page.size or start == end:
                 return start
             if not page.entries:
                 raise Stuck(f"a read of {name} from {start} of {page.size} is empty")

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -103,15 +103,21 @@ class Socket:
         self._follow_token: bytes | None = None
         self._pushed: asyncio.Queue[Page | None] = asyncio.Queue()
 
-    async def write(self, write: Write) -> Answer:
+    async def write(self, write: Write, tickets: Sequence[bytes] = ()) -> Answer:
         tag, sent, answer = next(self._tags), now(), SILENCE
         self._writes[tag] = write, sent
+        for ticket in tickets:
+            self.show(ticket)
         try:
             reply = await self._ask(tag, b"\0" + u64(tag) + write.raw)
             answer = reply if isinstance(reply, Answer) else SILENCE
             return answer
         finally:
             self.record(attempt("socket", write, sent, answer))
+
+    def show(self, ticket: bytes) -> None:
+        """It goes out with the next request at the latest, and has no answer."""
+        self._outbox.put_nowait(b"\5" + ticket)
 
     async def read(self, ns: bytes, start: int, limit: int, token: bytes | None = None) -> Page | None:
         return await self._page(next(self._tags), ns, token, b"\0" + u64(start) + u32(limit), start)

@@ -1,12 +1,13 @@
 """Writers on the binary protocol. Each runs until the faults end, then settles what it has open."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from .. import wire
 from ..record import clock_ms, now
 from ..wire import Key, Role, Write, WriteId
 from .client import DEADLINE_MS, Client
+from .socket import Socket
 
 BURSTS_PER_S = 25
 SURGE_EVERY_S, REST_S = 9.0, 2.0
@@ -14,30 +15,33 @@ OPEN_WRITES = 1500
 """For each steady writer, so that one stalled namespace does not use up the process."""
 
 
+async def see_through(client: Client, write: Write, first: Socket, settled: Callable[[], None]) -> None:
+    """Some writes go to several nodes at once, and some come again."""
+    if (luck := client.random.random()) < 0.03:
+        await asyncio.gather(client.settle(write, first), client.settle(write), client.settle(write))
+    else:
+        await client.settle(write, first)
+    settled()
+    if luck > 0.98:
+        await client.pause(5 if client.running() else 0)
+        await client.settle(write)
+
+
 async def steady(client: Client, name: str, rate: float, padding: int = 0, rests: bool = False) -> None:
-    """Bursts through one node after another. Some writes go to several nodes at once, and some come again."""
+    """Bursts through one node after another."""
     ns, room = client.stage.ns(name), asyncio.Semaphore(OPEN_WRITES)
-
-    async def see_through(write: Write, first: int) -> None:
-        luck = client.random.random()
-        copies = [client.settle(write) for _ in range(2 if luck < 0.03 else 0)]
-        await asyncio.gather(client.settle(write, client.sockets[first]), *copies)
-        room.release()
-        if luck > 0.98:
-            await client.pause(5 if client.running() else 0)
-            await client.settle(write)
-
     burst = max(1, round(rate / BURSTS_PER_S))
     async with asyncio.TaskGroup() as group:
         while client.running():
             if rests and now() % SURGE_EVERY_S < REST_S:
                 await asyncio.sleep(REST_S)
             tick = asyncio.create_task(asyncio.sleep(burst / rate))
-            first = client.random.randrange(len(client.sockets))
+            first = client.any_socket()
             for _ in range(burst):
                 await room.acquire()
                 action = wire.data(client.payload() + b"." * padding)
-                group.create_task(see_through(client.sign(client.random.choice(client.writers), ns, action), first))
+                write = client.sign(client.random.choice(client.writers), ns, action)
+                group.create_task(see_through(client, write, first, room.release))
             await tick
 
 
