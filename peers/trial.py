@@ -17,7 +17,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from trials import Failure, Json, pauses
+from trials import Failure, Json, probe
 from trials.machine import STEP_LIMIT_S, WARM_UP_S, Machine, Node, add_arguments, call, retry, run
 from trials.meter import Meter, sleep_until
 from trials.systems import SYSTEMS, operators
@@ -103,6 +103,14 @@ class Trial:
             name = "a node of the largest operator" if kind == "operator" else node.name
             self.events.append(f"{'froze' if kind == 'freeze' else 'killed'} {name} at {second:g} s")
 
+    def probe(self, start: float) -> None:
+        """Each machine's probe has the UDP port with the number of its first node's peer port."""
+        machine = self.machine
+        firsts = machine.nodes[:: self.args.nodes]
+        own = f"{self.args.listen}:{firsts[machine.index].peer_port}"
+        others = [f"{node.host}:{node.peer_port}" for node in firsts if node.machine != machine.index]
+        machine.spawn("probe", [sys.executable, probe.__file__, start, machine.seconds, own, *others])
+
     def note_changes(self, committee: Json) -> None:
         for node in self.serving:
             if (code := self.machine.children[node.name].poll()) is not None:
@@ -125,11 +133,11 @@ class Trial:
         pids = {name: child.pid for name, child in machine.children.items()}
         watched = [*committee["members"], "load"]
         meter = Meter(machine.hosts[machine.index - 1], pids, watched, started + WARM_UP_S, machine.seconds)
-        machine.spawn("pauses", [sys.executable, pauses.__file__, started + WARM_UP_S, machine.seconds])
+        self.probe(started + WARM_UP_S)
         if self.args.fault:
             self.strike(started + WARM_UP_S, committee)
         result = meter.result() | machine.output("load", self.args.drain + STEP_LIMIT_S)
-        result |= machine.output("pauses", STEP_LIMIT_S)
+        result |= machine.output("probe", STEP_LIMIT_S)
         machine.meeting.gather("draining", limit_s=self.args.drain + STEP_LIMIT_S)
         result |= {"before": before, "after": self.system.observe(self.serving)}
         self.note_changes(committee)

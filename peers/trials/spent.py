@@ -24,7 +24,7 @@ def during(machine: Json, first: int, end: int) -> Json:
     """The machine's result, cut to those seconds."""
     waits = {
         kind: {second: one for second, one in machine[kind].items() if first <= int(second) < end}
-        for kind in ("ack", "read", "lag", "pause")
+        for kind in ("ack", "read", "lag", "pause", "trip")
     }
     return machine | waits | {"samples": machine["samples"][first : end + 1]}
 
@@ -67,7 +67,13 @@ def cores(machine: Json, seats: list[str]) -> dict[str, float]:
 
 def spent(machines: list[Json]) -> str:
     seats = members(machines)
-    kinds = {"A bare thread wakes": "pause", "Sent": "lag", "Receipt": "ack", "Read": "read"}
+    kinds = {
+        "A bare thread wakes": "pause",
+        "A bare round trip, over its least": "trip",
+        "Sent": "lag",
+        "Receipt": "ack",
+        "Read": "read",
+    }
     heading = ["ms", "Typical", "p99", "The middle machine's p99", "90% of machines", "The last"]
     lines = table(heading, [[name, *spread(machines, kind)] for name, kind in kinds.items()])
     seated = [machine_of(seat) for seat in seats]
@@ -75,7 +81,7 @@ def spent(machines: list[Json]) -> str:
     for at in sorted(range(len(machines)), key=lambda at: wait([machines[at]], "ack", 0.99)):
         one = machines[at]
         role = ", leader" if at == seated[0] else ", follower" if at in seated else ""
-        waits = [ms(wait([one], kind, 0.99)) for kind in ("ack", "read", "pause")]
+        waits = [ms(wait([one], kind, 0.99)) for kind in ("ack", "read", "pause", "trip")]
         packets = (rate(one, "packets_in") + rate(one, "packets_out")) / 1e3
         used = [f"{share:.1f}" for share in cores(one, seats).values()]
         rows.append([f"{at} in {one['site']}{role}", *waits, *used, f"{packets:.0f}"])
@@ -84,6 +90,7 @@ def spent(machines: list[Json]) -> str:
         "Receipt p99",
         "Read p99",
         "Pause p99",
+        "Trip p99",
         *cores(machines[0], seats),
         "1,000 packets/s",
     ]

@@ -109,7 +109,7 @@ def summarize(trial: Json) -> str:
         return "\n".join([*lines, "A PROMISE WAS BROKEN, so this run has no speed:", *broken[:10]])
     lines += wait_lines(machines, "read") + wait_lines(machines, "ack")
     lines += wait_lines(machines, "everyday")[:1]
-    lines += wait_lines(machines, "pause")
+    lines += wait_lines(machines, "pause")[:1] + wait_lines(machines, "trip")
     lines += load_lines(machines) + event_lines(machines)
     return "\n".join(lines + stage_lines(machines, members(machines)))
 
