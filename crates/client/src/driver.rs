@@ -4,13 +4,14 @@
 //! message. So nothing is delayed to make a batch, and a burst still makes one.
 
 use crate::dial::Dialler;
+use crate::jobs::Jobs;
 use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
 use crate::stopwatch::Stopwatch;
 use crate::tally::Tally;
 use keelway_format::{Certified, Head, NsId, Time};
 use keelway_protocol::{
-    Answer, Batch, Command, Config, Conn, Cursor, Done, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
+    Answer, Batch, Command, Config, Conn, Cursor, Doubt, Event, Fault, Id, Input, Now, Outcome, Output,
     ReadError, Written,
 };
 use std::collections::BTreeMap;
@@ -86,7 +87,7 @@ pub(crate) struct Driver {
     /// None once every handle is gone. The task then ends with its last open write.
     messages: Option<mpsc::UnboundedReceiver<Message>>,
     is_closed: bool,
-    jobs: Option<(mpsc::UnboundedSender<Done>, mpsc::UnboundedReceiver<Done>)>,
+    jobs: Jobs,
     listeners: BTreeMap<Id, Listener>,
     /// The open writes, each with its number in the tally.
     writes: BTreeMap<Id, (Callback, u64)>,
@@ -121,7 +122,7 @@ impl Driver {
             sockets: Vec::with_capacity(1),
             messages: Some(messages),
             is_closed: false,
-            jobs: None,
+            jobs: Jobs::default(),
             listeners: BTreeMap::new(),
             writes: BTreeMap::new(),
             tally: Tally::default(),
@@ -161,9 +162,8 @@ impl Driver {
             true
         });
         self.report_carried(now);
-        while let Some((_, jobs)) = &mut self.jobs
-            && let Poll::Ready(Some(done)) = jobs.poll_recv(cx)
-        {
+        self.jobs.start_turn();
+        while let Some(done) = self.jobs.next_done(cx) {
             self.machine.handle(now, Input::Done(done));
         }
         let mut messages = Vec::new();
@@ -211,6 +211,10 @@ impl Driver {
         let (mut outputs, mut fed, mut again) = (std::mem::take(&mut self.outputs), true, false);
         while std::mem::take(&mut fed) {
             self.machine.poll(now, &mut outputs);
+            self.jobs.plan(outputs.iter().filter_map(|output| match output {
+                Output::Job(job) => Some(job),
+                _ => None,
+            }));
             for output in outputs.drain(..) {
                 match output {
                     Output::Connect(conn, url) => {
@@ -222,15 +226,11 @@ impl Driver {
                         open.for_each(|(_, socket)| socket.queue(&request))
                     }
                     Output::Close(conn) => self.sockets.retain(|(open, _)| *open != conn),
-                    Output::Job(job) if job.is_small() => {
-                        self.machine.handle(now, Input::Done(job.run()));
-                        fed = true;
-                    }
                     Output::Job(job) => {
-                        // A new channel has no waker yet, so it needs one more turn.
-                        again |= self.jobs.is_none();
-                        let done = self.jobs.get_or_insert_with(mpsc::unbounded_channel).0.clone();
-                        rayon::spawn_fifo(move || drop(done.send(job.run())));
+                        if let Some(done) = self.jobs.start(job, cx) {
+                            self.machine.handle(now, Input::Done(done));
+                            fed = true;
+                        }
                     }
                     Output::Event(event) => self.deliver(event),
                 }

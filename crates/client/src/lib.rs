@@ -37,6 +37,7 @@ mod gathered;
 mod give_up;
 mod group;
 mod identity;
+mod jobs;
 mod line;
 mod lost;
 mod metered;

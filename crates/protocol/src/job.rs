@@ -3,11 +3,12 @@
 use crate::read::weight;
 use keelway_format::wire::Tag;
 use keelway_format::{Body, Entry, Hash, Page, ProofError, SecretKey, Write};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-/// Up to these sizes, a job costs about as much as waking a thread for it.
-const SMALL_SIGNATURES: usize = 4;
-const SMALL_PAGE_BYTES: usize = 128 << 10;
+/// About what one core takes for a signature, for a byte that is signed, and for a byte of a page's weight.
+const SIGNATURE_NS: usize = 20_000;
+const SIGNED_BYTE_NS: usize = 1;
+const PAGE_BYTE_NS: usize = 2;
 
 #[derive(Debug)]
 pub struct Job(pub(crate) Work);
@@ -45,12 +46,13 @@ impl Opened {
 }
 
 impl Job {
-    /// Whether it is best run in place.
-    pub fn is_small(&self) -> bool {
-        match &self.0 {
-            Work::Sign(bodies) => bodies.len() <= SMALL_SIGNATURES,
-            Work::Open { page, .. } => weight(page) <= SMALL_PAGE_BYTES,
-        }
+    /// About how long it takes, by which a driver tells whether another thread is worth waking.
+    pub fn cost(&self) -> Duration {
+        let signing = |body: &Body| SIGNATURE_NS + SIGNED_BYTE_NS * body.action.payload_bytes();
+        Duration::from_nanos(match &self.0 {
+            Work::Sign(bodies) => bodies.iter().map(|(.., body)| signing(body)).sum(),
+            Work::Open { page, .. } => PAGE_BYTE_NS * weight(page),
+        } as u64)
     }
 
     pub fn run(self) -> Done {

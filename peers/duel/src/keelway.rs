@@ -1,6 +1,7 @@
 //! Keelway, through its Rust client, which signs every write and checks every receipt and page.
 
 use crate::tally::{Screen, Tally};
+use crate::threads::Threads;
 use crate::{Bid, Bidding, Committee, Load, System};
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use keelway_client::format::{Change, NsId, Role, SecretKey, Time};
 use keelway_client::{Client, Draft, Options, Read, ReadError, Start, Trust, bulk_order, network_of};
 use sha2::{Digest, Sha256};
 use std::sync::Arc;
+use tokio::runtime::Handle;
 
 const AUCTION: &str = "auction";
 /// The year 2100. No run reaches it, and every bid pays for it.
@@ -45,18 +47,18 @@ impl Keelway {
     }
 
     /// The client starts on node number `node`, and fails over or is steered only to this machine's other nodes.
-    async fn dial(&self, node: usize) -> Result<Client> {
+    async fn dial(&self, node: usize, thread: &Handle) -> Result<Client> {
         let mut options = Options {
             discover: false,
             stay: self.stay,
             ..Options::with_trust(&self.urls, self.trust.clone())
         };
         options.urls.rotate_left(node % self.urls.len());
-        Ok(Client::connect_with(options).await?)
+        Ok(thread.spawn(Client::connect_with(options)).await??)
     }
 
-    async fn dial_all(&self, load: &Load) -> Result<Vec<Client>> {
-        try_join_all((0..load.connections as usize).map(|node| self.dial(node))).await
+    async fn dial_all(&self, load: &Load, threads: &Threads) -> Result<Vec<Client>> {
+        try_join_all((0..load.connections as usize).map(|node| self.dial(node, threads.of(node)))).await
     }
 }
 
@@ -64,9 +66,9 @@ impl Keelway {
 fn bidding(
     clients: Vec<Client>,
     tally: Arc<Tally>,
-    draft: impl Fn(usize, Bytes) -> Draft + Send + 'static,
+    draft: impl Fn(usize, Bytes) -> Draft + Send + Sync + 'static,
 ) -> Bidding {
-    Box::new(move |Bid { index, writer, payload }| {
+    Arc::new(move |Bid { index, writer, payload }| {
         let tally = tally.clone();
         clients[writer % clients.len()].send_with(draft(writer, payload), move |written| {
             tally.answer(index, written.saved().map_err(|outcome| outcome.to_string()));
@@ -76,7 +78,7 @@ fn bidding(
 
 impl System for Keelway {
     async fn create(&self, _members: usize) -> Result<()> {
-        let (client, owner) = (self.dial(0).await?, self.owner());
+        let (client, owner) = (self.dial(0, &Handle::current()).await?, self.owner());
         client.create(&owner, AUCTION).1.await.saved().context("creating the auction")?;
         let closing = client.change(self.auction(&client), &owner, Change::CloseAt(Some(CLOSING_TIME)));
         closing.await.saved().context("setting its closing time")?;
@@ -84,15 +86,15 @@ impl System for Keelway {
     }
 
     async fn locate(&self) -> Result<Committee> {
-        let client = self.dial(0).await?;
+        let client = self.dial(0, &Handle::current()).await?;
         let location = client.locate(self.auction(&client)).await?;
         let leader = location.members.iter().find(|member| member.key == location.leader);
         let leader = leader.context("the leader is not among the members")?.name.clone();
         Ok(Committee { leader, members: location.members.into_iter().map(|member| member.name).collect() })
     }
 
-    async fn bidders(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
-        let clients = self.dial_all(load).await?;
+    async fn bidders(&self, load: &Load, threads: &Threads, tally: Arc<Tally>) -> Result<Bidding> {
+        let clients = self.dial_all(load, threads).await?;
         let auction = self.auction(&clients[0]);
         let keys: Vec<_> = load.share(load.bidders).map(|bidder| self.key("bidder", bidder)).collect();
         let public: Vec<_> = keys.iter().map(SecretKey::public).collect();
@@ -100,8 +102,8 @@ impl System for Keelway {
         Ok(bidding(clients, tally, move |bidder, payload| Draft::data(auction, &keys[bidder], payload)))
     }
 
-    async fn neighbours(&self, load: &Load, tally: Arc<Tally>) -> Result<Bidding> {
-        let clients = self.dial_all(load).await?;
+    async fn neighbours(&self, load: &Load, threads: &Threads, tally: Arc<Tally>) -> Result<Bidding> {
+        let clients = self.dial_all(load, threads).await?;
         let apps: Vec<_> = (0..load.quiet.div_ceil(QUIET_PER_APP)).map(|app| self.key("app", app)).collect();
         let named = |nth: usize| (nth / QUIET_PER_APP, format!("quiet {nth}"));
         let quiet: Vec<_> = load.share(load.quiet).map(named).collect();
@@ -117,11 +119,11 @@ impl System for Keelway {
         Ok(bidding(clients, tally, move |at, payload| Draft::data(ids[at], &apps[quiet[at].0], payload)))
     }
 
-    async fn follow(&self, node: usize, screen: Screen) -> Result<()> {
-        let client = self.dial(node).await?;
+    async fn follow(&self, node: usize, thread: &Handle, screen: Screen) -> Result<()> {
+        let client = self.dial(node, thread).await?;
         let read = Read::new(self.auction(&client)).key(&self.owner()).start(Start::Next).follow();
         let mut reader = client.read(read).await?;
-        tokio::spawn(async move {
+        thread.spawn(async move {
             let _connection = client;
             loop {
                 match reader.try_next().await {

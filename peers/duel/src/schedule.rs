@@ -15,6 +15,11 @@ impl Step {
     pub fn throughout(steps: &[Self], per_s: f64) -> Self {
         Self { seconds: steps.iter().map(|step| step.seconds).sum(), per_s }
     }
+
+    /// The highest of their rates.
+    pub fn peak(steps: &[Self]) -> f64 {
+        steps.iter().map(|step| step.per_s).fold(0.0, f64::max)
+    }
 }
 
 impl FromStr for Step {

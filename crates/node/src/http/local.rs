@@ -17,6 +17,9 @@ use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
+/// A job that takes longer leaves the thread that serves sockets.
+const SMALL_JOB: Duration = Duration::from_micros(260);
+
 const ONLY_COMMAND: Id = Id(1);
 const READ_AHEAD_BYTES: usize = 4 << 20;
 /// A page's entries and their JSON take at most this many times its size. JSON can turn one byte into six.
@@ -138,7 +141,7 @@ impl Local {
                     }
                 }
                 Output::Job(job) => {
-                    let done = compute_page(job.is_small(), || job.run()).await;
+                    let done = compute_page(job.cost() <= SMALL_JOB, || job.run()).await;
                     self.handle(Input::Done(done));
                 }
             }
