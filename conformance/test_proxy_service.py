@@ -1,6 +1,10 @@
 """`keelway proxy` as a supervisor, a monitor and a caller that branches on errors see it."""
 
+import resource
+import socket
 import time
+from contextlib import ExitStack
+from http.client import HTTPConnection
 
 import httpx
 
@@ -15,7 +19,7 @@ def test_every_error_has_a_code(network: Network) -> None:
         assert proxy.http.post("/v1/ns/room/trim", json={"below": 3}).status_code == 200
         answers = [
             (stranger.get("/v1/ns/room/page"), 401, "no_token"),
-            (proxy.http.get("/v1/nothing"), 404, "no_route"),
+            (proxy.http.get("/v1/nothing"), 404, "no_such_path"),
             (proxy.http.put("/v1/ns/room/page"), 405, "wrong_method"),
             (proxy.http.get("/v1/ns/room/page?colour=red"), 400, "bad_request"),
             (proxy.http.get(f"/v1/ns/{'ab' * 32}/page"), 403, "no_namespace"),
@@ -23,6 +27,31 @@ def test_every_error_has_a_code(network: Network) -> None:
         ]
     for answer, status, code in answers:
         assert (answer.status_code, answer.json()["code"]) == (status, code), answer.text
+
+
+def test_a_kept_connection_outlasts_a_call_whose_body_was_not_read(network: Network) -> None:
+    """Unlike `httpx`, this client does not look whether a connection has been closed before it sends."""
+    with running(network) as proxy:
+        kept = HTTPConnection(proxy.url.removeprefix("http://"))
+        for _ in range(3):
+            kept.putrequest("POST", "/v1/ns/room/entries")
+            kept.putheader("Content-Length", "10")
+            kept.endheaders()
+            with kept.getresponse() as answer:
+                assert (answer.status, b"no_token" in answer.read()) == (401, True)
+
+
+def test_the_usual_limit_on_open_files_does_not_limit_connections(network: Network) -> None:
+    usual, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (256, most))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, (usual, most))
+        url = httpx.URL(stack.enter_context(running(network)).url)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (usual, most))
+        for _ in range(300):
+            kept = stack.enter_context(socket.create_connection((url.host, url.port), timeout=60))
+            kept.sendall(b"GET /livez HTTP/1.1\r\nHost: proxy\r\n\r\n")
+            assert kept.recv(12) == b"HTTP/1.1 200"
 
 
 def test_health_follows_the_nodes_and_metrics_count_calls(network: Network) -> None:
@@ -38,6 +67,6 @@ def test_health_follows_the_nodes_and_metrics_count_calls(network: Network) -> N
         network.kill(*(node["url"] for node in network.nodes()))
         while (ready := stranger.get("/readyz")).status_code == 200:
             time.sleep(0.05)
-        assert (ready.status_code, ready.json()["code"]) == (503, "unreachable")
+        assert (ready.status_code, ready.json()["code"]) == (503, "not_ready")
         assert stranger.get("/livez").status_code == 200
         assert "keelway_proxy_connected 0\n" in proxy.http.get("/metrics").text

@@ -24,7 +24,14 @@ const BODY_BYTES: usize = 8 << 20;
 const WRITE_PATHS: [&str; 2] = ["/v1/ns", "/v1/apps"];
 
 /// Lets in a call that has the token, once there is room for its body.
-pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Answer<Response> {
+pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Response {
+    // The server hangs up on a body that was left unread. A caller that was not told would lose its next call.
+    let last = |answer: Response| ([(header::CONNECTION, "close")], answer).into_response();
+    admit(&proxy, request, next).await.unwrap_or_else(|early| last(*early))
+}
+
+/// The error is an answer that came before the body's end.
+async fn admit(proxy: &Proxy, request: Request, next: Next) -> Result<Response, Box<Response>> {
     let given =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     if !given.is_some_and(|(scheme, token)| {
@@ -32,7 +39,7 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
     }) {
         let why = "send the token that `keelway proxy` printed, as `Authorization: Bearer TOKEN`";
         let answer = Error::new("no_token", why).with(StatusCode::UNAUTHORIZED);
-        return Ok(([(header::WWW_AUTHENTICATE, "Bearer")], answer).into_response());
+        return Err(([(header::WWW_AUTHENTICATE, "Bearer")], answer).into_response().into());
     }
     let ((mut parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
     let may_write =
@@ -46,22 +53,24 @@ pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next
         bytes => match timeout(patience, proxy.budget.requests.take(parts.uri.path(), bytes, patience)).await
         {
             Ok(Some(place)) => Some(place),
-            _ => return Ok(unsent()),
+            _ => return Err(unsent().into()),
         },
     };
     let displaced = place.as_ref().map(|place| place.displaced.clone()).unwrap_or_default();
     let Some(body) = displaced.run_until_cancelled(timeout(patience, collect(body, most))).await else {
-        return Ok(unsent());
+        return Err(unsent().into());
     };
-    let Some(body) = body.map_err(usage)?.map_err(usage)? else {
+    let body = body.map_err(usage).and_then(|body| body.map_err(usage));
+    let Some(body) = body.map_err(|why| Failure(why).into_response())? else {
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
-        return Ok((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response());
+        return Err((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response().into());
     };
     place.iter().for_each(|place| place.shrink_to(weight(body.len())));
     parts.extensions.insert(displaced);
     let _writing = if may_write { Some(proxy.writing.read().await) } else { None };
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
-    answer.ok_or_else(|| anyhow::anyhow!("the proxy failed: its log says why").into())
+    Ok(answer
+        .unwrap_or_else(|| Failure(anyhow::anyhow!("the proxy failed: its log says why")).into_response()))
 }
 
 /// None if the body is longer than `most`. It is copied as it comes, since a chunk keeps a whole buffer of the connection's.

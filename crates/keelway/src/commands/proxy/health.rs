@@ -58,11 +58,11 @@ pub async fn live() -> &'static str {
 }
 
 pub async fn ready(State(proxy): State<Arc<Proxy>>) -> Answer<Response> {
-    let down = |code, why: &str| Error::new(code, why).with(StatusCode::SERVICE_UNAVAILABLE);
+    let down = |why: &str| Error::new("not_ready", why).with(StatusCode::SERVICE_UNAVAILABLE);
     Ok(if proxy.stop.is_cancelled() {
-        down("stopping", "the proxy is stopping")
+        down("the proxy is stopping")
     } else if proxy.context.client()?.url().is_none() {
-        down("unreachable", "the proxy is connected to no node, and keeps trying")
+        down("the proxy is connected to no node, and keeps trying")
     } else {
         "ready\n".into_response()
     })

@@ -127,6 +127,7 @@ impl Args {
         let too_short =
             format!("the token must have at least {MIN_TOKEN_BYTES} characters: leave it out to get one");
         ensure!(token.len() >= MIN_TOKEN_BYTES, Exit::Usage.because(too_short));
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
         let signer = context.signer()?;
         context.client_with(budget::tuning())?.ready().await?;
         let stop = signals::defer()?;
@@ -159,7 +160,7 @@ impl Args {
         let routes = routes
             .route("/openapi.json", routing::get(Json(document)))
             .route("/metrics", routing::get(health::metrics))
-            .fallback(async || Error::no_route("no_route").with(StatusCode::NOT_FOUND))
+            .fallback(async || Error::no_route("no_such_path").with(StatusCode::NOT_FOUND))
             .method_not_allowed_fallback(async || {
                 Error::no_route("wrong_method").with(StatusCode::METHOD_NOT_ALLOWED)
             })
