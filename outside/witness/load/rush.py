@@ -5,9 +5,11 @@ import gc
 
 from ..record import now
 from .client import Client
-from .writers import BURSTS_PER_S, OPEN_WRITES, see_through
+from .writers import BURSTS_PER_S, see_through
 
 RATE_PER_PROCESS = 1600
+OPEN_S = 5
+"""So many seconds' worth of writes may lack a verdict, so the writers go on through a fault."""
 ANSWER_WAIT_S = 20
 """A backlog can outlast the usual wait. It would be sent for ever, as a late answer settles nothing."""
 
@@ -27,7 +29,7 @@ async def rush(client: Client, number: int, rate: float) -> None:
         while client.running():
             due, socket = int((now() - began) * rate), client.any_socket()
             owed[number] = due - settled
-            for _ in range(min(due - sent, OPEN_WRITES - (sent - settled), int(4 * rate / BURSTS_PER_S))):
+            for _ in range(min(due - sent, int(OPEN_S * rate) - (sent - settled), int(4 * rate / BURSTS_PER_S))):
                 write = client.sign(client.random.choice(client.writers), ns)
                 group.create_task(see_through(client, write, socket, settle))
                 sent += 1
