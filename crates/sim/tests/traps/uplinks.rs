@@ -221,17 +221,19 @@ fn a_stall_during_the_first_sounding_does_not_pass_for_distance() {
 
 #[test]
 fn nodes_that_are_very_far_apart_slow_their_readers_only_at_first() {
-    needs("core.delays_that_stay_are_excused", "within a minute", || {
+    let script = |last_far: usize| {
         let mut stage = archive(&[A, B, C], 200)?;
         stage.hosts[A].link_rate = None;
-        (B..GATEWAYS.end).for_each(|node| stage.slow_down(A, node, ms(500)));
+        (B..=last_far).for_each(|node| stage.slow_down(A, node, ms(500)));
         let reads = Vec::from_iter(GATEWAYS.map(|node| start_read(&mut stage, node)));
         let is_read = stage.run_until(ms(60_000), |world| {
             reads.iter().all(|read| world.reading(*read).end == Some(Ok(())))
         })?;
         expect(is_read, "all is read within a minute")?;
         stage.end()
-    });
+    };
+    holds(|| script(C));
+    needs("core.delays_that_stay_are_excused", "within a minute", || script(GATEWAYS.end - 1));
 }
 
 #[test]
@@ -304,6 +306,7 @@ fn reads_beside_an_archive(mut stage: Stage, bytes: usize) -> Verdict {
 
 #[test]
 fn readers_of_one_namespace_do_not_shut_out_those_of_another() {
+    holds(|| reads_beside_an_archive(archive(&[A, B, C], 200)?, LARGE));
     needs("core.ranges_take_turns", IN_TURN, || {
         reads_beside_an_archive(archive(&[A, B, C], 200)?, 5 * LARGE)
     });
