@@ -6,8 +6,8 @@
 Each scene gets a new network of the binary OLD, and `keelway bench auction` with the arguments after `--`.
 `roll` takes every node to NEW, back to OLD and to NEW again, and raises the version. `kill` and `freeze` hit
 the auction's leader. NEW needs only `node run`: `cargo test --release -p keelway --test upgrade --no-run`
-names one that speaks the next version. It exits with 1 if a bid is not saved, a promise breaks, or a bid
-waits over 500 ms in a roll.
+names one that speaks the next version. It exits with 1 if a promise breaks, or if in a roll a bid is not
+saved, its writer or a reader waits over 500 ms for it, or NEW has no later version to raise.
 """
 
 import argparse
@@ -41,6 +41,7 @@ def wait_until(what: str, is_so: Callable[[], object]) -> None:
 class Network:
     def __init__(self, old: Path, nodes: int, stack: ExitStack) -> None:
         self.old, self.stack = old, stack
+        self.steps: list[tuple[float, str]] = []
         self.home = Path(stack.enter_context(TemporaryDirectory()))
         stack.callback(self.keelway, "dev", "stop")
         self.keelway("dev", "--detach", "--nodes", str(nodes))
@@ -70,22 +71,34 @@ class Network:
         with HTTP.open(f"{self.nodes[at]['admin']}/status", timeout=PATIENCE_S) as page:
             return json.load(page)
 
+    def note(self, step: str) -> None:
+        self.steps.append((time.monotonic(), step))
+
     def install(self, at: int, binary: Path) -> None:
         asking = ["node", "ok-to-stop", self.nodes[at]["name"], "--config", str(self.config(at))]
         wait_until("leave to stop", lambda: self.keelway(*asking))
+        seats = self.status(at)["replicas"]
+        leads = sum(seat["leads"] for seat in seats)
+        self.note(f"{self.nodes[at]['name']} stops ({len(seats)} seats, {leads} leads)")
         self.processes[at].terminate()
         self.processes[at].wait()
+        self.note("it starts as " + ("OLD" if binary == self.old else "NEW"))
         self.processes[at] = self.start(at, binary)
         wait_until("a restart", lambda: self.status(at)["ready"])
 
-    def roll(self, new: Path) -> None:
+    def roll(self, new: Path) -> int | None:
+        """Returns the version to which the network was raised."""
         for binary in [new, self.old, new]:
             for at in range(len(self.nodes)):
                 self.install(at, binary)
-        version = json.loads(self.keelway("status"))["version"]["next"]
+        version: int | None = json.loads(self.keelway("status"))["version"]["next"]
+        if version is None:
+            return None
+        self.note("the raise")
         self.keelway("network", "upgrade", "--key", "steward")
         everyone = range(len(self.nodes))
         wait_until("the raise", lambda: all(self.status(at)["data_version"] == version for at in everyone))
+        return version
 
     def seats(self) -> list[tuple[int, Any]]:
         return [(at, seat) for at in range(len(self.nodes)) for seat in self.status(at)["replicas"]]
@@ -99,6 +112,13 @@ class Network:
         self.processes[at].send_signal(number)
         time.sleep(3)
         self.processes[at].send_signal(signal.SIGCONT)
+
+
+def show_worst_seconds(report: Any, steps: list[tuple[float, str]]) -> None:
+    """A bid counts in the second in which it was to be sent."""
+    for second in sorted(report["readers"][0]["by_second"], key=lambda one: one["max"])[-3:]:
+        near = [f"{at:.1f} s {step}" for at, step in steps if -1 <= at - second["second"] <= 1]
+        print(f"second {second['second']}: {second['max']:.0f} ms to a reader;", ", ".join(near))
 
 
 def play(scene: str, args: argparse.Namespace) -> None:
@@ -115,9 +135,9 @@ def play(scene: str, args: argparse.Namespace) -> None:
             if not line:
                 raise SystemExit(said)
             said += line
-        began = time.monotonic()
+        began, version = time.monotonic(), None
         if scene == "roll":
-            network.roll(args.new.resolve())
+            version = network.roll(args.new.resolve())
         elif scene != "calm":
             network.signal_leader(signal.SIGKILL if scene == "kill" else signal.SIGSTOP)
         took_s = time.monotonic() - began
@@ -128,15 +148,20 @@ def play(scene: str, args: argparse.Namespace) -> None:
         report = json.load(output)
         if took_s > report["seconds"]:
             raise SystemExit(f"{scene} took {took_s:.0f} s, and outlasted the load: raise --seconds")
+        show_worst_seconds(report, [(at - began, step) for at, step in network.steps])
         print(
             f"{scene:6} took {took_s:4.1f} s: {report['saved']} of {report['sent']} saved,",
             f"longest wait {report['longest_wait_ms']:.0f} ms;",
             f"to readers p99 {report['read_ms']['p99']:.0f} ms, longest {report['read_ms']['max']:.0f} ms",
             flush=True,
         )
-        if scene == "roll" and (
-            report["saved"] < report["sent"] or report["longest_wait_ms"] > LONGEST_WAIT_MS
-        ):
+        if scene != "roll":
+            return
+        if version is None:
+            raise SystemExit("NEW speaks no later version than OLD, so nothing was raised")
+        print(f"{3 * args.nodes} restarts, and raised to version {version}", flush=True)
+        longest_ms = max(report["longest_wait_ms"], report["read_ms"]["max"])
+        if report["saved"] < report["sent"] or longest_ms > LONGEST_WAIT_MS:
             raise SystemExit(1)
 
 

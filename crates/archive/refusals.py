@@ -63,6 +63,10 @@ for partial, words in [
     refuses(2, words, partial)
     assert not asked, (partial, asked)
 
+refuses(2, "set AWS_ALLOW_HTTP=true", {**KEYS, "AWS_ALLOW_HTTP": "false"})
+refuses(2, "begin AWS_ENDPOINT with https://", {**KEYS, "AWS_ENDPOINT": "127.0.0.1:1"})
+refuses(1, "Connection refused", {**KEYS, "AWS_ENDPOINT": "http://127.0.0.1:1", "KEELWAY_TIMEOUT": "10s"})
+
 refuses(1, "have expired", {"AWS_METADATA_ENDPOINT": f"http://{METADATA}"})
 assert asked[0].startswith("/latest/"), asked
 

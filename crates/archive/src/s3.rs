@@ -20,6 +20,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 pub(crate) fn connect(bucket: &str, patience: Duration) -> Result<AmazonS3, Error> {
     let builder = AmazonS3Builder::from_env();
     check_credentials(&builder)?;
+    check_endpoint(&builder)?;
     let max_backoff = (patience / 2).clamp(2 * BackoffConfig::default().init_backoff, LONGEST_BACKOFF);
     let backoff = BackoffConfig { max_backoff, ..BackoffConfig::default() };
     builder
@@ -52,10 +53,33 @@ fn check_credentials(builder: &AmazonS3Builder) -> Result<(), Error> {
     }))
 }
 
+/// The library would say only "builder error".
+fn check_endpoint(builder: &AmazonS3Builder) -> Result<(), Error> {
+    let value = |key| builder.get_config_value(&key).map(|value| value.to_ascii_lowercase());
+    let allows_http = value(Key::Client(ClientConfigKey::AllowHttp))
+        .is_some_and(|value| ["true", "1", "on", "yes", "y"].contains(&&*value));
+    match value(Key::S3Endpoint).or(value(Key::Endpoint)) {
+        Some(url) if url.starts_with("http://") && !allows_http => Err(Error::Usage(
+            "the store's endpoint has no TLS: use https://, or set AWS_ALLOW_HTTP=true".into(),
+        )),
+        Some(url) if !url.starts_with("http://") && !url.starts_with("https://") => {
+            Err(Error::Usage("the store's endpoint is no URL: begin AWS_ENDPOINT with https://".into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The library's text leaves out why a connection failed.
+fn with_root_cause(error: &object_store::Error) -> String {
+    let causes = std::iter::successors(Some::<&dyn std::error::Error>(error), |cause| cause.source());
+    let (said, root) = (error.to_string(), causes.last().map(ToString::to_string).unwrap_or_default());
+    if said.contains(&root) { said } else { format!("{root}. In full: {said}") }
+}
+
 /// The library shows a store's answer only as text.
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
-        let said = error.to_string();
+        let said = with_root_cause(&error);
         let code = said.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map(|(code, _)| code);
         let status =
             said.split_once("status code: ").and_then(|(_, rest)| rest.get(..3)?.parse::<u16>().ok());

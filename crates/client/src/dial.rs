@@ -196,7 +196,7 @@ impl Dialler {
 
 /// The most hosts that are remembered. Nodes can name any number.
 const PLACES: usize = 1024;
-const NAME_THE_KEY: &str = "use the URL with #KEY that `keelway status --nodes` shows";
+const NAME_THE_KEY: &str = "use the URL with #KEY, which is in the node's card.toml";
 
 async fn connect(url: &NodeUrl, connector: Connector, turn: usize) -> Result<Stream, DialError> {
     let stream = crate::tcp::connect_in_turn((url.host(), url.port()), None, turn).await?;

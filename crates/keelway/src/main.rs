@@ -75,6 +75,7 @@ fn with_context(
     let result = runtime.block_on(work(&context, &mut out));
     if result.as_ref().map_or_else(Exit::of, |exit| *exit) == Exit::Unknown
         && let Some(trouble) = runtime.block_on(context.trouble())
+        && !result.as_ref().is_err_and(|error| format!("{error:#}").contains(&trouble))
     {
         print::note(trouble);
     }

@@ -22,7 +22,7 @@ pub struct Args {
     /// Wait for new entries, and outlast outages
     #[arg(long, short)]
     follow: bool,
-    /// Trim what is archived and checked, apart from this much of the newest. It needs the owner's key
+    /// Trim whole parts that are archived and checked, and keep at least this much. It needs the owner's key
     #[arg(long, value_name = "SIZE")]
     keep: Option<Size>,
     /// Store a part once it holds this much

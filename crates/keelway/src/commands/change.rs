@@ -5,8 +5,8 @@ use crate::context::Context;
 use crate::values::{self, When};
 use crate::{exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
-use keelway_client::{Changes, Point, Written};
-use keelway_format::{Action, Change, Era, NsId, SecretKey, Seq, Time};
+use keelway_client::{Changes, Outcome, Point, Written};
+use keelway_format::{Action, Change, Era, NotYet, NsId, PublicKey, SecretKey, Seq, Time};
 use std::{path::PathBuf, sync::Arc};
 
 pub const SOME_MAY_STAND: &str =
@@ -128,8 +128,22 @@ impl Delivery {
         if written.saved().is_err() && changes.list().len() > 1 {
             print::note(SOME_MAY_STAND);
         }
+        if written.saved() == Err(Outcome::NotYet(NotYet::NotEntitled)) {
+            tell_of_threshold(context, ns, signer.key.public()).await;
+        }
         proof::save_receipt(context, &written, receipt_file).await?;
         Ok(exit)
+    }
+}
+
+/// The nodes say only that the key lacks the right, which puzzles one of several owners.
+async fn tell_of_threshold(context: &Context, ns: NsId, key: PublicKey) {
+    let Ok(trail) = context.trail(ns).await else { return };
+    if let Some(policy) = trail.policy().filter(|policy| policy.is_owner(&key))
+        && let threshold @ 2.. = policy.owners().threshold
+    {
+        let whom = if context.network().is_ok_and(|network| network == ns) { "stewards" } else { "owners" };
+        print::note(format_args!("{threshold} of the {whom} must sign this: repeat it with --propose FILE."));
     }
 }
 

@@ -69,7 +69,7 @@ impl Command {
                 );
                 keelway_ops::roster::withdraw(context.client()?, &signer.key, key, values::local_time())
                     .await?;
-                let text = format!("your tickets for {}, or signed by it, are withdrawn", key.printed());
+                let text = format!("withdrew any ticket of yours that {} holds or has signed", key.printed());
                 out.result(&json!({"withdrawn": key}), text)?;
             }
         }

@@ -9,15 +9,15 @@ use serde_json::json;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The key that holds the ticket: a public key, or a local key's name
+    /// The key that holds the ticket: a public key, or a local key's name [default: the key that signs]
     #[arg(value_name = "KEY")]
-    app: String,
+    app: Option<String>,
 }
 
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
-        let (client, app, key) =
-            (context.client()?, context.home.public_key(&self.app)?, context.signer()?.key);
+        let (client, key) = (context.client()?, context.signer()?.key);
+        let app = self.app.map_or(Ok(key.public()), |app| context.home.public_key(&app))?;
         if let Some(roster) = roster::glance(client, context.global.timeout).await {
             ensure!(
                 key.public() == app || roster.operators.contains_key(&key.public()),

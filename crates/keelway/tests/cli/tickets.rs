@@ -143,7 +143,7 @@ fn an_app_and_its_host_see_its_use_and_a_silent_node_is_named() {
         assert!(answer.contains(word), "{answer}");
     }
     shell.ok(&format!("kill -KILL {}", node["pid"]));
-    assert!(shell.json(4, "keelway usage dev")["missing"]["node3"].is_string());
+    assert!(shell.json(4, "keelway usage")["missing"]["node3"].is_string());
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_
     let _founders = founders.map(run);
     let url = format!("http://{}:9400", ip(0));
     let by = |who: &str| format!("keelway --home {who} --key {who} --network {network} --node {url}");
-    eventually(&shell, &format!("{} status", by("acme")));
+    eventually(&shell, &format!("{} status | grep 'network open'", by("acme")));
     shell.fails(5, &format!("{} operator list", by("acme")), "network open");
     let stewards_sign = |command: &str| {
         let (acme, bolt) = (by("acme"), by("bolt"));
@@ -58,7 +58,7 @@ fn three_operators_found_a_network_and_two_of_three_stewards_admit_and_remove_a_
     shell.fails(1, &add, "operator admit");
     eventually(&shell, &format!("({doctor} || true) | grep 'WRONG roster.*node add'"));
     shell.exits(4, &format!("{} --timeout 2s ns create outside", by("dune").replace(&ip(0), &ip(3))));
-    shell.exits(5, &format!("{} --timeout 1s operator admit {dune}", by("acme")));
+    shell.fails(5, &format!("{} operator admit {dune}", by("acme")), "2 of the stewards must sign this");
     stewards_sign(&format!("operator admit {dune}"));
     shell.fails(1, &format!("{} node add dune/card.toml", by("acme")), "belongs to the operator");
     shell.ok(&add);

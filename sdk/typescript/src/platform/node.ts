@@ -48,7 +48,7 @@ function whyNot(socket: TLSSocket, key: string | undefined): string | undefined 
   const shown = socket.getPeerX509Certificate()?.publicKey;
   if (shown?.asymmetricKeyType !== "ed25519")
     return `its certificate is refused: ${String(socket.authorizationError)}`;
-  if (!key) return "it has no certificate: use the URL with #KEY that `keelway status --nodes` shows";
+  if (!key) return "it has no certificate: use the URL with #KEY, which is in the node's card.toml";
   const hex = shown.export({ type: "spki", format: "der" }).subarray(-32).toString("hex");
   return hex === key ? undefined : `it has another key than the URL's, ${hex}`;
 }

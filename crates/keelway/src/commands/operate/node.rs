@@ -152,6 +152,11 @@ impl Command {
                     ))?;
                 }
                 status::list_stalls(out, &survey, &stalls, "would have")?;
+                if !(out.json || stalls.is_empty()) {
+                    out.text(
+                        "Ask again once the other members run and have caught up, as `keelway status` shows.",
+                    )?;
+                }
                 Ok(if stalls.is_empty() { Exit::Done } else { Exit::NotYet })
             }
             Self::RotateKey(flags) => super::rotate::node(flags, context, out).await,
@@ -272,7 +277,9 @@ impl Target {
                 tokio::time::sleep(GLANCE).await;
             }
         } else if !standing.may_sit() {
-            print::note("Keep it running until `keelway status --nodes` shows that it holds no seat.");
+            print::note(
+                "If it runs, keep it running until `keelway status --nodes` shows that it holds no seat.",
+            );
         }
         let json = json!({"name": node.name, "key": node.key, "standing": standing.to_string()});
         out.result(&json, format_args!("{} is {standing}", node.name)).map(|()| Exit::Done)

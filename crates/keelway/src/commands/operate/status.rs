@@ -6,6 +6,7 @@ use keelway_node::seats::Seats;
 use keelway_ops::survey::{self, Node, Stall, Survey};
 use keelway_ops::upgrade::Progress;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 /// As text, so many stalled committees are named, and the rest counted.
 const STALLS_SHOWN: usize = 20;
@@ -71,6 +72,12 @@ impl Args {
             all - stalls.len()
         ))?;
         list_stalls(out, &survey, &stalls, "has")?;
+        if survey.roster.is_none()
+            && stalls.is_empty()
+            && let Err(why) = keelway_ops::roster::read(client).await
+        {
+            out.text(why)?;
+        }
         survey.slowness().iter().try_for_each(|slow| out.text(slow))?;
         upgrade.iter().filter(|upgrade| upgrade.next.is_some()).try_for_each(|upgrade| out.text(upgrade))?;
         for name in &unlisted {
@@ -121,9 +128,13 @@ pub fn list_stalls(out: &mut Out, survey: &Survey, stalls: &[Stall], has: &str) 
     if out.json {
         return Ok(());
     }
+    // A committee that still has its quorum needs neither a vouch nor a recovery.
+    let stalled = BTreeSet::from_iter(survey.stalls(&[]).into_iter().map(|stall| stall.committee));
     for stall in stalls.iter().take(STALLS_SHOWN) {
         out.text(format_args!("committee {} {has} no quorum: {}", stall.committee, stall.why()))?;
-        stall.advice().iter().try_for_each(|advice| out.text(format_args!("  {advice}")))?;
+        if stalled.contains(&stall.committee) {
+            stall.advice().iter().try_for_each(|advice| out.text(format_args!("  {advice}")))?;
+        }
     }
     survey.warnings().iter().try_for_each(|warning| out.text(warning))?;
     match stalls.len().saturating_sub(STALLS_SHOWN) {
