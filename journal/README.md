@@ -166,6 +166,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Upgrading one node at a time](rolling-upgrades.md)
 - [A node's new key is a new member with the old data](replacing-keys.md)
 - [Naming the slow member](naming-what-is-slow.md)
+- [The manual, tried by a newcomer](a-new-operator.md)
 - [Checking that it installs](installing.md)
 
 ### Testing

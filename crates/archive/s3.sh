@@ -1,5 +1,6 @@
 # Sourced by `check` and `speed`. It starts a dev network and SeaweedFS, in a network namespace and a folder of their own.
-[[ -v IS_APART ]] || IS_APART=1 exec unshare --map-root-user --net "$0" "$@"
+# SeaweedFS has sockets at fixed paths in /tmp, so two runs take turns.
+[[ -v IS_APART ]] || IS_APART=1 exec flock --close /tmp/keelway-seaweedfs.lock unshare --map-root-user --net "$0" "$@"
 ip link set lo up
 PATH=$(dirname "${KEELWAY_BIN:?set KEELWAY_BIN to a keelway binary}"):$PATH
 work=$(mktemp -d)

@@ -127,7 +127,7 @@ fn parts_that_two_archivers_cut_differently_read_as_one() {
 }
 
 /// Saves a backup, named `name`, that holds all of `lot`.
-fn back_up(shell: &Shell, name: &str) {
+pub fn back_up(shell: &Shell, name: &str) {
     shell.ok(&format!(
         r#"last=$(keelway ns show lot --json | jq .last_seq)
         until keelway export lot --backup {name} --out {name}.export --replace &&
@@ -138,7 +138,7 @@ fn back_up(shell: &Shell, name: &str) {
 }
 
 /// Loses every disk, and with them all that is not in that backup.
-fn recover(shell: &Shell, backup: &str) {
+pub fn recover(shell: &Shell, backup: &str) {
     shell.ok(&format!(
         "keelway dev stop; for n in 1 2 3; do keelway dev start node$n --new-disk; done
         cp home/dev/keys/steward.key home/keys; keelway recover plan {backup} --out {backup}.plan --timeout 10s

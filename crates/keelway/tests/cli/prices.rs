@@ -1,5 +1,6 @@
 //! Reads from the last data or from a time, follows of the latest entry, and streams of several namespaces.
 
+use crate::archives::{back_up, recover};
 use crate::shell::{Running, Shell, text};
 use serde_json::{Value, json};
 
@@ -94,6 +95,25 @@ fn one_event_stream_carries_several_namespaces_and_resumes_each() {
     {
         assert!(shell.ok(&format!("curl -sS --noproxy '*' '{url}{wrong}'")).contains("bad_request"));
     }
+}
+
+#[test]
+fn an_event_stream_of_several_ends_a_namespace_that_diverged_and_names_the_new_era() {
+    let shell = Shell::with_network(3);
+    let ns = shell.ok("keelway ns create lot --public");
+    back_up(&shell, "one");
+    shell.ok("seq 3 | keelway write lot --lines");
+    recover(&shell, "one");
+    shell.ok("seq 4 9 | keelway write lot --lines");
+    let (url, path) = (text(&shell.nodes()[0]["url"]), format!("/v1/events?ns={ns}"));
+    let told = shell.ok(&format!("curl -sS -m 60 --noproxy '*' -H 'Last-Event-ID: 5' '{url}{path}'"));
+    assert_eq!((told.matches("data: ").count(), told.contains("diverged")), (1, true), "{told}");
+
+    let stream = events(&shell, &path, "2");
+    let (id, resumption) = (text(&stream.next().unwrap()), stream.next().unwrap());
+    assert!(id.starts_with("3@1~"), "{id}: {resumption}");
+    let resumed = events(&shell, &path, &id);
+    assert_eq!(resumed.next().and_then(|_| resumed.next()).unwrap()["data"], "4");
 }
 
 #[test]

@@ -119,6 +119,8 @@ fn status_names_whom_a_committee_waits_for_and_says_when_vouching_is_the_cure() 
     let stall = |waits_for: &[&str], vouch: &[&str]| json!([{"committee": "00/0", "waits_for": waits_for, "vouch": vouch}]);
     assert_eq!(stalled(0, "keelway node ok-to-stop node1"), json!([]));
     assert_eq!(stalled(5, "keelway node ok-to-stop node1 node3"), stall(&["node1", "node3"], &[]));
+    let said = shell.exits(5, "keelway node ok-to-stop node1 node3").stdout;
+    assert!(said.contains("Ask again") && !said.contains("recover"), "{said}");
     kill(2);
     assert_eq!(stalled(5, "keelway node ok-to-stop node1"), stall(&["node1", "node3"], &[]));
     kill(1);

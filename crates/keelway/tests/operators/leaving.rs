@@ -152,10 +152,13 @@ fn an_event_stream_on_a_retired_node_ends() {
         (text(&shell.nodes()[0]["url"]), text(&shell.json(0, "keelway ns create lot --public")["ns"]));
     let stream = format!("'{url}/v1/ns/{ns}/entries?from=1&timeout=10s' -H 'Accept: text/event-stream'");
     shell.ok(&format!("curl -sN --noproxy '*' {stream} >events 2>&1 &"));
-    eventually(&shell, "grep '^data: ' events");
+    let merged = format!("curl -sN --noproxy '*' '{url}/v1/events?ns={ns}&timeout=10s'");
+    shell.ok(&format!("({merged}; echo ended) >merged 2>&1 &"));
+    eventually(&shell, "grep '^data: ' events && grep '^data: ' merged");
     shell.ok("cp home/dev/keys/operator1.key home/keys; keelway node retire node1 --wait --key operator1");
     eventually(&shell, &format!("curl -s --noproxy '*' {url}/readyz | grep not_ready"));
     eventually(&shell, "grep '^event: problem' events");
+    eventually(&shell, "grep '^event: problem' merged && grep ^ended merged");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::audience::*;
 use crate::stage::*;
-use keelway_format::{Change, Grants, Role, SecretKey};
+use keelway_format::{Change, Grants, Role, SecretKey, Seq, Setting};
 use keelway_protocol::{Command, Id, Read, ReadError};
 use keelway_sim::{Failure, ms};
 
@@ -87,4 +87,30 @@ fn a_slow_watcher_is_granted_again_for_a_bid_that_its_gateway_has_let_go() {
         expect(got == [first, last], "it gets the first bid and the last")?;
         stage.end()
     });
+}
+
+/// The watcher's gateway has had a page with the last bid, and is asked for it only after it has been dropped.
+fn gets_no_dropped_bid(member: usize, every_ms: u64, drop: impl Fn(Seq) -> Change) -> Verdict {
+    let mut stage = Stage::served_by(member)?;
+    let owner = stage.app.owner.clone();
+    let first = stage.bid(A, "the first")?;
+    let watcher = watch(&mut stage, &owner, every_ms)?;
+    stage.run_for(ms(100))?;
+    let dropped = stage.bid(A, "dropped")?;
+    stage.change(drop(dropped))?;
+    stage.run_for(ms(every_ms + 1_000))?;
+    let got = Vec::from_iter(stage.reading(watcher).entries.iter().map(|entry| entry.seq));
+    expect(got == [first], "it gets only the first bid")?;
+    stage.end()
+}
+
+#[test]
+fn a_watcher_gets_no_bid_that_was_trimmed_before_it_asked() {
+    holds_at_each_member(|member| gets_no_dropped_bid(member, 1_000, |bid| Change::Trim { floor: bid + 1 }));
+}
+
+#[test]
+fn a_watcher_gets_no_bid_that_aged_out_long_before_it_asked() {
+    let ageing = |_| Change::set([Setting::MaxAge(Some(1_000))]);
+    holds_at_each_member(|member| gets_no_dropped_bid(member, 25_000, ageing));
 }
