@@ -76,6 +76,10 @@ impl Children {
         Ok(children)
     }
 
+    pub fn pids(&self) -> Vec<u32> {
+        self.0.iter().map(Child::id).collect()
+    }
+
     fn check(&mut self) -> Result<()> {
         for child in &mut self.0 {
             if child.try_wait()?.is_some_and(|status| !matches!(status.code(), Some(0 | MISSED | BROKEN))) {

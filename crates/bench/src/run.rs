@@ -47,6 +47,8 @@ pub struct Run<'a> {
     pub runtime: Runtime,
     options: &'a Options,
     part: Part,
+    /// The pids of the load processes that this one started.
+    other_parts: Vec<u32>,
     window: Window,
 }
 
@@ -85,11 +87,13 @@ pub fn run(workload: &Workload, options: &Options, progress: &Progress) -> Resul
     };
     let net = runtime.block_on(Net::new(urls, trust, seed, options.stay))?;
     runtime.block_on(net.control.discover()).context("asking the network who runs it")?;
+    let other_parts = children.pids();
     let meeting = runtime.block_on(Meeting::join(&net.control, seed, part, children))?;
 
     progress.stage("making keys", 0);
     let cast = Arc::new(Cast::new(workload, seed, &net.founding()?));
-    let run = Run { workload, progress, cast, net, runtime, options, part, window: Window::of(workload) };
+    let window = Window::of(workload);
+    let run = Run { workload, progress, cast, net, runtime, options, part, other_parts, window };
     let mut observed = Observed { seed: seed.0, nodes: run.net.node_count(), start_s, ..Observed::default() };
     observed.kept_in = cluster.as_ref().filter(|_| options.keep).map(|cluster| cluster.folder.path().into());
     let tally = match &cluster {
@@ -311,11 +315,12 @@ impl Run<'_> {
     fn watch(&self, sendings: &[Arc<Sending>], cluster: Option<&Cluster>, clock: Clock) -> Vec<Usage> {
         self.progress.stage("warming up", 0);
         clock.sleep_until(self.window.start);
-        let (seconds, mut before) = (self.workload.seconds.ceil() as usize, sample(cluster));
+        let sample = || sample(cluster).with_parts(&self.other_parts);
+        let (seconds, mut before) = (self.workload.seconds.ceil() as usize, sample());
         self.progress.stage("running", seconds);
         let second = |second: usize| {
             clock.sleep_until(self.window.at(second as f64).min(self.window.end));
-            let now = sample(cluster);
+            let now = sample();
             let usage = now.since(&std::mem::replace(&mut before, now.clone()));
             let answered: usize = sendings.iter().map(|sending| sending.answered()).sum();
             self.progress.detail(format!("{answered} writes answered"));

@@ -75,6 +75,15 @@ impl Sample {
         }
     }
 
+    /// Counts these other load processes as part of the generator.
+    pub fn with_parts(mut self, pids: &[u32]) -> Self {
+        for part in pids.iter().filter_map(|pid| Process::read(*pid)) {
+            self.own.cpu_ticks += part.cpu_ticks;
+            self.own.resident_bytes += part.resident_bytes;
+        }
+        self
+    }
+
     pub fn nodes_bytes(&self) -> u64 {
         self.nodes.values().map(|node| node.resident_bytes).sum()
     }

@@ -6,8 +6,8 @@
 use crate::layout::DevNode;
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
-use std::fs::{self, File, TryLockError};
-use std::io::Write;
+use std::fs::{File, TryLockError};
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -22,8 +22,17 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 const JANITOR: &str = r#"trap '' HUP USR2; read -r _; kill -USR2 0; kill -CONT 0; sleep 1; rm -rf "$0""#;
 
 pub fn pid(node: &DevNode) -> Option<u32> {
-    let running = matches!(File::open(&node.pid_file).ok()?.try_lock_shared(), Err(TryLockError::WouldBlock));
-    running.then(|| fs::read_to_string(&node.pid_file).ok()?.trim().parse().ok())?
+    look_up(node).ok()?
+}
+
+/// Fails if it cannot tell whether the node runs, as when this process is out of files.
+fn look_up(node: &DevNode) -> io::Result<Option<u32>> {
+    let file = match File::open(&node.pid_file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    let is_running = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    Ok(if is_running { io::read_to_string(file)?.trim().parse().ok() } else { None })
 }
 
 /// Starts `command` as `node`, in the process group `group`, or in its own if that is 0.
@@ -42,7 +51,8 @@ pub fn spawn(node: &DevNode, mut command: Command, group: i32) -> Result<Child> 
 
 /// Does nothing to a node that is not running.
 pub fn signal(node: &DevNode, signal: Signal) -> Result<()> {
-    let Some(pid) = pid(node).and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(()) };
+    let pid = look_up(node).with_context(|| format!("cannot tell whether {} runs", node.name))?;
+    let Some(pid) = pid.and_then(|pid| Pid::from_raw(pid as i32)) else { return Ok(()) };
     match kill_process(pid, signal) {
         Err(rustix::io::Errno::SRCH) => Ok(()),
         result => result.with_context(|| format!("cannot signal {}", node.name)),

@@ -321,10 +321,10 @@ impl Workload {
         })
     }
 
-    /// Of all writers and readers, in all load processes.
+    /// The most that all writers and readers hold, in all load processes. A writer that visits a hub keeps its first one.
     pub fn connections(&self) -> usize {
         let readers = self.readers.iter().map(|readers| readers.connections.unwrap_or(readers.count));
-        self.writes.iter().map(Writes::connection_count).chain(readers).sum()
+        self.writes.iter().map(|writes| 2 * writes.connection_count()).chain(readers).sum()
     }
 
     pub fn needs_proxy(&self) -> bool {
