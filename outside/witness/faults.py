@@ -495,16 +495,26 @@ async def _expel(faults: Faults, ns: bytes, key: wire.Key, despite: str) -> None
         faults.client.record(Trouble("progress", f"a revocation did not pass {despite}"))
 
 
-async def _starve(nodes: Sequence[Node]) -> None:
+async def _starve(nodes: Sequence[Node], period_s: float = 0.1, share: float = STARVED_SHARE) -> None:
     while True:
         try:
             for node in nodes:
                 node.freeze()
-            await asyncio.sleep(0.1 * STARVED_SHARE)
+            await asyncio.sleep(period_s * share)
         finally:
             for node in nodes:
                 node.thaw()
-        await asyncio.sleep(0.1 * (1 - STARVED_SHARE))
+        await asyncio.sleep(period_s * (1 - share))
+
+
+async def stutter(faults: Faults, target: Target) -> None:
+    """A follower keeps pausing, as on a crowded host. Then the leader does, and then every member."""
+    for nodes in (target.members[-1:], [target.leader], target.members):
+        pausing = [asyncio.create_task(_starve([node], faults.random.uniform(0.15, 0.35), 0.3)) for node in nodes]
+        await asyncio.sleep(1 + faults.hold_s)
+        for task in pausing:
+            task.cancel()
+        await asyncio.wait(pausing)
 
 
 async def overload(faults: Faults, target: Target) -> None:
@@ -620,7 +630,7 @@ async def rollback(faults: Faults, _: Target) -> None:
 
 SURVIVABLE = [
     *(kill, reboot, blackout, terminate, freeze, cut, followers, restore, wipe),
-    *(lose, vouch, move, shuffle, carve, outage, backlog, overload, storm, roll),
+    *(lose, vouch, move, shuffle, carve, outage, backlog, overload, storm, roll, stutter),
 ]
 ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
