@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, future::join_all};
-use keelway_client::{Client, Line, Outcome, Read, ReadError};
+use keelway_client::{Client, Line, Options, Outcome, Read, ReadError};
 use keelway_format::recovery::Call;
 use keelway_format::wire::Reply;
 use keelway_format::{Entry, NodeInfo, Verdict, Write};
@@ -17,6 +17,8 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Its methods block, so call them inside [`tokio::task::block_in_place`].
 pub struct Sockets {
     client: Client,
+    /// One that knows only these URLs.
+    narrow: Option<(Vec<String>, Client)>,
     timeout: Duration,
     runtime: Handle,
     /// Those that answered the last calls, by URL.
@@ -30,12 +32,28 @@ impl Sockets {
     pub fn new(client: Client, timeout: Duration) -> Self {
         Self {
             client,
+            narrow: None,
             timeout,
             runtime: Handle::current(),
             lines: HashMap::new(),
             started: Instant::now(),
             endurance: Endurance::default(),
         }
+    }
+
+    /// A client of these nodes alone, or else the usual one.
+    fn client_of(&mut self, nodes: &[&NodeInfo]) -> Client {
+        let urls = Vec::from_iter(nodes.iter().map(|node| node.url.clone()));
+        if urls.is_empty() {
+            return self.client.clone();
+        }
+        if self.narrow.as_ref().is_none_or(|(known, _)| *known != urls) {
+            let options = Options::with_trust(urls.clone(), self.client.trust().clone());
+            let options =
+                Options { timeout: self.timeout, believe_founders: true, discover: false, ..options };
+            self.narrow = Client::start(options).ok().map(|client| (urls, client));
+        }
+        self.narrow.as_ref().map_or(&self.client, |(_, client)| client).clone()
     }
 }
 
@@ -101,10 +119,10 @@ impl Network for Sockets {
         Ok(answered.into_iter().scan(keep, |keep, one| Some(one.map(keep))).collect())
     }
 
-    fn read_roster(&mut self) -> Result<Option<Vec<Entry>>, Stopped> {
+    fn read_roster(&mut self, via: &[&NodeInfo]) -> Result<Option<Vec<Entry>>, Stopped> {
+        let client = self.client_of(via);
         let read = async {
-            let (mut reader, mut entries) =
-                (self.client.read(Read::new(self.client.network())).await?, Vec::new());
+            let (mut reader, mut entries) = (client.read(Read::new(client.network())).await?, Vec::new());
             while let Some(batch) = reader.next_batch().await {
                 entries.extend(batch?.entries);
             }
@@ -116,8 +134,9 @@ impl Network for Sockets {
         })
     }
 
-    fn submit(&mut self, write: &Write) -> Result<Option<Verdict>, Stopped> {
-        Ok(match self.runtime.block_on(self.client.submit(write.clone())).outcome {
+    fn submit(&mut self, write: &Write, via: &[&NodeInfo]) -> Result<Option<Verdict>, Stopped> {
+        let client = self.client_of(via);
+        Ok(match self.runtime.block_on(client.submit(write.clone())).outcome {
             Outcome::Saved(seq) => Some(Verdict::Saved(seq)),
             Outcome::Refused(why) => Some(Verdict::Refused(why)),
             Outcome::NotYet(_) | Outcome::Unknown(_) => None,

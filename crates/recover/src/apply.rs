@@ -247,7 +247,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
 
     /// The same for the roster, which must hold this decree in its latest era.
     fn check_roster(&mut self) -> Result<(), Error> {
-        let entries = self.persist(|net| net.read_roster())?;
+        let entries = self.persist(|net, via| net.read_roster(via))?;
         let roster = RosterCopy::new(&entries, &self.directory);
         let first = roster.decrees().find(|decree| decree.era == self.decree.era);
         if first.as_ref() != Some(self.decree) || !roster.is_of_latest_era(&self.directory) {
@@ -271,12 +271,20 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
     }
 
     /// Repeats a question to the roster's committee until it is answered.
+    ///
+    /// A node that the roster does not list, as after a lost change of its key, takes requests and can pass none on. So
+    /// every other try goes through new members, which it does list. Those may have left since an earlier run.
     fn persist<T>(
         &mut self,
-        mut ask: impl FnMut(&mut N) -> Result<Option<T>, crate::Stopped>,
+        mut ask: impl FnMut(&mut N, &[&NodeInfo]) -> Result<Option<T>, crate::Stopped>,
     ) -> Result<T, Error> {
+        let (roster, all) = (Prefix::whole(self.plan.network()), &self.decree.committees);
+        let nearest = all.iter().find(|new| new.replaces(&roster)).or(all.first());
+        let mut members = nearest.map_or(Vec::new(), |new| self.members(new));
+        members
+            .retain(|node| !self.unfinished.contains(&node.key) && rule("recover.members_reach_the_roster"));
         for failures in 1.. {
-            if let Some(answer) = ask(self.caller.net)? {
+            if let Some(answer) = ask(self.caller.net, if failures % 2 == 1 { &members } else { &[] })? {
                 return Ok(answer);
             }
             self.caller.net.pause(failures).or(Err(Error::RosterSilent))?;
@@ -286,7 +294,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
 
     fn record(&mut self) -> Result<(), Error> {
         for write in &self.plan.writes {
-            if let Verdict::Refused(why) = self.persist(|net| net.submit(write))? {
+            if let Verdict::Refused(why) = self.persist(|net, via| net.submit(write, via))? {
                 return Err(Error::RosterRefuses(why));
             }
         }

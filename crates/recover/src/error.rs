@@ -78,6 +78,11 @@ pub enum Error {
          `keelway sign` printed"
     )]
     NoSuchEra { era: Era, last: Era },
+    #[error(
+        "the roster still lacks what the plan for era {0} was to repeat, such as revocations: run `recover apply` on \
+         that plan again, or add --after FILE. Each steward who signed it has a copy in KEELWAY_HOME/plans"
+    )]
+    Unfinished(Era),
     #[error("committee {0} has a leader, so no decree may replace it")]
     Certifies(Prefix),
     #[error(

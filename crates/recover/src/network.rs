@@ -19,11 +19,12 @@ pub trait Network {
     /// Sends each call to its node, and returns the replies in order, with None where there is none in time.
     fn call(&mut self, calls: &[(&NodeInfo, Call)]) -> Result<Vec<Option<Reply>>, Stopped>;
 
-    /// Reads the roster as a client, from entry 1. None if its committee does not answer.
-    fn read_roster(&mut self) -> Result<Option<Vec<Entry>>, Stopped>;
+    /// Reads the roster from entry 1, as a client of one of the nodes `via`, or of any node if there are none.
+    /// None if its committee does not answer.
+    fn read_roster(&mut self, via: &[&NodeInfo]) -> Result<Option<Vec<Entry>>, Stopped>;
 
-    /// Sends a write as a client. None if it is not settled.
-    fn submit(&mut self, write: &Write) -> Result<Option<Verdict>, Stopped>;
+    /// Sends a write as such a client. None if it is not settled.
+    fn submit(&mut self, write: &Write, via: &[&NodeInfo]) -> Result<Option<Verdict>, Stopped>;
 
     /// Waits about 100 ms. `failures` counts the tries in a row that had no answer, so that the driver can give up.
     fn pause(&mut self, failures: u32) -> Result<(), Stopped>;

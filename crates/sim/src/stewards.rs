@@ -14,6 +14,7 @@ use keelway_format::{
 use keelway_protocol::{Command, Outcome, Read, ReadError};
 use keelway_recover::backup::in_turn;
 use keelway_recover::{self as recover, Applied, Earlier, Findings, Options, Stopped};
+use std::collections::BTreeMap;
 use std::io::Cursor;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,8 @@ pub struct PlanInputs {
     /// The other plans in the steward's home.
     pub signed: Vec<Arc<DecreeProof>>,
     pub never_applied: Vec<Era>,
+    /// The files of earlier plans that are at hand.
+    pub plans: Vec<recover::Plan>,
     /// Nodes whose URLs the stewards give.
     pub at: Vec<usize>,
     pub heir: Option<usize>,
@@ -105,6 +108,7 @@ pub trait Scene {
                 applied: inputs.earlier,
                 signed: inputs.signed,
                 never_applied: inputs.never_applied,
+                plans: inputs.plans,
             },
             spread: &in_turn,
         };
@@ -206,6 +210,8 @@ impl World {
 struct Tool<'a, S> {
     scene: &'a mut S,
     user: usize,
+    /// Its clients of only some nodes.
+    narrow: BTreeMap<Vec<usize>, usize>,
     ends_by: Duration,
     endurance: recover::Endurance,
     /// That of the last request.
@@ -226,6 +232,7 @@ impl<'a, S: Scene> Tool<'a, S> {
         let mut tool = Self {
             scene,
             user,
+            narrow: BTreeMap::new(),
             ends_by,
             endurance: Default::default(),
             time_out: CALL_TIME_OUT,
@@ -233,12 +240,23 @@ impl<'a, S: Scene> Tool<'a, S> {
         };
         let result = work(&mut tool);
         let world = tool.scene.world();
-        world.dismiss(user);
+        tool.narrow.into_values().chain([user]).for_each(|user| world.dismiss(user));
         world.tell(&result.as_ref().map_or_else(
             |why| format!("`recover {name}` fails: {why}"),
             |_| format!("`recover {name}` succeeds"),
         ));
         tool.failure.map_or(Ok(result), Err)
+    }
+
+    /// A client of those of these nodes that are in reach, or else its usual one.
+    fn client_of(&mut self, nodes: &[&NodeInfo]) -> usize {
+        let mut nodes =
+            Vec::from_iter(nodes.iter().filter_map(|info| self.scene.world().node_with(info.key)));
+        nodes.retain(|node| self.scene.is_reachable(*node));
+        if nodes.is_empty() {
+            return self.user;
+        }
+        *self.narrow.entry(nodes).or_insert_with_key(|nodes| self.scene.world().user(nodes, false))
     }
 
     /// Lets the scene act, and then takes `step`. A failure stops the tool, and is reported in place of its result.
@@ -284,8 +302,9 @@ impl<S: Scene> recover::Network for Tool<'_, S> {
         })
     }
 
-    fn read_roster(&mut self) -> Result<Option<Vec<Entry>>, Stopped> {
-        self.step(&[], |scene, user| {
+    fn read_roster(&mut self, via: &[&NodeInfo]) -> Result<Option<Vec<Entry>>, Stopped> {
+        let user = self.client_of(via);
+        self.step(&[], |scene, _| {
             let world = scene.world();
             let read = world.call(user, Command::Read(Read::new(world.network).from(1)));
             world.run_until(ROSTER_TIME_OUT, |world| world.reading(read).end.is_some())?;
@@ -298,8 +317,9 @@ impl<S: Scene> recover::Network for Tool<'_, S> {
         })
     }
 
-    fn submit(&mut self, write: &Write) -> Result<Option<Verdict>, Stopped> {
-        self.step(&[], |scene, user| {
+    fn submit(&mut self, write: &Write, via: &[&NodeInfo]) -> Result<Option<Verdict>, Stopped> {
+        let user = self.client_of(via);
+        self.step(&[], |scene, _| {
             let world = scene.world();
             let sent = world.submit(user, write, ROSTER_TIME_OUT);
             Ok(match world.await_outcome(sent)? {

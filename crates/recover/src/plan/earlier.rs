@@ -3,6 +3,7 @@
 //! Both mistakes do harm. To take up a plan that was dropped replaces committees that are sound, and to drop one whose
 //! era has begun gives its numbers again. So a plan goes by proof or by the stewards' word, and otherwise asks.
 
+use super::Plan;
 use super::roster::RosterCopy;
 use crate::error::{Doubts, Error};
 use keelway_format::{Decree, DecreeProof, Directory, Era, Prefix};
@@ -22,6 +23,8 @@ pub struct Earlier {
     pub signed: Vec<Arc<DecreeProof>>,
     /// The eras whose plans they have never applied.
     pub never_applied: Vec<Era>,
+    /// The plans of those decrees, which say what each was to write to the roster.
+    pub plans: Vec<Plan>,
 }
 
 /// What shows that an era never began.
@@ -94,6 +97,31 @@ impl Earlier {
         }
         let last = self.never_applied.iter().copied().fold(last, Era::max);
         if doubts.is_empty() { Ok(last.saturating_add(1)) } else { Err(Error::InDoubt(Doubts(doubts))) }
+    }
+
+    /// Has `roster` take what each plan in force was to write again before its decree, unless it holds that decree.
+    /// Once the nodes have cleared their ranges and read a recovered roster, those plans may have the only copies.
+    pub(super) fn carry_over(&self, roster: &mut RosterCopy, directory: &Directory) {
+        for known in directory.decrees().filter(|_| rule("recover.unfinished_plans_are_carried_over")) {
+            if let Some(plan) = self.plan_of(&known.decree).filter(|_| !roster.holds(known.decree.era)) {
+                mark("recover.plan_carried_over");
+                roster.repeat(plan.repeats().cloned(), directory);
+            }
+        }
+    }
+
+    /// Stops if the living `roster` still waits for the writes of the plan that recovered it, and that is not at hand.
+    pub(super) fn check_at_hand(&self, roster: &RosterCopy, directory: &Directory) -> Result<(), Error> {
+        let era = directory.era_at(&Prefix::whole(directory.network()));
+        let is_missed = |decree: &Decree| !roster.holds(era) && self.plan_of(decree).is_none();
+        match directory.decree(era).is_some_and(|known| is_missed(&known.decree)) {
+            true if rule("recover.unfinished_plans_are_asked_for") => Err(Error::Unfinished(era)),
+            _ => Ok(()),
+        }
+    }
+
+    fn plan_of(&self, decree: &Decree) -> Option<&Plan> {
+        self.plans.iter().find(|plan| plan.decree() == decree)
     }
 }
 

@@ -100,6 +100,16 @@ impl Plan {
         self.writes.iter().filter_map(repeated_in)
     }
 
+    /// All that it writes again for the roster or for owners, because its backups lack it.
+    pub(super) fn repeats(&self) -> impl Iterator<Item = &Action> {
+        let is_repeat = |write: &&Write| {
+            matches!(write.body.action.changes(), [Change::Revoke { .. } | Change::Grant { .. }])
+                || super::roster::has_losses(&write.body.action)
+                || repeated_in(write).is_some()
+        };
+        self.writes.iter().filter(is_repeat).map(|write| &write.body.action)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, FileError> {
         let mut frames = FrameReader::open(bytes, PLAN)?;
         let (head, count): (Head, u32) = frames.next()?;

@@ -85,8 +85,13 @@ impl Inquest {
         Ok(Self { tried, ..inquest })
     }
 
+    /// A URL that names no key stands for whichever node is there.
     pub fn has_tried(&self, url: &str) -> bool {
-        self.tried.iter().any(|(_, tried)| tried.trim_end_matches('/') == url.trim_end_matches('/'))
+        let (place, key) = split(url);
+        self.tried
+            .iter()
+            .map(|(_, tried)| split(tried))
+            .any(|tried| tried.0 == place && (key.is_empty() || tried.1 == key))
     }
 
     /// This key, or all the keys of the only node with this name in any letter case. A retired node's name may have been
@@ -194,6 +199,12 @@ fn place(node: &NodeInfo) -> (PublicKey, String) {
     (node.key, node.url.clone())
 }
 
+/// A URL's place, and the key that it names, if any.
+fn split(url: &str) -> (&str, &str) {
+    let (place, key) = url.split_once('#').unwrap_or((url, ""));
+    (place.trim_end_matches('/'), key)
+}
+
 /// A node of which only a key and a URL are known.
 fn stranger(key: PublicKey, url: &str) -> NodeInfo {
     let (disk, operator, site, address) = Default::default();
@@ -203,6 +214,15 @@ fn stranger(key: PublicKey, url: &str) -> NodeInfo {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_url_without_a_key_is_tried_with_any() {
+        let (nodes, retired, said_retired, surveys, heirs) = Default::default();
+        let tried = [(PublicKey::default(), "https://a:1#one".into())].into();
+        let inquest = Inquest { nodes, retired, said_retired, surveys, heirs, tried };
+        let urls = ["https://a:1/", "https://a:1/#one", "https://a:1#two", "https://a:2"];
+        assert_eq!(urls.map(|url| inquest.has_tried(url)), [true, true, false, false]);
+    }
 
     #[test]
     fn a_node_whose_name_was_taken_is_named_with_its_key() {

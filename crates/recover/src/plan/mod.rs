@@ -101,7 +101,7 @@ pub fn plan(
 ) -> Result<(Plan, Findings), Error> {
     let mut directory = Directory::new(options.founding.clone())?;
     let mut backups = Backups::open(backups, &mut directory, options.now)?;
-    let live = net.read_roster()?.map(|entries| RosterCopy::new(&entries, &directory));
+    let live = net.read_roster(&[])?.map(|entries| RosterCopy::new(&entries, &directory));
     let saved_entries = backups.roster(&directory, options.spread)?;
     let saved = RosterCopy::new(&saved_entries, &directory);
     let mut caller = Caller {
@@ -165,13 +165,17 @@ pub fn plan(
         }
         let (mut roster, stewards) =
             (RosterCopy::new(&entries, &directory), lasting::stewards_since(&saved.stewards, &rotations));
+        options.earlier.carry_over(&mut roster, &directory);
         for entry in lasting::lacking(&entries, found, directory.network()) {
             roster.repeat(lasting::repeat(&entry, &stewards, &roster.fold), &directory);
         }
         roster.repeat(revocations.into_iter().map(Action::change), &directory);
         (roster, rotations)
     } else {
-        (live.ok_or(Error::RosterSilent)?, Vec::new())
+        let mut roster = live.ok_or(Error::RosterSilent)?;
+        options.earlier.check_at_hand(&roster, &directory)?;
+        options.earlier.carry_over(&mut roster, &directory);
+        (roster, Vec::new())
     };
     if roster.fold.version() > keelway_roster::version::LATEST {
         return Err(Error::TooOld(roster.fold.version()));

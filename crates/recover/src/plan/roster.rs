@@ -1,7 +1,7 @@
 //! What a copy of the roster tells a plan, and what the stewards must add to it.
 
 use keelway_format::{
-    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, LostRevocation, Order,
+    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Hash, LostRevocation, Order,
     Owners, Prefix, PublicKey, Signature, Time, Write, WriteId, decode, limits,
 };
 use keelway_marks::rule;
@@ -28,8 +28,9 @@ pub(crate) struct RosterCopy {
     is_empty: bool,
     /// The keys that no grant may name any more.
     revoked: BTreeSet<PublicKey>,
-    /// Its own lost revocations and lasting records, which the stewards repeat.
+    /// Its own lost revocations and lasting records, and what unfinished plans carry. The stewards repeat them.
     repeats: Vec<Action>,
+    repeated: BTreeSet<Hash>,
 }
 
 impl RosterCopy {
@@ -43,8 +44,7 @@ impl RosterCopy {
         }
         let stewards = fold.admissions.stewards().unwrap_or(&directory.founding().owners).clone();
         let Recoveries { rotations, resumed, .. } = fold.admissions.recoveries.clone();
-        let mut records = entries.iter().filter_map(|entry| decode(entry.write.payload()?).ok());
-        let holds_losses = records.any(|record| matches!(record, Record::Revocations(_)));
+        let holds_losses = entries.iter().any(|entry| has_losses(&entry.write.body.action));
         Self {
             fold,
             rotations,
@@ -56,6 +56,7 @@ impl RosterCopy {
             is_empty: entries.is_empty(),
             revoked: entries.iter().flat_map(|entry| revoked_by(&entry.write.body.action)).collect(),
             repeats: Vec::new(),
+            repeated: BTreeSet::new(),
         }
     }
 
@@ -64,9 +65,12 @@ impl RosterCopy {
     pub fn repeat(&mut self, actions: impl IntoIterator<Item = Action>, directory: &Directory) {
         for action in actions {
             // The roster would refuse it, and so the whole plan. Any operator can sign a record that calls for one.
-            if action.changes().iter().flat_map(Change::granted_keys).any(|key| self.revoked.contains(key)) {
+            if action.changes().iter().flat_map(Change::granted_keys).any(|key| self.revoked.contains(key))
+                || !self.repeated.insert(crate::hash("keelway repeat", &action))
+            {
                 continue;
             }
+            self.holds_losses |= has_losses(&action);
             self.revoked.extend(revoked_by(&action));
             let creation =
                 (self.fold.size == 0).then(|| Action::Create(Box::new((**directory.founding()).clone())));
@@ -84,6 +88,10 @@ impl RosterCopy {
     /// The decrees that it holds. The first for an era is the one that counts.
     pub fn decrees(&self) -> impl Iterator<Item = Decree> {
         self.decrees.iter().filter_map(|proof| Decree::of(&proof.write))
+    }
+
+    pub fn holds(&self, era: Era) -> bool {
+        self.decrees().any(|decree| decree.era == era)
     }
 
     /// Whether only the roster's latest committee can have served it: no other takes that era's `Resume`.
@@ -141,6 +149,10 @@ impl RosterCopy {
         }
         create.into_iter().chain(chained).map(|body| body.with_shares(Vec::new())).collect()
     }
+}
+
+pub(super) fn has_losses(action: &Action) -> bool {
+    action.payloads().any(|payload| matches!(decode(payload), Ok(Record::Revocations(_))))
 }
 
 fn revoked_by(action: &Action) -> Vec<PublicKey> {

@@ -307,11 +307,11 @@ impl Network for Nodes {
         Ok(calls.iter().map(reply).collect())
     }
 
-    fn read_roster(&mut self) -> Result<Option<Vec<Entry>>, Stopped> {
+    fn read_roster(&mut self, _: &[&NodeInfo]) -> Result<Option<Vec<Entry>>, Stopped> {
         Ok(None)
     }
 
-    fn submit(&mut self, write: &Write) -> Result<Option<Verdict>, Stopped> {
+    fn submit(&mut self, write: &Write, _: &[&NodeInfo]) -> Result<Option<Verdict>, Stopped> {
         panic!("{write:?} would change something")
     }
 

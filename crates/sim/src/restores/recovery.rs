@@ -50,6 +50,7 @@ impl Stewards {
     fn recall(&self, asked: &BTreeSet<Era>) -> PlanInputs {
         let mut inputs = PlanInputs::default();
         for (at, (SignedPlan { plan, .. }, _)) in self.plans.iter().enumerate() {
+            inputs.plans.push(plan.clone());
             let is_asked = asked.contains(&plan.decree().era);
             if self.noted.contains(&at) || is_asked && self.tried.contains(&at) {
                 inputs.earlier.push(plan.proof());

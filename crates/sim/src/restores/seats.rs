@@ -3,7 +3,7 @@
 use super::Nodes;
 use crate::world::World;
 use keelway_core::ReplicaStatus;
-use keelway_format::{Decree, Era, NsId, Prefix, PublicKey, era_of, first_generation};
+use keelway_format::{Decree, Era, Member, NsId, Prefix, PublicKey, era_of, first_generation};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Default)]
@@ -114,6 +114,7 @@ impl Seats {
     }
 
     /// Whether the node runs, and has rejoined every committee that seats it or that it has a replica of.
+    /// A seat under its former key or disk is dead for as long as a charter names it.
     pub fn has_taken_back(&self, world: &World, node: usize) -> bool {
         let replicas = replicas_of(world, node);
         let has_replica = |prefix: &Prefix, known: &Committee| {
@@ -122,14 +123,15 @@ impl Seats {
         let mut seats =
             self.living.iter().filter(|(_, known)| known.sets.iter().any(|set| set.contains(&node)));
         let (key, disk) = (world.key_of(node), disk_of(world, node));
-        let names_old_disk = |prefix: &Prefix| {
+        let is_old_seat =
+            |one: &Member| world.host_of(one.node) == Some(node) && (one.node, Some(one.disk)) != (key, disk);
+        let names_old_seat = |prefix: &Prefix| {
             let process = world.hosts[node].process.as_ref();
             let latest = process.and_then(|process| process.node.directory().latest(prefix));
-            latest
-                .is_some_and(|latest| latest.everyone().any(|one| one.node == key && Some(one.disk) != disk))
+            latest.is_some_and(|latest| latest.everyone().any(is_old_seat))
         };
         world.is_running(node)
-            && !replicas.iter().any(|one| names_old_disk(&prefix_of(one)))
+            && !replicas.iter().any(|one| names_old_seat(&prefix_of(one)))
             && replicas.iter().all(|one| !one.gated && !one.catching_up && one.leader.is_some())
             && seats.all(|(prefix, known)| has_replica(prefix, known))
     }

@@ -107,9 +107,12 @@ impl PlanArgs {
         for (path, plan) in &kept {
             if plans::has_begun(path) { &mut earlier.applied } else { &mut earlier.signed }
                 .push(plan.proof());
+            earlier.plans.push(plan.clone());
         }
         for path in &self.after {
-            earlier.applied.push(plans::load(path, Some(network))?.proof());
+            let plan = plans::load(path, Some(network))?;
+            earlier.applied.push(plan.proof());
+            earlier.plans.push(plan);
         }
         if client.trust().directory().is_none() {
             client.ready().await?;
@@ -341,6 +344,7 @@ fn explain(error: Error) -> anyhow::Error {
         | Error::NoMembers
         | Error::NoNodeAtSites { .. }
         | Error::InDoubt(_)
+        | Error::Unfinished(_)
         | Error::FormerStewards(_)
         | Error::Unsigned { .. } => Exit::NotYet,
         Error::Certifies(_)

@@ -65,10 +65,12 @@ fn a_member_that_was_too_full_for_a_trim_gives_a_recovery_all_the_rest() {
     needs("recover.floors_are_repeated", SAID, story);
 }
 
-fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, Failure> {
+const STAYS: &str = "it stays deleted";
+
+fn with_a_survivor_that_was_too_full_for_a_deletion(roster: Prefix) -> Result<Stage, Failure> {
     let mut plan = two_committees(7);
     plan.tuning.reserve_bytes = RESERVE;
-    let mut stage = staged(plan, right())?;
+    let mut stage = staged(plan, roster)?;
     let last = stage.bid(A, "deleted")?;
     stage.settle()?;
     leave_free(&mut stage, C, RESERVE / 3);
@@ -83,7 +85,11 @@ fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, F
     expect(floor.is_ok_and(|floor| floor > last), "C drops the entries")?;
     stage.lose(&[A, B])?;
     leave_free(&mut stage, C, 100 * RESERVE);
-    stage.settle()?;
+    stage.settle().map(|()| stage)
+}
+
+fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, Failure> {
+    let mut stage = with_a_survivor_that_was_too_full_for_a_deletion(right())?;
     stage.recover()?;
     stage.settle()?;
     stage.judge_afresh();
@@ -92,9 +98,24 @@ fn recovered_from_a_member_that_was_too_full_for_a_deletion() -> Result<Stage, F
 
 #[test]
 fn a_deletion_that_a_full_survivor_has_carried_out_outlasts_a_resume() {
-    const STAYS: &str = "it stays deleted";
     needs("recover.deletions_are_repeated", STAYS, || {
         let mut stage = recovered_from_a_member_that_was_too_full_for_a_deletion()?;
+        resume_as_clients_do(&mut stage)?;
+        let outcome = stage.try_bid(G, "too late")?;
+        expect(matches!(outcome, Outcome::Refused(Refusal::Deleted { .. })), STAYS)
+    });
+}
+
+#[test]
+fn a_second_plan_records_the_deletion_that_an_interrupted_one_was_to_repeat() {
+    needs("recover.unfinished_plans_are_carried_over", STAYS, || {
+        let mut stage = with_a_survivor_that_was_too_full_for_a_deletion(left())?;
+        stage.renew(&[D, E])?;
+        let first = stage.plan_with(PlanInputs::default())?;
+        stage.apply_until_recording(&first)?;
+        stage.recover_with(PlanInputs { plans: vec![first.plan], ..Default::default() })?;
+        stage.settle()?;
+        stage.judge_afresh();
         resume_as_clients_do(&mut stage)?;
         let outcome = stage.try_bid(G, "too late")?;
         expect(matches!(outcome, Outcome::Refused(Refusal::Deleted { .. })), STAYS)

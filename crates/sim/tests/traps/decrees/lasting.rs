@@ -38,6 +38,59 @@ fn a_recovery_repeats_a_raise_that_only_another_committees_backup_shows() {
     });
 }
 
+/// Both committees are lost, and `apply` stops once the roster runs without the raise. The nodes then read that roster.
+fn interrupted_after_a_raise() -> Result<(Stage, SignedPlan), Failure> {
+    let mut stage = staged(Plan { old_nodes: vec![G], ..two_committees(7) }, right())?;
+    let backups = stage.backups(&[D])?;
+    stage.raise(A)?;
+    stage.run_for(ms(15_000))?;
+    stage.renew(&[B, C, D, E, F])?;
+    let first = stage.plan_with(PlanInputs { backups, ..Default::default() })?;
+    stage.apply_until_recording(&first).map(|()| (stage, first))
+}
+
+#[test]
+fn a_second_plan_repeats_the_raise_that_an_interrupted_one_was_to() {
+    for loses_roster_again in [false, true] {
+        needs("recover.unfinished_plans_are_carried_over", KEPT, || {
+            let (mut stage, first) = interrupted_after_a_raise()?;
+            if loses_roster_again {
+                stage.renew(&Vec::from_iter(stage.nodes()))?;
+            }
+            let earlier = vec![first.plan.proof()];
+            stage.recover_with(PlanInputs { earlier, plans: vec![first.plan], ..Default::default() })?;
+            expect(roster_of(&mut stage, A)?.version() == stage.plan.tuning.version, KEPT)
+        });
+    }
+}
+
+#[test]
+fn a_second_plan_asks_for_the_file_of_an_interrupted_one() {
+    const ASKS: &str = "it asks for the first plan";
+    needs("recover.unfinished_plans_are_asked_for", ASKS, || {
+        let (mut stage, first) = interrupted_after_a_raise()?;
+        let backups = stage.backups(&Vec::from_iter(stage.nodes()))?;
+        let second = stage.world.plan_recovery(PlanInputs { backups, ..Default::default() })?;
+        expect(matches!(second, Err(keelway_recover::Error::Unfinished(1))), ASKS)?;
+        stage.apply(&first)?;
+        expect(roster_of(&mut stage, A)?.version() == stage.plan.tuning.version, KEPT)
+    });
+}
+
+#[test]
+fn apply_reaches_the_roster_past_nodes_whose_new_keys_it_has_lost() {
+    needs("recover.members_reach_the_roster", "the roster's committee does not answer", || {
+        let mut stage = staged(two_committees(7), right())?;
+        let backups = stage.backups(&[A, D])?;
+        for node in [A, B, C, D, E, G] {
+            stage.rotate_key(node, F)?;
+            stage.run_for(ms(15_000))?;
+        }
+        stage.renew(&Vec::from_iter(stage.nodes()))?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() }).map(drop)
+    });
+}
+
 fn roster_of(stage: &mut Stage, via: usize) -> Result<Roster, Failure> {
     let (user, app) = (stage.via(via), stage.roster.clone());
     let mut roster = Roster::founded(Directory::new(stage.founding.clone()).map_err(tool_failed)?.genesis());

@@ -131,6 +131,12 @@ impl Stage {
         }
     }
 
+    /// Applies a plan that replaces the roster, and crashes before its first write to that.
+    fn apply_until_recording(&mut self, plan: &SignedPlan) -> Verdict {
+        self.apply_until(plan, |steps| steps.is_empty())?;
+        self.run_for(ms(15_000))
+    }
+
     fn recover(&mut self) -> Result<SignedPlan, Failure> {
         self.recover_with(PlanInputs::default())
     }
