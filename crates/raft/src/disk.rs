@@ -19,6 +19,8 @@ pub(crate) struct Tickets {
     /// The save of the current term and of the vote in it.
     pub vote: u64,
     base: u64,
+    /// The save of the rejoin after which its data is no copy.
+    pub rejoin: u64,
 }
 
 impl Tickets {
@@ -36,12 +38,16 @@ impl<M: Member> Raft<M> {
     /// Every save up to `ticket` is durable.
     pub fn flushed(&mut self, now: Duration, ticket: u64) {
         let durable = self.tickets.durable.max(ticket.min(self.tickets.issued));
+        let ends_copy = (self.tickets.durable + 1..=durable).contains(&self.tickets.rejoin);
         self.tickets.durable = durable;
         if self.tickets.base <= durable {
             self.flushed = self.flushed.max(self.log.base_index());
         }
         while self.log.ticket(self.flushed + 1).is_some_and(|ticket| ticket <= durable) {
             self.flushed += 1;
+        }
+        if ends_copy {
+            self.standing_rose(now);
         }
         self.count_votes(now);
         self.advance_commit(now);

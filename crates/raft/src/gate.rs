@@ -87,6 +87,12 @@ impl<M: Member> Raft<M> {
     pub fn is_copy(&self) -> bool {
         let lineage = self.start.lineage();
         lineage.is_some() && !self.rejoined().any(|start| start.lineage() == lineage)
+            || self.is_saving_rejoin()
+    }
+
+    /// A power cut would make it a copy again, which takes no vouch. So nobody may come to rely on it yet.
+    fn is_saving_rejoin(&self) -> bool {
+        self.tickets.rejoin > self.tickets.durable && rule("raft.copies_rejoin_on_disk")
     }
 
     /// Whether its data has been moved on purpose, and has not rejoined since.
@@ -119,7 +125,7 @@ impl<M: Member> Raft<M> {
         !self.proven.is_reached(self.config().generation, self.log.last_term(), self.log.last_index())
     }
 
-    fn standing_rose(&mut self, now: Duration) {
+    pub(crate) fn standing_rose(&mut self, now: Duration) {
         self.owe_ack();
         self.advance_commit(now);
         self.retry_soon(now);
@@ -130,6 +136,7 @@ impl<M: Member> Raft<M> {
         let known = if rule("raft.gate_lifts_on_commit") { self.commit } else { self.log.last_index() };
         let gate = match self.vote.lifted {
             _ if self.vouched || !rule("raft.restart_gate") => Gate::Vouched,
+            _ if self.is_saving_rejoin() => Gate::Closed,
             Some((start, at)) if start == self.start && known < at && rule("raft.lifted_gate_is_saved") => {
                 Gate::Lifted { at }
             }
@@ -175,13 +182,14 @@ impl<M: Member> Raft<M> {
     /// Runs `change`, which raises the commit index, and saves the gate if that lifts it.
     pub(crate) fn watching_gate(&mut self, change: impl FnOnce(&mut Self)) {
         let named = |raft: &Self| raft.log.config_at(raft.commit).start_of(raft.me) == Some(raft.start);
-        let named_before = named(self);
+        let (named_before, was_copy) = (named(self), self.is_copy());
         change(self);
         if !named_before && named(self) {
             mark("raft.gate_lifted");
             self.vouched &= !rule("raft.vouches_end");
             self.vote.lifted = Some((self.start, self.commit));
-            self.save_vote();
+            let ticket = self.save_vote();
+            self.tickets.rejoin = if was_copy { ticket } else { self.tickets.rejoin };
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Old data that comes back on enough former members to look like their whole committee.
 
 use crate::stage::*;
-use keelway_core::Command;
+use keelway_core::{Command, Lane, ReplicaStatus};
 use keelway_protocol::Outcome;
 use keelway_sim::{Failure, Plan, World, ms};
 use keelway_store::memory::{Backup, Memory};
@@ -168,6 +168,39 @@ fn a_whole_network_that_is_restored_waits_and_one_that_has_moved_goes_on() {
         [A, B, C].into_iter().for_each(|node| stage.start(node));
         stage.bid(A, "after the cut")?;
         stage.end()
+    });
+}
+
+#[test]
+fn a_copy_becomes_a_voter_only_once_its_rejoin_is_on_disk() {
+    const STAYS: &str = "it is no copy again";
+    needs("raft.copies_rejoin_on_disk", STAYS, || {
+        let mut stage = Stage::new()?;
+        let backup = stage.hosts[D].memory.backup();
+        stage.restore(D, &backup);
+        stage.start(D);
+        stage.hosts[B].flush = ms(250);
+        stage.tell("C is down, so the new members need D, whose power fails as the move begins");
+        stage.kill(C);
+        let nodes = [A, C, D].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        let is_joint = |world: &World| world.replica(A, root()).is_some_and(|a| !a.outgoing.is_empty());
+        let has_caught_up = |d: ReplicaStatus| d.applied > 0 && !d.catching_up;
+        stage.demand("D catches up", |world| world.replica(D, root()).is_some_and(has_caught_up))?;
+        stage.run_for(ms(30))?;
+        stage.hold(D, Lane::Journal);
+        if !stage.run_until(ms(2_000), is_joint)? {
+            stage.release(D);
+            stage.demand("the move begins", is_joint)?;
+        }
+        stage.cut_power(D);
+        stage.release(D);
+        stage.demand("A resigns", |world| world.leader(root()).is_none())?;
+        stage.start(D);
+        stage.run_for(ms(1_000))?;
+        expect(stage.replica(D, root()).is_some_and(|d| !d.copied), STAYS)?;
+        stage.command(D, Command::Vouch);
+        stage.bid(A, "with D").map(drop)
     });
 }
 
