@@ -10,8 +10,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
-| [A nearly full member and one that is changing its key pass the lead back and forth](full-and-leaving-members-pass-the-lead.md) |  |
-| [One random restore in 2,500 stalls or replaces too much](recoveries-that-stall.md) |  |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
@@ -272,6 +270,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One frozen lot ended a whole `app grant`](frozen-lot-ends-app-grant.md) | `frozen-lot-ends-app-grant` |
 | [A guest's watch failed if its private lot was frozen at the closing time](frozen-lot-ends-the-watch.md) | `frozen-lot-ends-the-watch` |
 | [The example's running auctioneer died of `frozen`](frozen-prices-end-auctioneer.md) |  |
+| [A nearly full member and one that was changing its key passed the lead back and forth](full-and-leaving-members-pass-the-lead.md) |  |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
 | [One slow round trip is taken for distance](full-link-moves-the-lead-once.md) |  |
@@ -551,6 +550,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery, `ns show` names the wrong committee and `ns move` fails](recovered-lot-cannot-be-moved.md) | `recovered-lot-cannot-be-moved` |
 | [After an upgrade, clients of 0.5.0 timed out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
 | [Members that a recovered roster did not list were neither found nor replaced](recovered-roster-lacks-members.md) |  |
+| [One random restore in 2,500 stalled or replaced too much](recoveries-that-stall.md) |  |
 | [After a recovery, a survivor counts every key's writes twice](recovery-counts-writes-again.md) | `recovery-counts-writes-again` |
 | [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
 | [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
@@ -652,6 +652,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
 | [The slower of two archivers stops, and reports a loss that is none](second-archiver-reports-false-loss.md) | `second-archiver-reports-false-loss` |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
+| [A second plan dropped what an interrupted one was to repeat](second-plan-drops-repeats.md) |  |
 | [A second plan forgets the members that `ns move` chose](second-plan-loses-the-pin.md) | `second-plan-loses-the-pin` |
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |

@@ -10,4 +10,4 @@ A leader that its copy does not list now reads the roster again first, and hands
 
 The test is `a_leader_whose_copy_of_the_roster_lacks_its_new_key_does_not_hand_back_to_a_full_member`. A leader that really is unlisted hands over one read later.
 
-By reading, a member that is really retired can still trade the lead with a nearly full one until the joint charter is recorded. That has not been tried.
+A member that is really retired [did the same](full-and-leaving-members-pass-the-lead.md).

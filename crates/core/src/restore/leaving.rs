@@ -15,6 +15,7 @@ use keelway_marks::{mark, rule};
 use keelway_member::committees::Committees;
 use keelway_member::messages::peer::Message;
 use keelway_member::replica::Replica;
+use keelway_member::steering::Urgency;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -108,7 +109,9 @@ impl Leaving {
         if !serves(host.member.out.me) && rule("core.retired_leaders_hand_over_their_moves") {
             let voters = replica.raft.config().voters.iter().copied();
             let heard_at = |voter: &_| replica.raft.progress(*voter).map(|progress| progress.heard_at);
-            if let Some(heir) = voters.filter(|voter| serves(voter.node)).max_by_key(heard_at) {
+            if let Some(heir) = voters.filter(|voter| serves(voter.node)).max_by_key(heard_at)
+                && replica.may_hand_over(Urgency::Unfit, now)
+            {
                 replica.raft.transfer(now, Some(heir));
             }
         }

@@ -48,7 +48,7 @@ use crate::messages::batch::Batch;
 use crate::messages::peer::{Envelope, MemberMessage};
 use crate::messages::record::{Checkpoint, Origin, Record, Row, Seat, Step};
 use crate::status::ReplicaStatus;
-use crate::steering::{Handovers, Placements, reports};
+use crate::steering::{BackOff, reports};
 use crate::storage::Placed;
 use bytes::Bytes;
 use certifier::Certifier;
@@ -109,8 +109,7 @@ pub struct Replica {
     /// It does not campaign before this, unless it has had a leader.
     pub(crate) defers_until: Duration,
     /// Its tries at handing over because it is in trouble, and because another member is better placed.
-    pub handovers: Handovers,
-    pub(crate) placements: Placements,
+    pub(crate) back_off: BackOff,
     pub(crate) leaderless_since: Option<Duration>,
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
@@ -185,8 +184,7 @@ impl Replica {
             shunned: None,
             room: room::Room::default(),
             defers_until: Duration::ZERO,
-            handovers: Handovers::default(),
-            placements: Placements::default(),
+            back_off: BackOff::default(),
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
@@ -531,10 +529,7 @@ impl Replica {
         self.drive_heads(host);
 
         let leader = self.raft.leader().map(|leader| leader.node).filter(|node| *node != host.out.me);
-        if leader.is_some() {
-            self.handovers = Handovers::default();
-        }
-        self.placements.note_leader(&self.raft, now);
+        self.back_off.note_leader(&self.raft, now);
         if self.raft.leader().is_none() {
             self.leaderless_since.get_or_insert(now);
         } else if self

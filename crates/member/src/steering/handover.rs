@@ -3,14 +3,14 @@
 //! A leader in trouble hands over only to a member that has since said that it is in less. So the lead
 //! comes to rest, even when every member has the same reason to be rid of it.
 
-use super::Care;
 use super::reports::{self, Troubles};
+use super::{Care, Urgency};
 use crate::Event;
 use crate::host::Host;
 use crate::replica::Replica;
 use keelway_format::{Member, Prefix};
 use keelway_marks::{mark, rule};
-use keelway_raft::{Raft, Term, Vacancy};
+use keelway_raft::{Term, Vacancy};
 use std::cmp::Reverse;
 use std::time::Duration;
 
@@ -24,58 +24,6 @@ const FIRST_LOOK: Duration = Duration::from_millis(1);
 const HEIRS_WAIT: Duration = Duration::from_millis(100);
 /// However many committees it leads, it asks one node no more often than this.
 const ASK_GAP: Duration = Duration::from_millis(20);
-/// The wait after a first handover that leaves this member in the lead. It grows fourfold with each, up to 256 times this.
-const FIRST_RETRY: Duration = Duration::from_millis(500);
-/// A placement has failed if the member wins the lead back within this time.
-const PLACEMENT_LASTS: Duration = Duration::from_secs(60);
-
-/// A member's tries at handing over since another last led. An heir may be unable to win its election, which
-/// the old leader then wins again.
-#[derive(Default)]
-pub struct Handovers {
-    tries: u32,
-    next_at: Duration,
-}
-
-impl Handovers {
-    fn may_try(&mut self, now: Duration) -> bool {
-        let is_due = self.next_at <= now || !rule("core.failed_handovers_back_off");
-        if is_due {
-            *self = Self { tries: self.tries + 1, next_at: now + FIRST_RETRY * 4u32.pow(self.tries.min(4)) };
-        }
-        is_due
-    }
-}
-
-/// A member's tries at handing over to one that is better placed. An heir may win its election and soon lose the lead
-/// again, so here its leading is not enough to start the count afresh.
-#[derive(Default)]
-pub(crate) struct Placements {
-    handovers: Handovers,
-    tried_at: Duration,
-    /// Whether another has led since the last try.
-    has_followed: bool,
-}
-
-impl Placements {
-    pub fn note_leader(&mut self, raft: &Raft<Member>, now: Duration) {
-        if !raft.is_leader() {
-            self.has_followed |= raft.leader().is_some() && self.handovers.tries > 0;
-        } else if std::mem::take(&mut self.has_followed) {
-            let has_failed = raft.vacancy() != Vacancy::Handover && now < self.tried_at + PLACEMENT_LASTS;
-            if has_failed && rule("core.placements_must_last") {
-                // It has cost two changes of leader, so it counts twice.
-                self.handovers.tries += 1;
-            } else {
-                *self = Self::default();
-            }
-        }
-    }
-
-    fn may_try(&mut self, now: Duration) -> bool {
-        self.handovers.may_try(now).then(|| self.tried_at = now).is_some()
-    }
-}
 
 impl Care {
     /// Hands over to `to`, or else to the member that has most, unless a handover is under way.
@@ -102,8 +50,7 @@ impl Care {
         replica: &mut Replica,
         host: &mut Host,
     ) -> bool {
-        let may_try = replica.raft.can_propose()
-            && (replica.placements.may_try(host.now.elapsed) || !rule("core.failed_placements_back_off"));
+        let may_try = replica.may_hand_over(Urgency::Placement, host.now.elapsed);
         if may_try {
             self.hand_over(Some(to), why, replica, host);
         }
@@ -126,7 +73,7 @@ impl Care {
         } else if flush_hangs {
             "this node's flush hangs"
         } else {
-            (self.unfit_since, replica.handovers) = (None, Handovers::default());
+            self.unfit_since = None;
             return self.make_way_if_sick(replica, host);
         };
         if !rule("core.heirs_are_fitter") {
@@ -165,8 +112,9 @@ impl Care {
             );
         }
         replica.wake_by(now + wait);
+        let urgency = if own.is_stopping { Urgency::Stopping } else { Urgency::Unfit };
         match heir {
-            Some(heir) if replica.raft.can_propose() && replica.handovers.may_try(now) => {
+            Some(heir) if replica.may_hand_over(urgency, now) => {
                 host.steering.reports.expect_handover(replica.committee, host.out.me, heir.node);
                 self.hand_over(Some(heir), why, replica, host)
             }

@@ -1,6 +1,7 @@
 //! What a member knows when it chooses or judges a leader or a move: how the other nodes are, how busy it is itself,
 //! and what owners have asked for. The node's self-repair acts on the same knowledge.
 
+mod back_off;
 mod handover;
 mod health;
 pub mod heirs;
@@ -9,7 +10,8 @@ mod meter;
 pub mod reports;
 mod wishes;
 
-pub(crate) use handover::{Handovers, Placements};
+pub(crate) use back_off::BackOff;
+pub use back_off::Urgency;
 pub use meter::Care;
 pub(crate) use meter::Meter;
 pub use reports::Report;

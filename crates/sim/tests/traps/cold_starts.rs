@@ -328,8 +328,28 @@ fn a_leader_that_may_not_write_to_the_roster_has_another_record_its_move() {
 }
 
 #[test]
+fn a_retired_member_and_a_full_one_do_not_trade_the_lead_during_a_move() {
+    needs("core.handovers_must_last", CHURN, || {
+        let (mut stage, child) = apart_from_the_roster(&FORMER)?;
+        stage.make_leader(child, A)?;
+        stage.tell("only C reads that its key is retired, and then a move cannot be recorded");
+        stage.cut(&[A, B, D], &[E, F, G, H, I]);
+        let user = stage.via(G);
+        stage.post_new_key(user, C);
+        stage.run_for(ms(12_000))?;
+        stage.cut(&[C], &[E, F, G, H, I]);
+        try_move(&mut stage, child, &[A, C, D])?;
+        let room = stage.plan.tuning.reserve_bytes * 3 / 4;
+        [A, D].into_iter().for_each(|node| crate::full::leave_free(&mut stage, node, room));
+        stage.run_for(ms(20_000))?;
+        stage.isolate_instead(&[]);
+        stage.insist("the end of the move", |world| has_moved(world, child))
+    });
+}
+
+#[test]
 fn a_leader_whose_copy_of_the_roster_lacks_its_new_key_does_not_hand_back_to_a_full_member() {
-    needs("core.unlisted_leaders_read_again", CHURN, || {
+    needs_beside("core.handovers_must_last", "core.unlisted_leaders_read_again", CHURN, || {
         let (mut stage, child) = apart_from_the_roster(&FORMER)?;
         stage.make_leader(child, A)?;
         stage.run_for(ms(6_000))?;

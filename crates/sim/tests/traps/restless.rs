@@ -68,7 +68,7 @@ fn a_leader_whose_flush_hangs_steps_down_when_no_member_can_take_over() {
 
 #[test]
 fn disks_that_hover_at_the_reserve_do_not_pass_the_lead_round() {
-    needs("core.room_must_last", CHURN, || {
+    needs_beside("core.handovers_must_last", "core.room_must_last", CHURN, || {
         let mut plan = plan();
         (plan.tuning.reserve_bytes, plan.tuning.retain_every) = (RESERVE, ms(100));
         let mut stage = Stage::with(plan)?;
@@ -157,7 +157,7 @@ fn a_newcomer_that_gets_room_while_it_catches_up_says_so() {
 
 #[test]
 fn a_drained_leader_whose_successor_cannot_be_elected_tries_less_and_less_often() {
-    needs("core.failed_placements_back_off", CHURN, || {
+    needs("core.failed_handovers_back_off", CHURN, || {
         let mut plan = Plan::calm(5, &[&[A, B, C, D, E]]);
         plan.tuning.repair.review_every = ms(1_000);
         let mut stage = Stage::with(plan)?;
@@ -426,7 +426,7 @@ fn two_needed_members_that_reject_every_leader_are_no_reason_to_step_down_soon()
 
 #[test]
 fn a_drained_member_that_keeps_winning_the_lead_back_hands_it_over_less_and_less_often() {
-    needs("core.placements_must_last", CHURN, || {
+    needs("core.handovers_must_last", CHURN, || {
         let mut plan = Plan::calm(3, &[&[A, B, C]]);
         plan.tuning.repair.review_every = ms(1_000);
         let mut stage = Stage::with(plan)?;
