@@ -37,6 +37,7 @@ pub(crate) struct Call<T> {
     since: Option<Duration>,
     /// Until when it may [postpone](Calls::postpone) that.
     postponed_until: Option<Duration>,
+    has_turn: bool,
 }
 
 impl<T> Call<T> {
@@ -69,11 +70,12 @@ pub(crate) struct Calls<T> {
     queue: VecDeque<Tag>,
     /// How many have a `since`.
     owed: usize,
+    turns: usize,
 }
 
 impl<T> Default for Calls<T> {
     fn default() -> Self {
-        Self { open: BTreeMap::new(), timers: BTreeSet::new(), queue: VecDeque::new(), owed: 0 }
+        Self { open: BTreeMap::new(), timers: BTreeSet::new(), queue: VecDeque::new(), owed: 0, turns: 0 }
     }
 }
 
@@ -87,6 +89,7 @@ impl<T> Calls<T> {
             give_up,
             since: None,
             postponed_until: None,
+            has_turn: false,
         };
         self.timers.insert((call.timer(), tag));
         self.open.insert(tag, Box::new(call));
@@ -99,6 +102,7 @@ impl<T> Calls<T> {
         let call = self.open.remove(&tag)?;
         self.timers.remove(&(call.timer(), tag));
         self.owed -= usize::from(call.since.is_some());
+        self.turns -= usize::from(call.has_turn);
         if self.open.is_empty() {
             self.queue.clear();
         }
@@ -132,7 +136,7 @@ impl<T> Calls<T> {
 
     pub fn set(&mut self, tag: Tag, stage: Stage) {
         self.change(tag, |call| {
-            call.stage = stage;
+            (call.stage, call.has_turn) = (stage, false);
             if stage == Stage::Answered {
                 call.since = None;
             }
@@ -140,6 +144,15 @@ impl<T> Calls<T> {
         if stage == Stage::Queued {
             self.queue.push_back(tag);
         }
+    }
+
+    /// Counts a call that is about to be sent among the [`Calls::turns`], until its stage is next set or it ends.
+    pub fn give_turn(&mut self, tag: Tag) {
+        self.change(tag, |call| call.has_turn = true);
+    }
+
+    pub fn turns(&self) -> usize {
+        self.turns
     }
 
     /// The call waits in the client, because the node is full.
@@ -231,9 +244,10 @@ impl<T> Calls<T> {
 
     fn change(&mut self, tag: Tag, change: impl FnOnce(&mut Call<T>)) -> Option<&mut Call<T>> {
         let call = self.open.get_mut(&tag)?;
-        let (timer, owed) = (call.timer(), call.since.is_some());
+        let (timer, owed, had_turn) = (call.timer(), call.since.is_some(), call.has_turn);
         change(call);
         self.owed = self.owed + usize::from(call.since.is_some()) - usize::from(owed);
+        self.turns = self.turns + usize::from(call.has_turn) - usize::from(had_turn);
         if call.timer() != timer {
             self.timers.remove(&(timer, tag));
             self.timers.insert((call.timer(), tag));

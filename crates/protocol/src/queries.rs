@@ -14,7 +14,7 @@ use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
 use keelway_format::{Certified, Decline, Era, Head, NotYet, NsId, Page, Prefix, Time, Token, challenge};
 use keelway_marks::{mark, rule};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Asks for an empty page at the head.
@@ -185,8 +185,7 @@ pub(crate) struct Queries {
     pub calls: Calls<Open>,
     /// The client's latest query for a certified time.
     time_query: Option<Tag>,
-    /// The reads' queries that were sent, some of which may have answers by now, and those that wait their turn.
-    asked: BTreeSet<Tag>,
+    /// The reads' queries that wait their turn.
     waiting: VecDeque<Tag>,
 }
 
@@ -305,7 +304,6 @@ impl Queries {
 
     /// The connection is gone, and with it every answer to an earlier sending.
     pub fn rewind(&mut self) {
-        self.asked.clear();
         std::mem::take(&mut self.waiting).into_iter().for_each(|tag| self.calls.set(tag, Stage::Queued));
         for tag in self.calls.tags() {
             let Some(call) = self.calls.get_mut(tag) else { continue };
@@ -341,17 +339,16 @@ impl Queries {
             self.calls.set(tag, Stage::Held);
             self.waiting.push_back(tag);
         }
-        if self.asked.len() >= READS_ASKED {
+        if self.calls.turns() >= READS_ASKED {
             return None;
         }
         let tag =
             std::iter::from_fn(|| self.waiting.pop_front()).find(|tag| self.calls.get(*tag).is_some())?;
-        self.asked.insert(tag);
+        self.calls.give_turn(tag);
         Some(tag)
     }
 
     pub fn send_queued(&mut self, link: &mut Link, view: &View) {
-        self.asked.retain(|tag| self.calls.get(*tag).is_some_and(|call| call.stage() == Stage::Sent));
         while link.node().is_some()
             && let Some(tag) = self.next_to_send()
             && let Some(open) = self.calls.send(tag, link.now.elapsed)

@@ -12,8 +12,8 @@ use keelway_flow::Stage;
 use keelway_format::challenge::is_challenge;
 use keelway_format::wire::{Judged, Query, Reply};
 use keelway_format::{
-    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PublicKey, SealKey, Statement,
-    Time,
+    Action, Certificate, Certified, Charter, Frontier, Head, ItemTree, Page, PolicyPage, PublicKey, SealKey,
+    Statement, Time,
 };
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
@@ -297,6 +297,10 @@ fn answer_query(
                     aged,
                 },
             }
+        }
+        Query::Policy { from } if from > stated.size => {
+            let page = Arc::new(PolicyPage { entries: Vec::new(), more: false, head });
+            return host.out.answer(to, Reply::Policy { tag: to.tag, page });
         }
         Query::Policy { from } => Reading::Policy { to, head, from },
         Query::Read { .. } | Query::Follow => {
