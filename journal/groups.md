@@ -93,9 +93,12 @@ The targets are a pass with nothing new in under 2 s, and a following worker in 
 | Such a head no longer counts as a quarter of a page, 2,048 are asked at once, and an idle read lets go of its proof, its empty map and Tokio's channel | 8.7 and 7.9 | 4.0 | 274 | 539 |
 
 The first guess was that the worker was the bound, since a third of its time went to signing tokens. But the leader now spends 7.2 s of processor on a pass, which is 100 µs for each head, and the followers 2 to 3 s each. Its profile is flat: it looks each sleeping namespace up in the index, states its head in a batch, and reads its policy in a job.
-No change to a client gets that to 2 s. It needs a question that names many namespaces, or that asks a committee which of its namespaces have grown since a batch.
+A question for a head alone asks for no entries, so it now gets no such job. On a host with IFMA and a load of 30 to 50, passes took 5.4 and 5.9 s before that, and 2.7 to 4.0 s in six passes on a new network after it.
+The client also looked through its 2,048 open questions at every turn, which was up to 28% of its time while the node was slow. It now counts them as they change. With the faster node that saves 0.05 of 2.3 s, which is within the noise.
 
-A followed namespace still costs about 6 KB, by the sizes of its types. Six copies of a lineage are 1.2 KB of that, and the two readers' own structs 2 KB.
+What is left is about a second in which the worker reads the catalog and the group's log, and then one load of each namespace on each member. No small change gets that to 2 s. It needs a question that asks a committee which of its namespaces have grown since a batch.
+
+A following worker holds 510 to 540 MB, and a heap profile shows 505 of them to be live. No part is large: the client's reader takes 130 MB, the protocol's 75, the parts of the app's reader 60, two copies of the places 47, and open calls 36. Six copies of a lineage are 80 MB of those.
 
 ## What went wrong
 
