@@ -195,12 +195,12 @@ pub enum Reply {
 /// Where a client that writes to a busy committee costs the least. Nothing proves it, and a client may ignore it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Steer {
-    /// At most [`crate::limits::HUBS`], best first.
+    /// At most [`crate::limits::HUBS`], best first. A hub that keeps pausing also sends this to its visitors.
     To(Vec<Hub>),
     Welcome,
     /// The hub has no room for this visitor, or has it no longer. The next may.
     Full,
-    /// The committee has been calm for a while, so the visitor should go home.
+    /// The visitor should go home, since the committee has been calm for a while or it has enough to bundle by itself.
     Over,
 }
 

@@ -105,6 +105,8 @@ pub struct Tuning {
     pub most_gateways: usize,
     /// A hub takes no more of them than this.
     pub most_visitors: usize,
+    /// The receipts a second that a hub is meant to get.
+    pub hubs_load: usize,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
     /// With less disk free than this a node turns data away. With half of it, it stores no data that a
@@ -167,6 +169,7 @@ impl Default for Tuning {
             gateway_bytes: 256 << 20,
             most_gateways: 32,
             most_visitors: 8000,
+            hubs_load: 6000,
             committee_queue_bytes: 64 << 20,
             namespace_queue_bytes: 16 << 20,
             policy_items: 1 << 21,

@@ -89,6 +89,7 @@ impl Leftovers {
         // The old node ends a follow only once it has brought all that came before the new one's start.
         let taken_over = self.follows.extract_if(.., |(id, _)| reads.stands_alone(*id));
         link.out.extend(taken_over.map(|(_, tag)| Output::Send(conn, Request::Cancel { tag })));
+        self.at.take_if(|_| self.writes.is_empty() && self.follows.is_empty());
     }
 
     /// Takes back all that is left.

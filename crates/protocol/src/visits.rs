@@ -57,6 +57,8 @@ pub(crate) struct Visits {
     hubs: VecDeque<Hub>,
     /// When the next of them may be, or else the next offer may go.
     rests_until: Duration,
+    /// When it next takes a hub's advice to go elsewhere. Where all hubs pause, that bounds its moves.
+    heeds_hub_at: Duration,
     other: Option<Other>,
     is_away: bool,
     /// Some if the client is to go home, with when it stops waiting for a good moment.
@@ -82,11 +84,23 @@ impl Visits {
 
     /// Takes a word from the node in use.
     pub fn steered(&mut self, link: &mut Link, steer: Steer) {
+        let usable = |hubs: Vec<Hub>| {
+            let usable = |hub: Hub| Some(Hub { url: link.way_to(&hub)?, ..hub });
+            VecDeque::from_iter(hubs.into_iter().take(limits::HUBS).filter_map(usable))
+        };
         match steer {
             Steer::To(hubs) if std::mem::take(&mut self.has_offered) && !self.stays => {
-                let usable = |hub: Hub| Some(Hub { url: link.way_to(&hub)?, ..hub });
-                self.hubs = hubs.into_iter().take(limits::HUBS).filter_map(usable).collect();
+                self.hubs = usable(hubs);
                 self.rest(link);
+            }
+            // A hub that keeps pausing is still better than home, so it is left only for another.
+            Steer::To(hubs) if self.is_away && !self.stays && self.heeds_hub_at <= link.now.elapsed => {
+                let mut hubs = usable(hubs);
+                if !hubs.is_empty() {
+                    hubs.extend(self.hubs.drain(..).take(limits::HUBS));
+                    (self.hubs, self.heeds_hub_at) = (hubs, link.jittered(REST));
+                    self.leaves_by.get_or_insert(link.after(MOVE_WITHIN));
+                }
             }
             Steer::Full | Steer::Over if self.is_away => {
                 self.hubs.retain(|_| steer == Steer::Full);
@@ -151,6 +165,9 @@ impl Visits {
     pub fn poll(&mut self, link: &mut Link, writes: &mut Writes, reads: &mut Reads) -> Result<(), Fault> {
         let now = link.now.elapsed;
         self.leftovers.poll(link, writes, reads);
+        if self.leftovers.is_over() && self.other.as_ref().is_some_and(|other| other.role == Role::Former) {
+            self.close_other(link, writes);
+        }
         let role = self.other.as_ref().map(|other| other.role);
         let is_called = role == Some(Role::Welcoming)
             || (matches!(role, Some(Role::Home { .. })) && self.leaves_by.is_some());

@@ -32,6 +32,9 @@ const MOVE_WITHIN_MS = 4000;
 const LEFT_FOR_MS = 2000;
 const PING_HOME_MS = 20_000;
 
+/** A time in the second half of this wait. */
+const jittered = (ms: number) => performance.now() + (ms * (1 + Math.random())) / 2;
+
 /** The connection that is not in use. */
 interface Other {
   readonly connection: Connection;
@@ -52,6 +55,8 @@ export class Visits {
   private hasOffered = false;
   private hubs: { target: Target; node: string }[] = [];
   private restsUntil = 0;
+  /** When it next takes a hub's advice to go elsewhere. Where all hubs pause, that bounds its moves. */
+  private heedsHubAt = 0;
   private other: Other | undefined;
   private isAway = false;
   /** Present if the client is to go home, with when it stops waiting for a good moment. */
@@ -69,13 +74,20 @@ export class Visits {
 
   /** Takes a word from the node in use. */
   steered({ steer }: ReplyOf<"steer">): void {
-    if (steer.kind === "to" && this.hasOffered) {
-      this.hasOffered = false;
-      this.hubs = steer.hubs.slice(0, MOST_HUBS).flatMap(({ node, url, isInsider }) => {
+    if (steer.kind === "to") {
+      const hubs = steer.hubs.slice(0, MOST_HUBS).flatMap(({ node, url, isInsider }) => {
         const target = this.link.urls.wayTo(url, this.options.discover && isInsider);
         return target ? { target, node } : [];
       });
-      this.rest();
+      if (this.hasOffered) {
+        [this.hasOffered, this.hubs] = [false, hubs];
+        this.rest();
+      } else if (this.isAway && hubs.length > 0 && this.heedsHubAt <= performance.now()) {
+        // A hub that keeps pausing is still better than home, so it is left only for another.
+        this.hubs = [...hubs, ...this.hubs.slice(0, MOST_HUBS)];
+        this.heedsHubAt = jittered(REST_MS.none);
+        this.leavesBy ??= performance.now() + MOVE_WITHIN_MS;
+      }
     } else if (this.isAway && (steer.kind === "full" || steer.kind === "over")) {
       if (steer.kind === "over") this.hubs = [];
       this.leavesBy ??= performance.now() + MOVE_WITHIN_MS;
@@ -131,9 +143,11 @@ export class Visits {
   tick(): void {
     const now = performance.now();
     if (this.left) {
-      if (this.left.until <= now) this.endLeftovers();
-      else this.cancelThere(this.queries.takeLeftFollows(false));
+      this.cancelThere(this.queries.takeLeftFollows(false));
+      const isSettled = this.queries.leftFollows.size === 0 && this.owedThere().length === 0;
+      if (isSettled || this.left.until <= now) this.endLeftovers();
     }
+    if (!this.left && this.other?.role === "former") this.giveUp(this.other.connection);
     const { other, leavesBy } = this;
     const isCalled = other?.role === "welcoming" || (other?.role === "home" && leavesBy !== undefined);
     if (other && isCalled && this.isGoodMoment()) return this.changePlaces(other.connection);
@@ -149,8 +163,7 @@ export class Visits {
   }
 
   private rest(): void {
-    const ms = this.hubs.length > 0 ? REST_MS.next : REST_MS.none;
-    this.restsUntil = performance.now() + (ms * (1 + Math.random())) / 2;
+    this.restsUntil = jittered(this.hubs.length > 0 ? REST_MS.next : REST_MS.none);
   }
 
   private setOut(): void {

@@ -63,6 +63,26 @@ test("a client moves to a hub and home again, and sends no bid twice", async (t)
   assert.deepEqual(places, [home.url, hub.url, home.url]);
 });
 
+test("a hub's advice moves a client once, and only to a hub that it may use", async (t) => {
+  const [home, first, second] = [await watched(t), await watched(t), await watched(t)];
+  const { places, bidUntil, check } = await bidder(t, [home.url]);
+  const advise = async (from: typeof home, { url }: typeof home, isInsider: boolean) => {
+    from.offer!({ kind: "to", hubs: [{ node: home.node, url, isInsider }] });
+    const seen = from.writes;
+    await bidUntil(() => from.writes >= seen + 20 || places.at(-1) !== from.url);
+  };
+  await bidUntil(() => home.offer);
+  await advise(home, first, true);
+  await bidUntil(() => first.writes > 0);
+  await advise(first, second, false);
+  assert.equal(places.at(-1), first.url);
+  await advise(first, second, true);
+  await bidUntil(() => second.writes > 0);
+  await advise(second, first, true);
+  assert.equal(await check(), home.writes + first.writes + second.writes);
+  assert.deepEqual(places, [home.url, first.url, home.url, second.url]);
+});
+
 test("hubs that are outsiders, have another key or are full are passed over", async (t) => {
   const full: Reply = { kind: "steer", steer: { kind: "full" } };
   const refusing: Meddler = { reply: (reply) => [reply.kind === "steer" ? full : reply] };

@@ -7,32 +7,28 @@ use keelway_format::wire::Hub;
 use keelway_format::{NodeInfo, PublicKey, limits};
 use keelway_roster::Site;
 use keelway_roster::placement::{salt, scramble};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// The [load](super::load) that a hub is meant to get.
-pub(super) const HUBS_LOAD: usize = 6_000;
 /// A hub is worth having if it stands in for this many gateways.
 const GATEWAYS_PER_HUB: usize = 4;
 /// So many hubs are named to follow the one that is meant.
 const SPARES: usize = 2;
 
-/// The hubs for the clients of `me`, best first, if each of its neighbours has `load`.
+/// The hubs for the clients of `me`, best first, if each of its neighbours has `load` and a hub is meant for `hubs_load`.
 pub(super) fn hubs_near(
     me: &NodeInfo,
-    load: usize,
+    (load, hubs_load): (usize, usize),
     members: &[PublicKey],
     nodes: &BTreeMap<PublicKey, NodeInfo>,
 ) -> Vec<Hub> {
     if members.contains(&me.key) {
         return Vec::new();
     }
-    let operators = Vec::from_iter(members.iter().filter_map(|member| Some(nodes.get(member)?.operator)));
+    let (site, operators) = neighbours(me, members, nodes);
     let is_insider = |node: &NodeInfo| operators.contains(&node.operator);
-    let is_near = |node: &&NodeInfo| Site(&node.site) == Site(&me.site) && !members.contains(&node.key);
-    let site = Vec::from_iter(nodes.values().filter(is_near));
     let host = Vec::from_iter(site.iter().copied().filter(|node| host_of(node) == host_of(me)));
     let nearest = if host.len() >= GATEWAYS_PER_HUB { &host } else { &site };
-    let wanted = |gateways: &[&NodeInfo]| (gateways.len() * load).div_ceil(HUBS_LOAD).max(1);
+    let wanted = |gateways: &[&NodeInfo]| (gateways.len() * load).div_ceil(hubs_load).max(1);
 
     let (ranked, count) = (rank(nearest.clone(), is_insider), wanted(nearest));
     if count * GATEWAYS_PER_HUB > ranked.len() || ranked[..count].iter().any(|node| node.key == me.key) {
@@ -44,12 +40,40 @@ pub(super) fn hubs_near(
     let mut hubs: Vec<Hub> = Vec::new();
     for node in named.take_while(|node| node.key != me.key) {
         if hubs.iter().all(|hub| hub.node != node.key) {
-            let is_insider = is_insider(node) || node.operator == me.operator;
-            hubs.push(Hub { node: node.key, url: node.url.clone(), is_insider });
+            hubs.push(hub(node, me, &operators));
         }
     }
     hubs.truncate(limits::HUBS);
     hubs
+}
+
+/// The hubs for the visitors of `me` while it keeps pausing, each on another host, since pauses are mostly a host's.
+pub(super) fn hubs_elsewhere(
+    me: &NodeInfo,
+    members: &[PublicKey],
+    nodes: &BTreeMap<PublicKey, NodeInfo>,
+) -> Vec<Hub> {
+    let (site, operators) = neighbours(me, members, nodes);
+    let mut hosts = BTreeSet::from([host_of(me)]);
+    let ranked = rank(site, |node| operators.contains(&node.operator));
+    let firsts = ranked.into_iter().filter(|node| hosts.insert(host_of(node)));
+    firsts.take(1 + SPARES).map(|node| hub(node, me, &operators)).collect()
+}
+
+/// The nodes in the site of `me` that are no members, and the members' operators.
+fn neighbours<'a>(
+    me: &NodeInfo,
+    members: &[PublicKey],
+    nodes: &'a BTreeMap<PublicKey, NodeInfo>,
+) -> (Vec<&'a NodeInfo>, Vec<PublicKey>) {
+    let is_near = |node: &&NodeInfo| Site(&node.site) == Site(&me.site) && !members.contains(&node.key);
+    let operators = members.iter().filter_map(|member| Some(nodes.get(member)?.operator));
+    (nodes.values().filter(is_near).collect(), operators.collect())
+}
+
+fn hub(node: &NodeInfo, me: &NodeInfo, operators: &[PublicKey]) -> Hub {
+    let is_insider = operators.contains(&node.operator) || node.operator == me.operator;
+    Hub { node: node.key, url: node.url.clone(), is_insider }
 }
 
 fn host_of(node: &NodeInfo) -> &str {
@@ -78,7 +102,8 @@ fn pick<'a>(ranked: &[&'a NodeInfo], count: usize, me: &NodeInfo) -> impl Iterat
 mod tests {
     use super::*;
     use keelway_format::SecretKey;
-    use std::collections::BTreeSet;
+
+    const HUBS_LOAD: usize = 6_000;
 
     /// 360 nodes of 30 operators in three sites, with so many on each host. The first five are the members.
     fn network(per_host: u16) -> (Vec<NodeInfo>, Vec<PublicKey>) {
@@ -101,7 +126,7 @@ mod tests {
         let (nodes, members) = network(per_host);
         let roster = BTreeMap::from_iter(nodes.iter().map(|node| (node.key, node.clone())));
         let hubs = |me: &NodeInfo| {
-            let hubs = hubs_near(me, load, &members, &roster);
+            let hubs = hubs_near(me, (load, HUBS_LOAD), &members, &roster);
             assert!(hubs.iter().all(|hub| !members.contains(&hub.node) && hub.node != me.key));
             hubs.into_iter().map(|hub| (roster[&hub.node].clone(), hub.is_insider)).collect()
         };
@@ -135,6 +160,18 @@ mod tests {
         }
         let flags = BTreeSet::from_iter(all.iter().flat_map(|(_, hubs)| hubs.iter().map(|hub| hub.1)));
         assert_eq!(flags.len(), 2);
+    }
+
+    #[test]
+    fn a_hub_that_pauses_names_other_hosts_of_its_site_or_nobody() {
+        for (per_host, count) in [(120, 0), (60, 1), (4, 3)] {
+            let (nodes, members) = network(per_host);
+            let roster = BTreeMap::from_iter(nodes.iter().map(|node| (node.key, node.clone())));
+            let (me, hubs) = (&nodes[130], hubs_elsewhere(&nodes[130], &members, &roster));
+            let hosts = BTreeSet::from_iter(hubs.iter().map(|hub| host_of(&roster[&hub.node])));
+            assert!(hubs.len() == count && hosts.len() == count && !hosts.contains(host_of(me)));
+            assert!(hubs.iter().all(|hub| roster[&hub.node].site == me.site));
+        }
     }
 
     #[test]

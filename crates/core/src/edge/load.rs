@@ -23,21 +23,25 @@ pub(super) struct Load {
 }
 
 impl Load {
-    pub fn add_receipts(&mut self, batch: &Verdicts) {
+    /// Returns what they count for, as does [`Load::add_page`].
+    pub fn add_receipts(&mut self, batch: &Verdicts) -> usize {
         self.receipts += batch.verdicts.len();
         for judged in &batch.verdicts {
             if let Verdict::Saved(seq) = judged.verdict {
                 self.add_number(seq);
             }
         }
+        batch.verdicts.len()
     }
 
     fn add_number(&mut self, seq: Seq) {
         self.numbers = Some(self.numbers.map_or((seq, seq), |(low, high)| (low.min(seq), high.max(seq))));
     }
 
-    pub fn add_page(&mut self, page: &Page) {
-        self.pages += 1 + page.payload_bytes() / BYTES_PER_RECEIPT;
+    pub fn add_page(&mut self, page: &Page) -> usize {
+        let units = 1 + page.payload_bytes() / BYTES_PER_RECEIPT;
+        self.pages += units;
+        units
     }
 
     /// Ends a count that has taken `span`, and starts the next.
@@ -55,6 +59,11 @@ impl Load {
         // Fewer numbers than receipts are those of several logs, which say nothing.
         let share = if all < self.receipts { self.receipts } else { all.saturating_mul(UNEVENNESS) / nodes };
         self.per_s(share.clamp(self.receipts / LEAST_DIVISOR, self.receipts) + self.pages)
+    }
+
+    /// What a count as long as this one has at that load.
+    pub fn units_at(&self, load: usize) -> usize {
+        load * self.span.as_millis() as usize / 1000
     }
 
     fn per_s(&self, count: usize) -> usize {

@@ -7,6 +7,7 @@ mod deferred;
 mod hubs;
 mod load;
 mod steering;
+mod visitors;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
 use deferred::{Deferred, Waiting};
@@ -14,6 +15,7 @@ use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
+use keelway_member::link::strain::Strain;
 use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
 use keelway_member::versions;
@@ -39,6 +41,7 @@ pub(crate) struct View<'a> {
     pub network: keelway_gateway::Context<'a>,
     pub creators: &'a dyn Creators,
     pub version: Version,
+    pub strain: &'a Strain,
 }
 
 /// What the edge wants of this node's member, or of its links.
@@ -95,10 +98,7 @@ impl Edge {
             }
             return;
         } else if request == Request::VISITS {
-            return cx.out.reply(
-                session,
-                Reply::Steer(self.steering.visits(session, cx.tuning.most_visitors, cx.now)),
-            );
+            return cx.out.reply(session, Reply::Steer(self.steering.visits(session, cx.tuning, cx.now)));
         } else if let Request::Cancel { tag } = request {
             self.deferred.cancel(session, tag, cx.now);
         }
@@ -138,6 +138,10 @@ impl Edge {
     /// The clients that other gateways have steered here.
     pub fn visitors(&self) -> usize {
         self.steering.visitors()
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.gateway.deadline().into_iter().chain(self.steering.deadline).min()
     }
 
     fn defers(&self, session: Session, write: &Write, view: &View) -> bool {
@@ -197,14 +201,17 @@ impl Edge {
     /// Sends what the gateway has for clients and other nodes, and returns the rest in its order.
     pub fn take_calls(&mut self, view: &View, cx: &mut intake::Context) -> Vec<Call> {
         let mut calls = Vec::new();
-        for (visitor, why) in self.steering.count(cx.out.me, view.network) {
+        for (visitor, why) in self.steering.count(cx.out.me, view, cx.tuning) {
             cx.out.reply(visitor, Reply::Steer(why));
         }
         for output in self.gateway.take_outputs() {
             match output {
                 Output::Reply(session, reply) => {
-                    let hint =
-                        self.steering.replies((session, &reply), (cx.out.me, &self.gateway), view.network);
+                    let hint = self.steering.replies(
+                        (session, &reply),
+                        (cx.out.me, &self.gateway),
+                        (view.network, cx.tuning),
+                    );
                     cx.out.reply(session, reply);
                     hint.into_iter().for_each(|hint| cx.out.reply(session, Reply::Steer(hint)));
                 }

@@ -4,16 +4,18 @@
 //! pays a packet each way. So it names hubs to the clients that have offered to roam, and goes on serving the rest.
 //! `journal/steering.md` has the figures.
 
-use super::hubs::{HUBS_LOAD, hubs_near};
+use super::View;
+use super::hubs::{hubs_elsewhere, hubs_near};
 use super::load::Load;
+use super::visitors::Visitors;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Hub, Reply, Steer};
 use keelway_format::{Prefix, PublicKey};
 use keelway_gateway::{Context, Gateway};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
+use keelway_member::Tuning;
 use keelway_peer::Session;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Load is counted for this long, so a shorter burst moves nobody.
@@ -22,12 +24,17 @@ const COUNTED_FOR: Duration = Duration::from_millis(500);
 const STEADY_WITHIN: Duration = Duration::from_secs(5);
 /// A hub sends its visitors home once no committee has been busy for this long.
 const CALM_AFTER: Duration = Duration::from_secs(30);
-/// A gateway with this load bundles well enough.
-const AMPLE_LOAD: usize = HUBS_LOAD / 4;
-/// Past the first of these a hub takes no more visitors, and past the second it sends some away at each count.
-const FULL_LOAD: usize = 2 * HUBS_LOAD;
-const OVERLOAD: usize = 4 * HUBS_LOAD;
-const SHED_DIVISOR: usize = 8;
+/// A gateway or a client with this part of a hub's load bundles well enough.
+const AMPLE_DIVISOR: usize = 4;
+/// Past the first of these times its load a hub takes no more visitors. Past the last it sheds some, down to the second.
+const FULL_TIMES: usize = 2;
+const EASED_TIMES: usize = 3;
+const OVERLOAD_TIMES: usize = 4;
+/// A hub is unsteady if its pauses give this much jitter at so many counts in a row. One stall has faded by then.
+const UNSTEADY: Duration = Duration::from_millis(10);
+const UNSTEADY_COUNTS: u32 = 4;
+/// A node notices a pause only by a timer that comes late, so a busy hub keeps one. Each turn puts it off.
+const PAUSE_TIMER: Duration = Duration::from_millis(10);
 /// Each hint costs a hub a handshake.
 const HINTS: Rate = Rate::new(20, 4);
 
@@ -35,7 +42,7 @@ const HINTS: Rate = Rate::new(20, 4);
 pub(super) struct Steering {
     /// The sessions that would move, each with whether it is still owed a hint.
     roamers: HashMap<Session, bool>,
-    visitors: BTreeSet<Session>,
+    visitors: Visitors,
     /// The count since `counted_at`, and the one before that.
     count: Load,
     counted_at: Duration,
@@ -44,6 +51,9 @@ pub(super) struct Steering {
     busy: Option<(Prefix, Duration, Duration)>,
     /// When that was, or a visitor last came.
     wanted_at: Duration,
+    /// The counts in a row at whose ends this node had lately paused.
+    unsteady_counts: u32,
+    pub deadline: Option<Duration>,
     /// They are worked out at most once for each count.
     hubs: Option<Vec<Hub>>,
     hints: Budget,
@@ -56,18 +66,19 @@ impl Steering {
     }
 
     /// The client has been steered here.
-    pub fn visits(&mut self, session: Session, most_visitors: usize, now: Duration) -> Steer {
-        if self.load.own() > FULL_LOAD || self.visitors.len() >= most_visitors {
+    pub fn visits(&mut self, session: Session, tuning: &Tuning, now: Duration) -> Steer {
+        if self.load.own() > FULL_TIMES * tuning.hubs_load || self.visitors.len() >= tuning.most_visitors {
+            mark("core.visitor_refused");
             return Steer::Full;
         }
-        self.visitors.insert(session);
+        self.visitors.welcome(session);
         self.wanted_at = now;
         Steer::Welcome
     }
 
     pub fn close(&mut self, session: Session) {
         self.roamers.remove(&session);
-        self.visitors.remove(&session);
+        self.visitors.remove(session);
     }
 
     /// Counts a reply, and returns the hint that is to go with it.
@@ -75,29 +86,31 @@ impl Steering {
         &mut self,
         (session, reply): (Session, &Reply),
         (me, gateway): (PublicKey, &Gateway),
-        cx: Context<'_>,
+        (cx, tuning): (Context<'_>, &Tuning),
     ) -> Option<Steer> {
         let batch = match reply {
             Reply::Verdicts(batch) => batch,
-            Reply::Live(page) if self.roamers.contains_key(&session) || self.visitors.contains(&session) => {
-                self.count.add_page(page);
+            Reply::Live(page) if self.roamers.contains_key(&session) || self.visitors.has(session) => {
+                self.visitors.charge(session, self.count.add_page(page));
                 return None;
             }
             _ => return None,
         };
-        self.count.add_receipts(batch);
+        self.visitors.charge(session, self.count.add_receipts(batch));
         let committee = Some(batch.certificate.statement.committee).filter(|one| gateway.is_busy(*one))?;
         let steady = self.busy.filter(|(.., last)| cx.now < *last + STEADY_WITHIN);
         if steady.is_none() {
             (self.counted_at, self.count) = (cx.now, Load::default());
+            self.visitors.start_count(cx.now);
         }
         let since = steady.map_or(cx.now, |(_, since, _)| since);
         (self.busy, self.wanted_at) = (Some((committee, since, cx.now)), cx.now);
         let is_owed =
             self.roamers.get_mut(&session).filter(|is_owed| **is_owed && since < self.counted_at)?;
         let near = || {
-            let info = cx.nodes.get(&me).filter(|_| self.load.own() < AMPLE_LOAD)?;
-            Some(hubs_near(info, self.load.of_a_neighbour(cx.nodes.len()), &members(committee, cx), cx.nodes))
+            let info = cx.nodes.get(&me).filter(|_| self.load.own() < tuning.hubs_load / AMPLE_DIVISOR)?;
+            let loads = (self.load.of_a_neighbour(cx.nodes.len()), tuning.hubs_load);
+            Some(hubs_near(info, loads, &members(committee, cx), cx.nodes))
         };
         let hubs = self.hubs.get_or_insert_with(|| near().unwrap_or_default());
         if hubs.is_empty() || !self.hints.take(HINTS, cx.now) {
@@ -108,30 +121,51 @@ impl Steering {
         Some(Steer::To(hubs.clone()))
     }
 
-    /// Ends a count, if that is due, and returns the visitors that are to leave. It needs no timer, since they ping.
-    pub fn count(&mut self, me: PublicKey, cx: Context<'_>) -> Vec<(Session, Steer)> {
-        let span = cx.now - self.counted_at;
+    /// Ends a count, if that is due, and returns what visitors are to be told. Their pings bring the turns for that.
+    pub fn count(&mut self, me: PublicKey, view: &View, tuning: &Tuning) -> Vec<(Session, Steer)> {
+        let (now, span) = (view.network.now, view.network.now - self.counted_at);
+        let is_busy = self.busy.is_some_and(|(.., last)| now < last + COUNTED_FOR);
+        self.deadline = (is_busy && self.visitors.len() > 0).then(|| now + PAUSE_TIMER);
         if span < COUNTED_FOR {
             return Vec::new();
         }
         self.load = self.count.take(span);
-        (self.counted_at, self.hubs) = (cx.now, None);
-        let is_member = |(committee, ..): (Prefix, Duration, Duration)| members(committee, cx).contains(&me);
-        let (count, why) = match self.visitors.len() {
-            0 => return Vec::new(),
-            all if self.wanted_at + CALM_AFTER <= cx.now => (all, Steer::Over),
-            all if self.load.own() > OVERLOAD || self.busy.is_some_and(is_member) => {
-                (all.div_ceil(SHED_DIVISOR), Steer::Full)
-            }
-            _ => return Vec::new(),
+        (self.counted_at, self.hubs) = (now, None);
+        let pauses = view.strain.jitter(now) >= UNSTEADY && rule("core.unsteady_hubs_are_left");
+        self.unsteady_counts = if pauses { self.unsteady_counts.saturating_add(1) } else { 0 };
+        let words =
+            if self.visitors.len() > 0 { self.send_away(me, view.network, tuning) } else { Vec::new() };
+        words.first().inspect(|_| mark("core.visitors_sent_away"));
+        self.visitors.start_count(now);
+        words
+    }
+
+    fn send_away(&mut self, me: PublicKey, cx: Context<'_>, tuning: &Tuning) -> Vec<(Session, Steer)> {
+        let tell = |all: Vec<Session>, word: Steer| all.into_iter().map(|one| (one, word.clone())).collect();
+        if self.wanted_at + CALM_AFTER <= cx.now {
+            return tell(self.visitors.dismiss_all(cx.now), Steer::Over);
+        }
+        let members = self.busy.map(|(committee, ..)| members(committee, cx)).unwrap_or_default();
+        let excess = if members.contains(&me) {
+            usize::MAX
+        } else if self.load.own() > OVERLOAD_TIMES * tuning.hubs_load {
+            self.load.units_at(self.load.own() - EASED_TIMES * tuning.hubs_load)
+        } else {
+            let info = cx.nodes.get(&me).filter(|_| self.unsteady_counts >= UNSTEADY_COUNTS);
+            // Its own clients are given these too.
+            self.hubs =
+                info.map(|info| hubs_elsewhere(info, &members, cx.nodes)).filter(|hubs| !hubs.is_empty());
+            let Some(hubs) = self.hubs.clone() else { return Vec::new() };
+            return tell(self.visitors.advise(cx.now), Steer::To(hubs));
         };
-        mark("core.visitors_sent_away");
-        let leaving = std::iter::from_fn(|| self.visitors.pop_last()).take(count);
-        leaving.map(|session| (session, why.clone())).collect()
+        // One with an ample load would only fill the next hub too.
+        let ample = self.load.units_at(tuning.hubs_load / AMPLE_DIVISOR);
+        let word = |(session, units)| (session, if units >= ample { Steer::Over } else { Steer::Full });
+        self.visitors.shed(excess, cx.now).into_iter().map(word).collect()
     }
 
     pub fn visitors(&self) -> usize {
-        self.visitors.len()
+        self.visitors.staying()
     }
 }
 

@@ -4,7 +4,7 @@ pub(crate) mod beat;
 pub(crate) mod favours;
 pub(crate) mod jitter;
 pub mod liveness;
-pub(crate) mod strain;
+pub mod strain;
 pub mod uplink;
 pub(crate) mod watchdog;
 pub(crate) mod windows;

@@ -233,6 +233,124 @@ fn a_full_hub_passes_the_rest_on_to_the_next() {
     });
 }
 
+/// Each user brings 20 receipts a second and no pages. A hub is meant for all of them, and is full at twice that.
+fn small_hubs() -> Result<Crowd, Failure> {
+    let mut plan = one_site();
+    plan.tuning.hubs_load = 200;
+    let mut crowd = Crowd::with(Stage::with(plan)?, |stage, home| stage.user(&list_from(home), false))?;
+    for (_, writer, follow) in &mut crowd.users {
+        crowd.stage.cancel(*follow);
+        *writer = None;
+    }
+    crowd.bid_for(2_000)?;
+    expect(crowd.hub().1 == GATEWAYS.len(), "all are at one hub")?;
+    Ok(crowd)
+}
+
+impl Crowd {
+    /// While the others bid on, `user` sends so many bids in each gap.
+    fn flood(&mut self, user: usize, bids: usize, span_ms: u64) -> Verdict {
+        for _ in 0..span_ms / GAP_MS {
+            for _ in 0..bids {
+                let draft = Draft::data(self.stage.app.ns, &self.stage.bidder, self.bids.len().to_string());
+                self.bids.push(self.stage.send(user, draft, ms(30_000)));
+            }
+            self.bid_for(GAP_MS)?;
+        }
+        Ok(())
+    }
+
+    /// The same as [`Crowd::end`], once the follows have been cancelled.
+    fn end_unread(mut self) -> Verdict {
+        self.users.clear();
+        self.end()
+    }
+}
+
+#[test]
+fn an_overloaded_hub_sends_home_the_visitor_that_floods_it_and_keeps_the_rest() {
+    holds(|| {
+        let mut crowd = small_hubs()?;
+        let hub = crowd.hub().0;
+        let visitors = Vec::from_iter((0..GATEWAYS.len()).filter(|nth| crowd.homes[*nth] != Some(hub)));
+        for nth in visitors {
+            crowd.flood(crowd.users[nth].0, 50, 1_500)?;
+            expect(crowd.places()[nth] == crowd.homes[nth], "the flooder is at home")?;
+            let others = crowd.places().into_iter().skip(nth + 1);
+            expect(others.into_iter().all(|place| place == Some(hub)), "the others have stayed")?;
+        }
+        crowd.end_unread()
+    });
+}
+
+#[test]
+fn a_hub_that_its_own_client_fills_refuses_newcomers_and_sheds_only_once_it_is_overloaded() {
+    holds(|| {
+        let mut crowd = small_hubs()?;
+        let hub = crowd.hub().0;
+        let own = crowd.stage.user(&[hub], false);
+        crowd.flood(own, 20, 1_000)?;
+        let home = GATEWAYS.rev().find(|node| *node != hub).expect("there are several");
+        let newcomer = crowd.stage.user(&list_from(home), false);
+        crowd.users.push((newcomer, None, Id(0)));
+        crowd.flood(own, 20, 2_000)?;
+        expect(take_marks().contains("core.visitor_refused"), "the newcomer is refused")?;
+        expect(crowd.hub() == (hub, GATEWAYS.len()), "and nobody is shed")?;
+        crowd.flood(own, 50, 2_000)?;
+        expect(crowd.stage.status(hub).is_some_and(|status| status.visitors == 0), "all are shed")?;
+        expect(crowd.hub().0 != hub && crowd.hub().1 >= GATEWAYS.len() - 1, "and gather at the next hub")?;
+        crowd.end_unread()
+    });
+}
+
+impl Crowd {
+    /// The `pausing` nodes stand still for 70 ms of every 250. Returns how many moves there were.
+    fn pause(&mut self, pausing: &[usize], span_ms: u64) -> Result<usize, Failure> {
+        let mut moves = 0;
+        for _ in 0..span_ms / 250 {
+            let before = self.places();
+            pausing.iter().for_each(|node| self.stage.freeze(*node));
+            self.bid_for(GAP_MS)?;
+            self.stage.run_for(ms(20))?;
+            pausing.iter().for_each(|node| self.stage.thaw(*node));
+            self.bid_for(3 * GAP_MS)?;
+            self.stage.run_for(ms(30))?;
+            moves += self.places().into_iter().zip(before).filter(|(now, before)| now != before).count();
+        }
+        Ok(moves)
+    }
+}
+
+#[test]
+fn a_hub_that_keeps_pausing_sends_its_clients_to_another_host_and_one_that_stalls_once_does_not() {
+    const LEFT: &str = "all have left the hub that pauses";
+    needs("core.unsteady_hubs_are_left", LEFT, || {
+        let mut crowd = Crowd::new()?;
+        crowd.bid_for(1_500)?;
+        let (hub, _) = crowd.hub();
+        crowd.pause(&[hub], 250)?;
+        crowd.bid_for(3_000)?;
+        expect(crowd.hub() == (hub, GATEWAYS.len()), "one stall moves nobody")?;
+        crowd.pause(&[hub], 5_000)?;
+        expect(crowd.hub().0 != hub && crowd.hub().1 == GATEWAYS.len(), LEFT)?;
+        crowd.end()
+    });
+}
+
+#[test]
+fn clients_seldom_move_while_all_gateways_pause() {
+    holds(|| {
+        let mut crowd = Crowd::new()?;
+        crowd.bid_for(1_500)?;
+        let moves = crowd.pause(&Vec::from_iter(GATEWAYS), 14_000)?;
+        expect(
+            moves <= 3 * GATEWAYS.len() && crowd.hub().1 >= GATEWAYS.len() - 2,
+            "they move once, together",
+        )?;
+        crowd.end()
+    });
+}
+
 #[test]
 fn a_false_hint_delays_nothing() {
     holds(|| {
