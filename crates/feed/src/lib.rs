@@ -18,6 +18,7 @@
 
 mod backlogs;
 mod pulses;
+mod standbys;
 mod subscribers;
 mod traffic;
 mod tree;
@@ -30,7 +31,7 @@ use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey, Seq};
 use keelway_marks::rule;
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use pulses::Pulses;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub struct Feed {
     namespaces: BTreeMap<NsId, Subscribers>,
     pulses: Pulses,
     deserted: Vec<NsId>,
+    /// When standbys may lapse.
+    lapses: VecDeque<(Duration, NsId)>,
     pub backlogs: Backlogs,
 }
 
@@ -180,7 +183,10 @@ impl Feed {
     }
 
     pub fn remove_gateway(&mut self, gateway: PublicKey) {
-        self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| subscribers.remove(gateway));
+        self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| {
+            subscribers.remove(gateway);
+            subscribers.standbys.remove(gateway);
+        });
         self.backlogs.remove_gateway(gateway);
     }
 
@@ -212,9 +218,13 @@ impl Feed {
     ) -> Option<Publication> {
         let subscribers = self.namespaces.get_mut(&ns).filter(|known| known.tree.size() < tree.size())?;
         let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
-        let ended = if has_change && !is_public { subscribers.keep_readers(may_read) } else { Vec::new() };
+        let (may_end, mut ended) = (has_change && !is_public, Vec::new());
+        if may_end {
+            subscribers.standbys.bar(tree.size(), &may_read);
+            ended = subscribers.keep_readers(may_read);
+        }
         let copies = subscribers.gateways.route(fan_out, left.size());
-        if !ended.is_empty() {
+        if may_end {
             self.retain(ns..=ns, |_| {});
         }
         Some(Publication { left, ended, copies })
@@ -237,7 +247,8 @@ impl Feed {
             gateways.traffic.note(entries.writes.len(), gateways.remote(), heavy_bytes_per_s, now);
             gateways.is_heavy()
         });
-        if copies.is_empty() {
+        let standbys = self.namespaces.get(&ns).map(|known| &known.standbys).filter(|all| !all.is_empty());
+        if copies.is_empty() && standbys.is_none() {
             return None;
         }
         let page = Arc::new(Page {
@@ -256,6 +267,9 @@ impl Feed {
                 gateway,
                 ToGateway::Page { page: page.clone(), terms, part: Part::Live(seals.collect()), outlook },
             );
+        }
+        for gateway in standbys.into_iter().flat_map(|all| all.covered(page.left.size(), now)) {
+            send(gateway, ToGateway::Page { page: page.clone(), terms, part: Part::Cover, outlook });
         }
         (digest.is_some() || outlook.throttle.pace().is_some()).then_some(page)
     }
@@ -284,7 +298,7 @@ impl Feed {
     fn retain(&mut self, ids: RangeInclusive<NsId>, mut change: impl FnMut(&mut Subscribers)) {
         let emptied = self.namespaces.extract_if(ids, |_, subscribers| {
             change(subscribers);
-            subscribers.gateways.all().next().is_none()
+            subscribers.gateways.all().next().is_none() && subscribers.standbys.is_empty()
         });
         self.deserted.extend(emptied.map(|(ns, _)| ns));
     }

@@ -32,6 +32,8 @@ pub struct Limits {
     pub large_out_bytes: usize,
     /// How long a committee may give no answer at all before its requests are declined.
     pub give_up: Duration,
+    /// With so many receipts from a busy committee, or entries of one stream, the gateway keeps a second member ready.
+    pub busy_per_s: u64,
 }
 
 pub enum Output {
@@ -57,4 +59,6 @@ pub struct Counters {
     pub relays_replaced: u64,
     pub members_left: u64,
     pub requests_resent: u64,
+    pub writes_copied: u64,
+    pub pages_covered: u64,
 }

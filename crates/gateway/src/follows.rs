@@ -142,6 +142,10 @@ impl Follows {
         self.audience(ns).next().is_some()
     }
 
+    pub fn are_all_granted(&self, ns: NsId) -> bool {
+        self.of(ns).count() == self.granted.range((ns, FIRST_CALL)..=(ns, LAST_CALL)).count()
+    }
+
     pub fn has(&self, ns: NsId) -> bool {
         self.of(ns).next().is_some()
     }

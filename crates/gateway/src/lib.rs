@@ -7,6 +7,7 @@
 //! - `sessions` holds the open requests, within their limits, and `abandoned` those that nobody waits for any more.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
+//! - `deputies` has a second member stand in while the first stalls.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
@@ -20,6 +21,7 @@ mod arrears;
 mod barred;
 mod canaries;
 mod credit;
+mod deputies;
 mod digest;
 mod fills;
 mod follows;
@@ -101,6 +103,7 @@ pub struct Gateway {
     eased: Vec<NsId>,
     follows: Follows,
     witnesses: Witnesses,
+    deputies: deputies::Deputies,
     /// For checking members' pages.
     checks: Budget,
     barred: Barred,
@@ -127,6 +130,7 @@ impl Gateway {
             eased: Vec::new(),
             follows,
             witnesses,
+            deputies: Default::default(),
             checks,
             barred,
             goodwill: Default::default(),
@@ -281,6 +285,7 @@ impl Gateway {
         match message {
             ToGateway::Receipts { certificate, outlook, sessions } => {
                 let (committee, mut is_wanted) = (certificate.statement.committee, false);
+                let count = sessions.iter().map(|(_, verdicts, _)| verdicts.len()).sum();
                 for (session, verdicts, proof) in sessions {
                     let reply =
                         Reply::Verdicts(Verdicts { verdicts, proof, certificate: certificate.clone() });
@@ -289,6 +294,7 @@ impl Gateway {
                 if is_wanted {
                     self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
                 }
+                self.count_receipts((committee, from), count, cx.now);
             }
             ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
@@ -308,9 +314,11 @@ impl Gateway {
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
+                self.deputies.hear(committee, from, Some(cx.now));
                 self.routes.change(committee, |route| route.serving(from, outlook, is_crowded, out, cx));
             }
             ToGateway::Reask(committee) => {
+                self.deputies.hear(committee, from, None);
                 self.routes.change(committee, |route| route.forsake(from, out, cx))
             }
             ToGateway::Lagging(committee) => {
@@ -333,6 +341,7 @@ impl Gateway {
     /// The link to `node` has broken.
     pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
         self.relay_down(node, cx);
+        self.deputies.link_broke(node);
         self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
     }
 
@@ -396,6 +405,7 @@ impl Gateway {
                 note(&mut self.eased, open.ask.ns());
                 route.canaries.sent(open, cx.now);
                 let member = open.sent_to.expect("only writes with somewhere to go are held");
+                self.deputies.sent(open, cx.now);
                 self.out.forward((*committee, member), &open.ask, route.pace.unwrap_or_default(), cx.now);
             }
             route.credit.holds_any()
@@ -403,6 +413,7 @@ impl Gateway {
         while let Some(ns) = self.follows.streams.pop_overdue(cx.now) {
             self.advance(ns, cx);
         }
+        self.drive_deputies(cx);
         self.end_returns();
         self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
@@ -419,8 +430,13 @@ impl Gateway {
 
     /// When to poll again, if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        let deadlines =
-            [self.routes.deadline(), self.out.deadline(), self.follows.deadline(), self.witnesses.deadline()];
+        let deadlines = [
+            self.routes.deadline(),
+            self.out.deadline(),
+            self.follows.deadline(),
+            self.witnesses.deadline(),
+            self.deputies.deadline(),
+        ];
         deadlines.into_iter().flatten().min()
     }
 
@@ -480,6 +496,7 @@ impl Gateway {
         let (to, pace) = ((open.committee, member), route.pace.unwrap_or_default());
         if !matches!(open.way, Way::Held | Way::Rides) {
             route.canaries.sent(open, cx.now);
+            self.deputies.sent(open, cx.now);
         }
         match open.way {
             Way::Direct if open.has_own_tag() => {
@@ -556,15 +573,28 @@ impl Gateway {
         {
             *why = Decline::Busy { retry_ms: BUSY_RETRY_MS };
         }
-        let is_wanted = match &reply {
-            Reply::Verdicts(batch) => {
-                let is_wanted = |one: &&Judged| {
-                    let call = (session, one.tag);
-                    !self.ends_abandoned(from, call, cx)
-                        && self.settle(from, call, Answer::Verdict(one.verdict), cx)
-                };
-                batch.verdicts.iter().filter(is_wanted).count() > 0
+        if let Reply::Verdicts(mut batch) = reply {
+            let writes = self.deputies.twins.name_all(session, &batch, &self.sessions);
+            let is_wanted = |one: &&Judged| {
+                let call = (session, one.tag);
+                !self.ends_abandoned(from, call, cx)
+                    && self.settle(from, call, Answer::Verdict(one.verdict), cx)
+            };
+            let wanted = batch.verdicts.iter().filter(is_wanted).map(|one| one.position);
+            let is_wanted = match writes {
+                Some(writes) => {
+                    let wanted = Vec::from_iter(wanted);
+                    deputies::twins::keep_only(&mut batch, &wanted, writes);
+                    !wanted.is_empty()
+                }
+                None => wanted.count() > 0,
+            };
+            if is_wanted {
+                self.out.reply(session, Reply::Verdicts(batch));
             }
+            return is_wanted;
+        }
+        let is_wanted = match &reply {
             Reply::Page { tag, .. } if self.sessions.get((session, *tag)).is_some_and(Open::has_own_tag) => {
                 false
             }
@@ -606,7 +636,8 @@ impl Gateway {
         // Or a client could have another's key barred, by sending its write under the tag of a bad one.
         let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");
         let was_asked = |open: &&mut Open| {
-            (open.sent_to == Some(from) || !rule("gateway.answers_come_from_the_asked"))
+            let is_copy = open.copied_to == Some((committee, from)) && matches!(answer, Answer::Verdict(_));
+            (open.sent_to == Some(from) || is_copy || !rule("gateway.answers_come_from_the_asked"))
                 && open.committee == committee
         };
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
@@ -614,6 +645,7 @@ impl Gateway {
         route.answered(from, cx.now);
         // A request can be turned away on the spot, which shows nothing about those before it.
         if !matches!(answer, Answer::Declined(_))
+            && open.sent_to == Some(from)
             && route.canaries.are_passed_by(open, is_sending, self.limits.give_up, cx.now)
         {
             self.droppers.insert((committee, from));
@@ -634,7 +666,11 @@ impl Gateway {
         if open.brings_entries() {
             self.out.trace.ended(Stage::GatewayRange, open.ask.came_at, cx.now);
         }
+        let has_twin = open.copied_to.is_some();
         if let What::Write(write) = &open.ask.what {
+            if matches!(answer, Answer::Verdict(_)) {
+                self.deputies.answered(open, from, cx.now);
+            }
             if let Some(sent_at) = open.sent_at {
                 self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);
                 self.out.trace.ended(Stage::GatewayAsked, sent_at, cx.now);
@@ -652,7 +688,7 @@ impl Gateway {
                 self.sessions.count_stranger(call.0, cx.now);
             }
         }
-        self.remove(call, false);
+        self.remove(call, has_twin);
         true
     }
 

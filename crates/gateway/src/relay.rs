@@ -48,18 +48,23 @@ impl Gateway {
         cx: Context<'_>,
     ) {
         let ns = page.head.item.ns;
-        let Some((source, had)) = self.running(ns, cx).filter(|(_, had)| *had < page.last()) else { return };
+        let Some((source, had)) = self.running(ns, cx) else { return };
         let is_sealed = self.follows.streams.get(ns).is_some_and(|stream| {
             stream.key.is_some_and(|key| key.seal(&terms.digest(page)) == seal)
                 || !rule("gateway.relayed_pages_are_sealed")
         });
-        if !is_sealed {
+        if is_sealed {
+            self.time_source(page, terms, cx);
+            self.witnesses.brought(ns, page.last(), cx.now);
+        }
+        if page.last() <= had {
+            return;
+        } else if !is_sealed {
             mark("core.relay_lied");
             return self.blame_relay(ns, Some(from), had, cx);
         }
         if !self.catches_forged_page(source, page, cx) {
             self.follows.relays.insert(ns, from);
-            self.witnesses.brought(ns, page.last(), cx.now);
             self.out.counters.relayed_pages += 1;
             self.out.time_page(Stage::PageRelayed, page, cx.wall);
             self.take_page(page, terms, false, cx);

@@ -90,6 +90,10 @@ pub(crate) struct Route {
     /// None while one is sought.
     pub member: Option<PublicKey>,
     pub leader: Option<PublicKey>,
+    /// See [`crate::deputies`].
+    pub deputy: Option<PublicKey>,
+    /// The deputy, while it takes the new writes of a member that stalls.
+    pub detour: Option<PublicKey>,
     /// Terms start again in each era.
     term: Option<u64>,
     era: Era,
@@ -136,6 +140,8 @@ impl Route {
             committee,
             member: None,
             leader: None,
+            deputy: None,
+            detour: None,
             term: None,
             era: cx.directory.era_at(&committee),
             pace: None,
@@ -162,7 +168,7 @@ impl Route {
         }
     }
 
-    fn members<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = PublicKey> + use<'a> {
+    pub fn members<'a>(&self, cx: Context<'a>) -> impl Iterator<Item = PublicKey> + use<'a> {
         let charter = cx.directory.latest(&self.committee);
         charter.into_iter().flat_map(|charter| charter.everyone()).map(|member| member.node)
     }
@@ -198,7 +204,20 @@ impl Route {
     }
 
     fn best(&self, me: PublicKey, cx: Context<'_>) -> Option<PublicKey> {
-        self.members(cx).min_by_key(|node| self.rank(*node, me, cx))
+        self.best_of(self.members(cx), me, cx)
+    }
+
+    pub fn best_of(
+        &self,
+        nodes: impl Iterator<Item = PublicKey>,
+        me: PublicKey,
+        cx: Context<'_>,
+    ) -> Option<PublicKey> {
+        nodes.min_by_key(|node| self.rank(*node, me, cx))
+    }
+
+    pub fn may_use(&self, node: PublicKey, cx: Context<'_>) -> bool {
+        self.avoided.get(&node) != Some(&Flaw::Lost) && self.members(cx).any(|member| member == node)
     }
 
     /// Counts one more open request. A route that had none tries the best member without asking first.
@@ -223,6 +242,7 @@ impl Route {
         let target = match kind {
             _ if self.void.is_some() => None,
             Kind::Query => self.member,
+            Kind::Write if self.detour.is_some() => self.detour,
             Kind::Ordered if self.last_write_to.is_some() && self.waiting > 1 => self.last_write_to,
             Kind::Write | Kind::Ordered
                 if self.pace.is_some() && rule("gateway.busy_writes_use_a_member") =>
@@ -236,7 +256,7 @@ impl Route {
             Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
             Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),
         }?;
-        if kind != Kind::Query {
+        if kind != Kind::Query && self.detour != Some(target) {
             self.last_write_to = Some(target);
         }
         let held = self.targets.iter_mut().find(|(node, _)| *node == target);
@@ -369,6 +389,7 @@ impl Route {
 
     pub fn take_offer(&mut self, out: &mut Outbox) {
         let Some((node, _)) = self.offer.take() else { return };
+        self.detour = None;
         if self.member.replace(node).is_some_and(|old| old != node) {
             mark("gateway.better_member");
             out.counters.members_left += 1;
@@ -407,6 +428,15 @@ impl Route {
     /// `node` cannot be reached.
     pub fn fail(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
         self.avoided.insert(node, Flaw::Lost);
+        // A follower's deputy has offered to serve already, and under a leader that is still there.
+        if self.member == Some(node)
+            && self.leader != Some(node)
+            && let Some(deputy) = self.deputy.filter(|deputy| self.may_use(*deputy, cx))
+        {
+            mark("gateway.deputy_promoted");
+            self.offer = Some((deputy, cx.now));
+            self.take_offer(out);
+        }
         self.forsake(node, out, cx);
     }
 
@@ -417,6 +447,8 @@ impl Route {
         self.offer.take_if(|(offered, _)| *offered == node);
         self.doubted.take_if(|(doubted, _)| *doubted == node);
         self.last_write_to.take_if(|last| *last == node);
+        self.detour.take_if(|detour| *detour == node);
+        self.deputy.take_if(|deputy| *deputy == node);
         self.leader.take_if(|leader| *leader == node);
         if self.holds(node) {
             self.void.get_or_insert_default().push(node);

@@ -33,8 +33,10 @@ pub(crate) struct Open {
     /// Its place in the order of arrival.
     pub order: u64,
     pub committee: Prefix,
-    /// The only node whose answer counts.
+    /// The node that owes the answer.
     pub sent_to: Option<PublicKey>,
+    /// A deputy whose verdict counts too.
+    pub copied_to: Option<(Prefix, PublicKey)>,
     /// When it left for that node. None while it waits here.
     pub sent_at: Option<Duration>,
     pub way: Way,
@@ -54,6 +56,7 @@ impl Open {
             order,
             committee,
             sent_to: None,
+            copied_to: None,
             sent_at: None,
             way: Way::Direct,
             is_granted: false,
@@ -320,6 +323,7 @@ mod tests {
         large_write_bytes: 0,
         large_out_bytes: 0,
         give_up: Duration::ZERO,
+        busy_per_s: 0,
     };
 
     /// How many such queries a new connection gets to open.

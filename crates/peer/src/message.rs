@@ -2,7 +2,7 @@
 
 use crate::Session;
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::wire::{Judged, Reply, Request};
+use keelway_format::wire::{Judged, Reply, Request, Tag};
 use keelway_format::{
     Certificate, Era, Hash, NsId, Page, Prefix, Proof, PublicKey, Seal, SealKey, Seq, Time,
 };
@@ -14,6 +14,9 @@ use std::time::Duration;
 pub const NAMESPACES_PER_SEEK: usize = 32;
 /// How many namespaces one [`ToMember::Watch`], [`ToMember::Resume`] or [`ToGateway::Grown`] names.
 pub const NAMESPACES_PER_WATCH: usize = 4096;
+/// A follow under this tag and one of a gateway's own sessions brings no page until a [`ToMember::Cover`] asks for them.
+pub const STANDBY_TAG: Tag = Tag::MAX;
+pub const COVER_LASTS: Duration = Duration::from_millis(200);
 
 /// A reader's key, or None for those who showed no token.
 pub type Reader = Option<PublicKey>;
@@ -76,6 +79,18 @@ pub enum ToMember {
         had: Seq,
         until: Seq,
     },
+    /// The same as `Ask`, for writes that another member has been slow to answer. The receiver may drop them.
+    Copies {
+        committee: Prefix,
+        requests: Vec<Forwarded>,
+    },
+    /// The sender [stands by](STANDBY_TAG), and wants the entries after `had` and the pages of the next [`COVER_LASTS`].
+    /// With None it wants no more.
+    Cover {
+        committee: Prefix,
+        ns: NsId,
+        had: Option<Seq>,
+    },
 }
 
 /// What a gateway must know of a namespace's policy and time, as of one head.
@@ -85,6 +100,8 @@ pub struct Terms {
     pub is_public: bool,
     /// The latest that the time may be. The head's stamp may be early.
     pub latest: Time,
+    /// Whether the member has so few that each may stand by at another.
+    pub has_few_gateways: bool,
 }
 
 impl Terms {
@@ -101,6 +118,8 @@ pub enum Part {
     /// It is new, and the gateway passes it to these leaves, each with its seal.
     Live(Vec<(PublicKey, Seal)>),
     Missed,
+    /// The gateway has asked for cover. It changes no private policy.
+    Cover,
 }
 
 /// How a member sees its committee.

@@ -4,6 +4,7 @@ use super::Injector;
 use crate::workload::Target;
 use anyhow::{Context, Result};
 use keelway_format::{NsId, Prefix};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 /// After this a committee is taken to have no leader, and its last known seats are used.
@@ -59,6 +60,10 @@ impl Injector<'_> {
             Target::Follower => {
                 let running = members[1..].iter().find(|at| self.cluster.devnet.pid(**at).is_some());
                 vec![*running.context("no follower is running")?]
+            }
+            Target::NextFollower => {
+                let turn = self.turns.fetch_add(1, Ordering::Relaxed);
+                vec![*members[1..].iter().cycle().nth(turn).context("the committee has no follower")?]
             }
             Target::Minority => members[..(members.len() - 1) / 2].to_vec(),
             Target::Majority => members[..members.len() / 2 + 1].to_vec(),

@@ -61,6 +61,8 @@ pub struct Injector<'a> {
     /// The URL of a node that the first stream enters by.
     gateway: Option<String>,
     known: Mutex<BTreeMap<NsId, Seats>>,
+    /// How often the next follower has been struck.
+    turns: std::sync::atomic::AtomicUsize,
     events: Mutex<Vec<Event>>,
     outages: Mutex<Vec<Outage>>,
     /// Shared while faults are undone. A kill waits for that, or a node that it ended would seem to have failed to start.
@@ -80,6 +82,7 @@ impl<'a> Injector<'a> {
             founding: run.net.founding()?,
             gateway,
             known: Mutex::default(),
+            turns: Default::default(),
             events: Mutex::default(),
             outages: Mutex::default(),
             undoing: Default::default(),

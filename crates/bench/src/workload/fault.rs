@@ -64,6 +64,8 @@ pub enum Target {
     #[default]
     Leader,
     Follower,
+    /// Each follower in turn, over the faults that have this target.
+    NextFollower,
     /// The leader and as many followers as the committee can lose with it.
     Minority,
     /// One more than a minority.

@@ -116,6 +116,17 @@ impl Node {
                     replica.resend(gateway, ns, (had, until), host);
                 }
             }
+            ToMember::Copies { committee, mut requests } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.frontend.sift_copies(&mut requests, host.now.elapsed);
+                    self.on_ask(gateway, committee, requests);
+                }
+            }
+            ToMember::Cover { committee, ns, had } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.cover(gateway, ns, had, host);
+                }
+            }
             ToMember::Unwatch { committee, ns } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.frontend.watchers.remove(gateway, ns);

@@ -14,14 +14,14 @@ use std::time::Duration;
 const GATEWAYS: Range<usize> = 5..8;
 
 #[derive(Debug, Default)]
-struct Longest {
-    writer: Duration,
-    reader: Duration,
+pub struct Longest {
+    pub writer: Duration,
+    pub reader: Duration,
 }
 
 /// An auction with a closing time, and a writer and a reader in each site and on the leader itself.
-struct Rush {
-    stage: Stage,
+pub struct Rush {
+    pub stage: Stage,
     users: Vec<usize>,
     readers: Vec<Id>,
     /// When each bid was sent.
@@ -36,8 +36,13 @@ impl Rush {
     /// Five members take the sites in turn, whose round trips are 20, 28 and 35 ms. A gateway's first credit covers
     /// 20 ms of its bids, as it does with six gateways at 40,000 a second.
     fn led_by(leader: usize) -> Result<Self, Failure> {
+        Self::with(leader, |_| {})
+    }
+
+    pub fn with(leader: usize, amend: impl FnOnce(&mut Plan)) -> Result<Self, Failure> {
         let mut plan = busy(Plan { sites: 3, ..Plan::calm(GATEWAYS.end, &[&[A, B, C, D, E]]) });
         plan.tuning.first_credit_bytes = 4 * 512;
+        amend(&mut plan);
         let mut stage = Stage::with(plan)?;
         stage.make_leader(root(), leader)?;
         stage.remove_jitter();
@@ -61,7 +66,7 @@ impl Rush {
     }
 
     /// Bids through each gateway every 5 ms. Returns the longest of the waits that end meanwhile.
-    fn go_on(&mut self, span_ms: u64) -> Result<Longest, Failure> {
+    pub fn go_on(&mut self, span_ms: u64) -> Result<Longest, Failure> {
         let Self { stage, users, readers, unanswered, sent_at, read_at, longest } = self;
         for step in 0..span_ms {
             for user in users.iter().filter(|_| step % 5 == 0) {

@@ -22,6 +22,7 @@ mod credit;
 mod crowds;
 mod damage;
 mod decrees;
+mod deputies;
 mod dials;
 mod early_stamps;
 mod elections;

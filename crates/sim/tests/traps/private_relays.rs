@@ -78,8 +78,8 @@ fn a_relay_or_a_leaf_gets_nothing_once_its_last_reader_is_revoked() {
     });
 }
 
-/// A `Relayed` message: the page, its era, whether it is public, the latest time, and the seal.
-type Relayed = (Page, Era, bool, Time, Seal);
+/// A `Relayed` message: the page, its era, whether it is public, the latest time with the rest of the terms, and the seal.
+type Relayed = (Page, Era, bool, (Time, bool), Seal);
 
 /// The last relayed page that was sent to `leaf` since the letters were last taken, and its relay.
 fn last_relayed(stage: &mut Stage, leaf: usize) -> (usize, Relayed) {

@@ -1,0 +1,166 @@
+//! Sends a deputy the writes whose answers are late. Whichever verdict comes first is taken, and both give one number.
+//!
+//! A stall begins when the member's oldest write is late, and ends with its next receipts. Meanwhile all that it holds
+//! or is sent is copied, in order. Once the deputy has answered first, new writes go there alone.
+//!
+//! Copies must not add to an overload. They are at most a quarter of the bytes that are answered, and there are none while
+//! writes wait for credit. A deputy whose leader has gone quiet passes on only one of each bundle.
+
+use super::usual::{Usual, as_ms};
+use super::{Deputies, LONGEST_STALL};
+use crate::outbox::Outbox;
+use crate::sessions::{Call, Open};
+use crate::witnesses::Seat;
+use crate::{Context, Gateway};
+use keelway_flow::Bundle;
+use keelway_format::PublicKey;
+use keelway_marks::{mark, rule};
+use keelway_peer::{Forwarded, ToMember, What};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const ANSWERS_PER_COPY: usize = 4;
+const MOST_SAVED_BYTES: usize = 2 << 20;
+/// A member that answers nothing is given up long before so many writes have gone to it.
+const MOST_WATCHED: usize = 1 << 16;
+
+struct Stall {
+    since: Duration,
+    /// When the latest of the writes that the deputy has answered first had left for the member.
+    won: Option<Duration>,
+    /// Those that have been copied once.
+    copied: VecDeque<(Duration, Call)>,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    usual: Usual,
+    /// The writes that have left for the member, and when. One that a later one has passed is late for its own reasons.
+    watched: VecDeque<(Duration, Call)>,
+    /// Whether the member's last receipts left writes waiting for credit.
+    was_held: bool,
+    stall: Option<Stall>,
+    saved_bytes: usize,
+    bundle: Bundle<Forwarded>,
+}
+
+impl Copies {
+    pub fn has_won(&self) -> bool {
+        self.stall.as_ref().is_some_and(|stall| stall.won.is_some())
+    }
+
+    /// The member or the deputy has changed.
+    pub fn forget(&mut self) {
+        *self = Self { saved_bytes: self.saved_bytes, ..Self::default() };
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.due().into_iter().chain(self.bundle.deadline()).min()
+    }
+
+    /// When a stall begins, unless an answer comes first.
+    fn due(&self) -> Option<Duration> {
+        let is_held = self.was_held && rule("gateway.held_writes_are_not_copied");
+        let (sent_at, _) = self.watched.front().filter(|_| self.stall.is_none() && !is_held)?;
+        self.usual.due(as_ms(*sent_at))
+    }
+
+    fn send(&mut self, (committee, deputy): Seat, pace: Duration, out: &mut Outbox, now: Duration) {
+        if let Some(requests) = self.bundle.take(now, pace) {
+            out.tell_member(deputy, ToMember::Copies { committee, requests });
+        }
+    }
+}
+
+impl Deputies {
+    /// A write has left for `open.sent_to`.
+    pub(crate) fn sent(&mut self, open: &Open, now: Duration) {
+        if let Some(post) = self.posts.get_mut(&open.committee)
+            && post.deputy.is_some()
+            && post.member == open.sent_to
+            && post.copies.watched.len() < MOST_WATCHED
+            && matches!(&open.ask.what, What::Write(write) if write.payload().is_some())
+        {
+            post.copies.watched.push_back((now, open.call()));
+        }
+    }
+
+    /// `from` is the first to answer a write.
+    pub(crate) fn answered(&mut self, open: &Open, from: PublicKey, now: Duration) {
+        let Some((post, sent_at)) = self.posts.get_mut(&open.committee).zip(open.sent_at) else { return };
+        let Copies { usual, watched, stall, saved_bytes, .. } = &mut post.copies;
+        *saved_bytes = MOST_SAVED_BYTES.min(*saved_bytes + open.ask.bytes / ANSWERS_PER_COPY);
+        if post.member != open.sent_to {
+            return;
+        }
+        if post.member == Some(from) {
+            if let Some((oldest, _)) = watched.front().filter(|(oldest, _)| *oldest <= sent_at) {
+                usual.note(as_ms(*oldest), now);
+            }
+            while watched.pop_front_if(|(at, _)| *at <= sent_at).is_some() {}
+        } else if let Some(stall) = stall {
+            mark("gateway.copy_answered_first");
+            stall.won = stall.won.max(Some(sent_at));
+        }
+    }
+}
+
+impl Gateway {
+    /// A member has sent so many receipts, which have been dealt with.
+    pub(crate) fn count_receipts(&mut self, (committee, from): Seat, count: usize, now: Duration) {
+        let Some(route) = self.routes.get_mut(committee) else { return };
+        let deputies = &mut self.deputies;
+        if route.pace.is_some()
+            && deputies.receipts.add(committee, count as u64, now) >= self.limits.busy_per_s
+        {
+            deputies.keep_post(committee, now);
+        }
+        if let Some(post) = deputies.posts.get_mut(&committee).filter(|post| post.member == Some(from)) {
+            // In a stall the credit runs out for want of answers.
+            post.copies.was_held = post.copies.stall.take().is_none() && route.credit.holds_any();
+            route.detour = None;
+        }
+    }
+
+    /// Returns whether the deputy has stood in for too long.
+    pub(super) fn drive_copies(&mut self, deputy: Seat, copies: &mut Copies, cx: Context<'_>) -> bool {
+        let route = self.routes.of(deputy.0);
+        let (pace, is_leader) = (route.pace.unwrap_or_default(), route.leader == route.member);
+        if copies.due().is_some_and(|due| due <= cx.now) {
+            // They may have been declined or given up.
+            copies
+                .watched
+                .retain(|&(at, call)| self.sessions.get(call).is_some_and(|open| open.sent_at == Some(at)));
+        }
+        if copies.due().is_some_and(|due| due <= cx.now) {
+            copies.stall = Some(Stall { since: cx.now, won: None, copied: VecDeque::new() });
+        }
+        let (mut late, mut is_too_long) = (Vec::new(), false);
+        if let Some(Stall { since, won, copied }) = &mut copies.stall {
+            // The deputy has dropped the copies that a later one has passed.
+            late.extend(std::iter::from_fn(|| copied.pop_front_if(|(at, _)| Some(*at) < *won)));
+            copied.extend(copies.watched.iter().take(MOST_WATCHED.saturating_sub(copied.len())));
+            late.extend(copies.watched.drain(..));
+            is_too_long = won.is_some() && *since + LONGEST_STALL <= cx.now;
+            *since = if is_too_long { cx.now } else { *since };
+        }
+        for (sent_at, call) in late.into_iter().filter(|_| !is_leader) {
+            let is_small = |open: &&mut Open| open.ask.bytes < self.limits.large_write_bytes;
+            let open = self.sessions.get_mut(call).filter(|open| open.sent_at == Some(sent_at));
+            let Some(open) = open.filter(is_small) else { continue };
+            if copies.saved_bytes == 0 && rule("gateway.copies_have_a_budget") {
+                break;
+            }
+            copies.saved_bytes = copies.saved_bytes.saturating_sub(open.ask.bytes);
+            open.copied_to = Some(deputy);
+            self.deputies.twins.add(open, cx.now);
+            self.out.counters.writes_copied += 1;
+            let request = Forwarded { session: self.out.alias(call.0), request: open.ask.request() };
+            if copies.bundle.push(request, open.ask.bytes) {
+                copies.send(deputy, pace, &mut self.out, cx.now);
+            }
+        }
+        copies.send(deputy, pace, &mut self.out, cx.now);
+        is_too_long
+    }
+}
