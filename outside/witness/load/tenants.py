@@ -36,7 +36,9 @@ async def _tenant(client: Client, withdraws: bool) -> None:
     ns, until = wire.digest(2, policy), None if withdraws else clock_ms() + LAPSES_AFTER_MS
     ticket = _issue(client, app, ns, until)
     for action in (wire.create(policy), wire.grant(Role.WRITER, [writer.public, cheat.public])):
-        while (answer := await client.any_socket().write(client.sign(app, ns, action), [ticket])).outcome != "saved":
+        write = client.sign(app, ns, action)
+        while (answer := await client.any_socket().write(write, [ticket])).outcome != "saved":
+            write = client.sign(app, ns, action) if answer.reason == "expired" else write
             if answer.reason in ("ticket_lapsed", "no_ticket") and until and until < clock_ms():
                 return  # A fault has outlasted its ticket.
             client.demand_progress(f"the making of {ns.hex()[:12]}, which has a ticket, is {answer}")
