@@ -13,35 +13,39 @@ use rustix::time::{ClockId, clock_gettime};
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// The socket thread is behind once it has worked for [`BURST`] more than this share of the time.
-const MOST_BUSY_PERCENT: u32 = 60;
-const BURST: Duration = Duration::from_millis(2);
-/// Reading a thread's processor time takes a system call.
+/// A thread is full once it has been busy for [`BURST`] more than this share of the time.
+const MOST_BUSY_PERCENT: u32 = 75;
+const BURST: Duration = Duration::from_millis(8);
+/// A turn with replies for more connections than this makes the node wide at once.
+const CROWD: usize = 1024;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// How long the node stays split, or wide. It doubles each time that fewer threads soon prove too few again.
-const SHORTEST_STAY: Duration = Duration::from_millis(25);
+/// How long the node stays split, or wide. It doubles each time that fewer threads prove too few again so soon.
+const SHORTEST_STAY: Duration = Duration::from_millis(50);
 const LONGEST_STAY: Duration = Duration::from_secs(3);
-/// The socket thread has time to spare while it has lately worked for less than this share of the time.
-const SPARE_PERCENT: u32 = 45;
+const SOON: Duration = Duration::from_millis(100);
+/// The socket thread has time to spare while it has lately been busy for less than this share of the time.
+const SPARE_PERCENT: u32 = 55;
 const LATELY: Duration = Duration::from_millis(50);
 
 thread_local! {
     /// Only the socket thread has one.
     static LOAD: Cell<Option<Load>> = const { Cell::new(None) };
+    /// When the socket thread fell asleep, if it sleeps, and for how long it has slept since its last look.
+    static SLEEP: Cell<(Option<Instant>, Duration)> = const { Cell::new((None, Duration::ZERO)) };
 }
 
-/// It counts processor time, so that a host which is short of processors does not make its nodes spend more of them.
+/// It counts the time for which the socket thread is awake, and not its processor time. A thread that must share its
+/// processor is then full sooner, and other processors take over. One that is only woken late is no fuller for that.
 #[derive(Clone, Copy, Default)]
 struct Load {
     looked_at: Duration,
-    worked: Duration,
     excess: Duration,
-    /// About how much of the last [`LATELY`] it has worked.
+    /// About how much of the last [`LATELY`] it has been awake.
     lately: Duration,
     split: Stay,
     wide: Stay,
@@ -55,28 +59,35 @@ struct Stay {
 
 impl Stay {
     fn begin(&mut self, now: Duration) {
-        let is_again = now < self.until + SHORTEST_STAY;
+        let is_again = now < self.until + SOON;
         self.length = (2 * u32::from(is_again) * self.length).clamp(SHORTEST_STAY, LONGEST_STAY);
         self.until = now + self.length;
     }
 }
 
 impl Load {
-    fn look(&mut self, worked: Duration, now: Duration) {
-        let (span, work) = (now - self.looked_at, worked - self.worked);
-        self.excess = (self.excess + work).saturating_sub(span * MOST_BUSY_PERCENT / 100).min(BURST);
-        self.lately = (self.lately + work).mul_f64(LATELY.div_duration_f64(LATELY + span));
-        (self.looked_at, self.worked) = (now, worked);
+    /// Since the last look it has `slept` for so long, and other threads have taken turns that took `elsewhere`. Those
+    /// count unless the node is split, since they would be its own if it had the time.
+    fn look(&mut self, slept: Duration, elsewhere: Duration, now: Duration) {
+        let span = now - std::mem::replace(&mut self.looked_at, now);
+        let (awake, is_split) = (span.saturating_sub(slept), now < self.split.until);
+        let busy = if is_split { awake } else { span.min(awake + elsewhere) };
+        self.excess = (self.excess + busy).saturating_sub(span * MOST_BUSY_PERCENT / 100).min(BURST);
+        self.lately = (self.lately + awake).mul_f64(LATELY.div_duration_f64(LATELY + span));
         if self.excess < BURST || now < self.wide.until {
             return;
         }
-        if now < self.split.until {
-            self.wide.begin(now);
-            self.split.until = self.split.until.max(self.wide.until + SHORTEST_STAY);
+        if is_split {
+            self.widen(now)
         } else {
-            self.split.begin(now);
+            self.split.begin(now)
         }
         self.excess = Duration::ZERO;
+    }
+
+    fn widen(&mut self, now: Duration) {
+        self.wide.begin(now);
+        self.split.until = self.split.until.max(self.wide.until + SHORTEST_STAY);
     }
 }
 
@@ -94,18 +105,23 @@ pub struct Threads {
     split_until_ns: AtomicU64,
     wide_until_ns: AtomicU64,
     worked_ns: AtomicU64,
+    /// What the socket thread has yet to see at its next look.
+    elsewhere_ns: AtomicU64,
+    has_crowd: AtomicBool,
 }
 
 /// What [`Threads`] runs on. It must outlive them.
 pub struct Runtimes {
     pub sockets: Runtime,
     _helpers: Runtime,
+    origin: Instant,
 }
 
 impl Runtimes {
     /// Makes the calling thread the socket thread, until `work` ends.
     pub fn serve<T>(&self, work: impl Future<Output = T>) -> T {
-        LOAD.set(Some(Load { worked: worked(), ..Load::default() }));
+        LOAD.set(Some(Load { looked_at: self.origin.elapsed(), ..Load::default() }));
+        SLEEP.take();
         self.sockets.block_on(work)
     }
 }
@@ -125,7 +141,14 @@ impl Threads {
         let stages = Arc::<Stages>::default();
         let (resting, rests) = (tick.clone(), stages.clone());
         let sockets = Builder::new_current_thread()
-            .on_thread_park(move || resting.rest(&rests))
+            .on_thread_park(move || {
+                SLEEP.set((Some(Instant::now()), SLEEP.get().1));
+                resting.rest(&rests);
+            })
+            .on_thread_unpark(|| {
+                let (since, slept) = SLEEP.get();
+                SLEEP.set((None, slept + since.map_or(Duration::ZERO, |since| since.elapsed())));
+            })
             .enable_all()
             .build()?;
         let helpers = Builder::new_multi_thread().worker_threads(helpers).thread_name("helper").build()?;
@@ -138,8 +161,11 @@ impl Threads {
             split_until_ns: AtomicU64::new(0),
             wide_until_ns: AtomicU64::new(0),
             worked_ns: AtomicU64::new(0),
+            elsewhere_ns: AtomicU64::new(0),
+            has_crowd: AtomicBool::new(false),
         };
-        Ok((Arc::new(threads), Runtimes { sockets, _helpers: helpers }))
+        let origin = threads.origin;
+        Ok((Arc::new(threads), Runtimes { sockets, _helpers: helpers, origin }))
     }
 
     pub fn is_socket_thread() -> bool {
@@ -152,8 +178,20 @@ impl Threads {
     }
 
     /// Whether the caller is the socket thread, and could take on more work.
-    pub fn has_time_to_spare() -> bool {
+    pub fn has_time_to_spare(&self) -> bool {
+        self.look();
         LOAD.get().is_some_and(|load| load.lately < LATELY * SPARE_PERCENT / 100)
+    }
+
+    pub fn took_turn_elsewhere(&self, took: Duration) {
+        self.elsewhere_ns.fetch_add(took.as_nanos() as u64, Relaxed);
+    }
+
+    /// So many connections are about to be written to.
+    pub fn expect_writes(&self, connections: usize) {
+        if connections > CROWD {
+            self.has_crowd.store(true, Relaxed);
+        }
     }
 
     /// A wide node is split too.
@@ -169,10 +207,13 @@ impl Threads {
     fn look(&self) -> Duration {
         let now = self.origin.elapsed();
         if let Some(mut load) = LOAD.get().filter(|load| load.looked_at + LOOK_EVERY <= now) {
-            load.look(worked(), now);
+            load.look(SLEEP.take().1, Duration::from_nanos(self.elsewhere_ns.swap(0, Relaxed)), now);
+            if self.has_crowd.swap(false, Relaxed) && load.wide.until <= now {
+                load.widen(now);
+            }
             self.split_until_ns.store(load.split.until.as_nanos() as u64, Relaxed);
             self.wide_until_ns.store(load.wide.until.as_nanos() as u64, Relaxed);
-            self.worked_ns.store(load.worked.as_nanos() as u64, Relaxed);
+            self.worked_ns.store(worked().as_nanos() as u64, Relaxed);
             LOAD.set(Some(load));
         }
         now
@@ -207,27 +248,38 @@ impl Threads {
 mod tests {
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Looks in each of so many milliseconds, of which the socket thread and other threads' turns take these percents.
+    fn run(load: &mut Load, ms: u32, percents: impl Fn(&Load) -> (u32, u32)) {
+        for _ in 0..ms {
+            let (awake, elsewhere) = percents(load);
+            load.look(MS - MS * awake / 100, MS * elsewhere / 100, load.looked_at + MS);
+        }
+    }
+
     #[test]
     fn only_lasting_work_splits_a_node_and_then_makes_it_wide_and_for_longer_each_time() {
-        let (ms, mut load) = (Duration::from_millis, Load::default());
-        (1..=1000).for_each(|at| load.look(ms(at / 2), ms(at)));
+        let mut load = Load::default();
+        run(&mut load, 1000, |_| (50, 0));
         assert!(load.split.until.is_zero() && (LATELY * 9 / 20..LATELY * 11 / 20).contains(&load.lately));
-        (1..=6).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        run(&mut load, 30, |_| (100, 0));
+        assert!(load.split.until.is_zero());
+        run(&mut load, 3, |_| (100, 0));
         assert_eq!([load.split.length, load.wide.length], [SHORTEST_STAY, Duration::ZERO]);
-        (7..=12).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        run(&mut load, 33, |_| (100, 0));
         assert_eq!(load.wide.length, SHORTEST_STAY);
-        (13..=9000).for_each(|at| load.look(ms(500 + at), ms(1000 + at)));
+        run(&mut load, 9000, |_| (100, 0));
         assert!(load.wide.length == LONGEST_STAY && load.split.until > load.wide.until);
     }
 
     #[test]
     fn a_node_that_keeps_up_once_it_is_split_never_goes_wide() {
-        let (ms, mut load, mut worked) = (Duration::from_millis, Load::default(), Duration::ZERO);
-        for at in (1..=9000).map(ms) {
-            worked += if at <= load.split.until { ms(1) / 2 } else { ms(1) };
-            load.look(worked, at);
+        for unsplit in [(100, 0), (50, 50)] {
+            let mut load = Load::default();
+            run(&mut load, 9000, |load| if load.looked_at < load.split.until { (50, 50) } else { unsplit });
+            assert_eq!([load.split.length, load.wide.length], [LONGEST_STAY, Duration::ZERO]);
         }
-        assert_eq!([load.split.length, load.wide.length], [LONGEST_STAY, Duration::ZERO]);
     }
 
     #[test]
