@@ -20,7 +20,7 @@ from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Replaced,
 from .wire import data
 
 TARGETS = ["auction", "auction", "auction", "hall", "hall", "private", "door", "mixed", "ledger"]
-FIXED_TARGETS = {"followers": "hall", "clocks": "auction", "fill": "hall", "overfill": "hall"}
+FIXED_TARGETS = {"followers": "hall", "stutter": "hall", "clocks": "auction", "fill": "hall", "overfill": "hall"}
 COUNTERS = [
     "pages_sent",
     "members_left",
@@ -31,6 +31,8 @@ COUNTERS = [
     "parcels_carried",
     "hubs_lost",
     "relayed_pages",
+    "writes_copied",
+    "pages_covered",
 ]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
