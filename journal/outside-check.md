@@ -144,3 +144,50 @@ Only the runs with no flags and the second upgrade kept their data on a real dis
 
 **The 58.5 s were close to the limit of 60.** Meanwhile the hall saved 1,200 to 1,650 writes a second, the command line's and TypeScript's readers stayed within a second of its end, and no node logged a catch-up.
 The check's own nine readers share one Python process, which got its live pages 0.5 to 2 s late, and each fills its gaps one range at a time. So the likely cause is that process on a starved host. No run on a quiet host has confirmed it.
+
+## 0.6.0: the new promises, and a rush that is held
+
+A model that wrote none of the product listed what 0.6.0 newly promises, and held the record against that list. Four promises had no evidence at all, and the rush showed only its busiest second.
+
+| Promise | Load or fault | Judged as | Planted in |
+|---|---|---|---|
+| A batch lands whole, and an ordered writer's gathered lines keep their order | `batches` | `whole-batches`, `in-order` | `test_batches.py` |
+| Hubs, steering, relays, deputies and the readers' stream change no answer | `--hubs`, `--relays`, `hub`, `stutter`, `hall` | `saved-is-kept`, `gap-free`, `private`. The nodes' counters show that each was used | `test_planted.py` |
+| A follow of the newest entry never goes back, and ends at the last | Event streams with `latest` | `gap-free`, `progress` | `test_planted.py` |
+| An archive and the live log read as one, through recoveries | `--disasters` | `gap-free`, `told-of-loss` | `test_eras.py`, **new** |
+| A group passes an entry only after its tries and with one true letter | `workers`, **new** | `dead-letters` | `test_features.py` |
+| A lapsed ticket stops data and nothing else, and a renewal ends that | `tickets`, **new** | `lapsed-tickets`, `true-reasons`, `progress` | `test_features.py` |
+| Neighbouring builds work together, and `ok-to-stop` is right | `roll`, `--roll-with`, **new** | `others-go-on`, and all the rest | `test_planted.py` |
+| A replaced key has no seat | `rekey`, **new** outside recoveries | `replaced-keys` | `test_features.py` |
+
+### Holding the rate
+
+The rush's writers slept between bursts and kept 1.2 s of writes open, so every fault and every late thread lowered what they offered. They now keep a timetable and up to 5 s of writes open, and the next fault waits until they have made good.
+The judge counts each write's first receipt. The links have a process for each node, the final log is read in stretches, and a write is parsed once less as it is signed.
+
+| Host | Result |
+|---|---|
+| Shared, at a load average of 60 to 110 on 32 cores, twice | Not held. Receipts took 0.7 s and more, and about 30,000 a second were saved. No other promise broke in the run that was judged, with 2.1 million entries |
+| Quiet, 32 AMD EPYC cores without IFMA, at `a25939e7` | **Held:** 40,045 a second over the 25 s of a freeze, a power cut, a kill, a cut, and a roll with a raise. The fewest in the second before a fault were 39,807. The load took about 18 cores, and the whole run 147 s |
+
+That run reported one lost write, which was the check's mistake. A new part of the load signed a creation afresh after `unknown`, and the repeat was told 1, as the guarantees say. The load now sends the same bytes, and the judge is unchanged.
+
+### What was found
+
+| Find | Outcome |
+|---|---|
+| The proxy kept the usual soft limit of 1,024 open files, so that many kept connections left `/livez` unanswered | Fixed |
+| It hung up unannounced after an answer that came before the body was read, and the caller lost its next call | Fixed |
+| Two of its codes differed from those of HTTP, which its page names | Fixed |
+| Workers with different keys each write a letter for one entry, and an entry can be both taken and lettered | The manual had promised more, and now says so |
+| A recovery that cuts a batch leaves readers with its first entries, which a retry delivers again | Now among the limits. A second recovery, before or after the retry, keeps the batch in one place |
+
+The proxy still keeps idle connections for ever, so 4,096 of them shut out a health probe.
+
+### A second reading of the tests
+
+- The judge's allowance for a node that a raise has left behind needs both the stewards' raise and the older build, so a feature that fails to wait is still caught.
+- Scripts that went from `needs` to `needs_beside` still run with every rule, and still fail without theirs.
+- Twenty-five rules lost their switches or were deleted. The scripts that remain demand what they did, but nothing shows any more that they would notice. All of those rules guarded speed, fairness or the old pins.
+- Two scripts in `uplinks.rs` had been given other workloads, so that a rule would matter. They now also run as they were.
+- The restores' operators vouch after any change of a key, and not only during one. That hides no loss, but could hide a stall.
