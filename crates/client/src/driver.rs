@@ -5,6 +5,7 @@
 
 use crate::dial::Dialler;
 use crate::jobs::Jobs;
+use crate::joined::Joiner;
 use crate::options::{ConnectError, Options};
 use crate::socket::Socket;
 use crate::stopwatch::Stopwatch;
@@ -22,7 +23,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, Sleep};
 
 /// The most messages taken from the socket, and from callers, before the machine is polled.
-const SOCKET_MESSAGES: usize = 16;
+const SOCKET_MESSAGES: usize = 32;
 const CALLER_MESSAGES: usize = 1024;
 
 pub(crate) enum Message {
@@ -146,20 +147,21 @@ impl Driver {
     fn take_input(&mut self, cx: &mut Context, now: Now) -> bool {
         let mut more = false;
         self.sockets.retain_mut(|(conn, socket)| {
-            for _ in 0..SOCKET_MESSAGES {
-                match socket.poll_replies(cx) {
-                    Poll::Pending => return true,
-                    Poll::Ready(Ok(replies)) => replies
-                        .into_iter()
-                        .for_each(|reply| self.machine.handle(now, Input::Reply(*conn, reply))),
-                    Poll::Ready(Err(why)) => {
-                        self.machine.handle(now, Input::Closed(*conn, why));
-                        return false;
-                    }
+            let mut joiner = Joiner::default();
+            let mut hear = |reply| self.machine.handle(now, Input::Reply(*conn, reply));
+            let end = (0..SOCKET_MESSAGES).find_map(|_| match socket.poll_replies(cx) {
+                Poll::Pending => Some(Ok(())),
+                Poll::Ready(Ok(replies)) => {
+                    replies.into_iter().for_each(|reply| joiner.push(reply, &mut hear));
+                    None
                 }
-            }
-            more = true;
-            true
+                Poll::Ready(Err(why)) => Some(Err(why)),
+            });
+            joiner.flush(hear);
+            more |= end.is_none();
+            let Some(Err(why)) = end else { return true };
+            self.machine.handle(now, Input::Closed(*conn, why));
+            false
         });
         self.report_carried(now);
         self.jobs.start_turn();

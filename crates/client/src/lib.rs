@@ -38,6 +38,7 @@ mod give_up;
 mod group;
 mod identity;
 mod jobs;
+mod joined;
 mod line;
 mod lost;
 mod metered;

@@ -8,7 +8,7 @@ use crate::merkle::{Frontier, Leaves};
 use crate::run::Run;
 use crate::write::Write;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 
 /// A write that has a number. In an [atomic batch](crate::AtomicBatch), the write is the batch from this entry on, so
 /// its [`Write::payload`] is this entry's own.
@@ -67,6 +67,25 @@ impl Page {
     /// The [`Run::weight`] of its entries.
     pub fn payload_bytes(&self) -> usize {
         self.runs.iter().map(Run::weight).sum()
+    }
+
+    /// Whether it ends at its head, and `next` goes on from there in the same log.
+    pub fn leads_to(&self, next: &Self) -> bool {
+        let log = |page: &Self| (page.head.item.ns, page.head.certificate.statement.era());
+        self.right.is_empty() && self.head.item.size == next.left.size() && log(self) == log(next)
+    }
+
+    /// One page with the entries of all these, of which each [leads to](Self::leads_to) the next. It takes one proof in
+    /// place of several. None if there are none.
+    pub fn join(pages: &[Arc<Self>]) -> Option<Arc<Self>> {
+        let [first, .., last] = pages else { return pages.first().cloned() };
+        let runs = pages.iter().flat_map(|page| page.runs.iter().cloned()).collect();
+        Some(Arc::new(Self {
+            left: first.left.clone(),
+            runs,
+            right: last.right.clone(),
+            head: last.head.clone(),
+        }))
     }
 
     /// The entries and the tree after them, if they are under the certificate's root and hold

@@ -21,28 +21,18 @@ pub(crate) struct Digest {
     copies: Budget,
 }
 
-/// One page with the entries of all these, of which each leads up to the next. None if there are none.
+/// As [`Page::join`].
 pub(crate) fn join(pages: &[Arc<Page>]) -> Option<Arc<Page>> {
-    let [first, .., last] = pages else { return pages.first().cloned() };
-    keelway_marks::mark("gateway.pages_joined");
-    let runs = pages.iter().flat_map(|page| page.runs.iter().cloned()).collect();
-    Some(Arc::new(Page {
-        left: first.left.clone(),
-        runs,
-        right: last.right.clone(),
-        head: last.head.clone(),
-    }))
+    pages.get(1).inspect(|_| keelway_marks::mark("gateway.pages_joined"));
+    Page::join(pages)
 }
 
 impl Digest {
     /// Holds `page`. Returns the pages that were held before, if it cannot be joined to them, to be sent first.
     #[must_use]
     pub fn add(&mut self, page: &Arc<Page>) -> Vec<Arc<Page>> {
-        let leads_up = |held: &Arc<Page>| {
-            held.head.item.size == page.left.size()
-                && held.right.is_empty()
-                && self.held_bytes + page.payload_bytes() <= JOINED_BYTES
-        };
+        let leads_up =
+            |held: &Arc<Page>| held.leads_to(page) && self.held_bytes + page.payload_bytes() <= JOINED_BYTES;
         let earlier = if self.held.last().is_some_and(leads_up) { Vec::new() } else { self.take() };
         self.held.push(page.clone());
         self.held_bytes += page.payload_bytes();

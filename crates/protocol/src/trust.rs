@@ -10,8 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::{fmt, io};
 
-/// How many verified certificates are remembered.
-const CACHE_SLOTS: usize = 1024;
+/// Verified certificates are remembered in so many slots, each with its latest few. With one to a slot, two that many
+/// connections meet in turn would be checked again and again, just when those connections are behind.
+const CACHE_SLOTS: usize = 512;
+const PER_SLOT: usize = 4;
 const POISONED: &str = "no holder of this lock panics";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +39,7 @@ struct Shared {
     has_decrees: AtomicBool,
     /// Never locked before the directory.
     stewards: Mutex<Stewards>,
-    verified: [Mutex<Option<Arc<Certificate>>>; CACHE_SLOTS],
+    verified: [RwLock<[Option<Arc<Certificate>>; PER_SLOT]>; CACHE_SLOTS],
 }
 
 /// The decrees run to the end with no count, so that what a release without them saved still loads.
@@ -67,7 +69,7 @@ fn slot_of(certificate: &Certificate) -> usize {
 
 impl Trust {
     pub fn new(network: NsId) -> Self {
-        let verified = std::array::from_fn(|_| Mutex::new(None));
+        let verified = std::array::from_fn(|_| RwLock::default());
         Self(Arc::new(Shared {
             network,
             directory: OnceLock::new(),
@@ -97,10 +99,17 @@ impl Trust {
     /// Checks a certificate's signatures. A thread that finds another checking the same one waits
     /// for that result. [`Trust::check_era`] says whether its signers still count.
     pub fn verify(&self, certificate: &Arc<Certificate>) -> Result<(), ProofError> {
-        let mut verified = self.0.verified[slot_of(certificate)].lock().expect(POISONED);
-        if verified.as_ref() != Some(certificate) {
+        let slot = &self.0.verified[slot_of(certificate)];
+        let is_among =
+            |known: &[Option<Arc<Certificate>>]| known.iter().flatten().any(|one| one == certificate);
+        if is_among(&*slot.read().expect(POISONED)) {
+            return Ok(());
+        }
+        let mut known = slot.write().expect(POISONED);
+        if !is_among(&*known) {
             self.read().ok_or(ProofError::BadGenesis)?.verify(certificate)?;
-            *verified = Some(certificate.clone());
+            known.rotate_right(1);
+            known[0] = Some(certificate.clone());
         }
         Ok(())
     }
