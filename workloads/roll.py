@@ -12,6 +12,7 @@ saved, its writer or a reader waits over 500 ms for it, or NEW has no later vers
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import time
@@ -86,11 +87,20 @@ class Network:
         self.processes[at] = self.start(at, binary)
         wait_until("a restart", lambda: self.status(at)["ready"])
 
-    def roll(self, new: Path) -> int | None:
+    def use(self, feature: str, new: Path) -> subprocess.CompletedProcess[str]:
+        script = f'keelway() {{ "$0" --home "$HOME" --json "$@"; }}; {feature}'
+        env = {**os.environ, "HOME": str(self.home)}
+        return subprocess.run(
+            ["bash", "-c", script, new], env=env, capture_output=True, text=True, check=False
+        )
+
+    def roll(self, new: Path, feature: str | None) -> int | None:
         """Returns the version to which the network was raised."""
         for binary in [new, self.old, new]:
             for at in range(len(self.nodes)):
                 self.install(at, binary)
+            if feature and "network_outdated" not in (early := self.use(feature, new)).stdout:
+                raise SystemExit(f"the feature did not wait for the raise: {early}")
         version: int | None = json.loads(self.keelway("status"))["version"]["next"]
         if version is None:
             return None
@@ -98,6 +108,8 @@ class Network:
         self.keelway("network", "upgrade", "--key", "steward")
         everyone = range(len(self.nodes))
         wait_until("the raise", lambda: all(self.status(at)["data_version"] == version for at in everyone))
+        if feature and (late := self.use(feature, new)).returncode:
+            raise SystemExit(f"the feature failed after the raise: {late}")
         return version
 
     def seats(self) -> list[tuple[int, Any]]:
@@ -137,7 +149,7 @@ def play(scene: str, args: argparse.Namespace) -> None:
             said += line
         began, version = time.monotonic(), None
         if scene == "roll":
-            version = network.roll(args.new.resolve())
+            version = network.roll(args.new.resolve(), args.feature)
         elif scene != "calm":
             network.signal_leader(signal.SIGKILL if scene == "kill" else signal.SIGSTOP)
         took_s = time.monotonic() - began
@@ -169,6 +181,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--nodes", type=int, default=7)
     parser.add_argument("--scene", action="append", choices=SCENES, help="the default is all")
+    parser.add_argument("--feature", help="commands of NEW that are network_outdated until the raise")
     parser.add_argument("old", type=Path)
     parser.add_argument("new", type=Path)
     parser.add_argument("bench", nargs="*")
