@@ -40,3 +40,9 @@ No task lost data or needed the source. Most faults were in the text of an error
 ## What was cut
 
 To make room, the manual lost about 550 words: a table of metrics that the full list repeats, a sample of settings that `node init` writes, Prometheus's own settings, and sentences that said a thing twice. The console's words for a committee's health moved to [the reference](../deploy/README.md#the-consoles-words).
+
+## Earlier releases
+
+Builds of 0.2.0, 0.3.0, 0.4.0, 0.5.0 and `09b51ef6` each founded five nodes and saved 303 namespaces, with a revocation, a trim, a named write and a payload of 900 KB. This release then opened those folders.
+The 31,011 entries that were compared were the same before and after a raise of the version. The named write got its first number, and the old receipts and exports verified. Each old command line then wrote 5,000 entries and followed them, and so did the TypeScript client of `09b51ef6`.
+The 31 scripts of `bugs/` that need such builds went as `expected-failures.txt` says.
