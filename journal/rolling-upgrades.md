@@ -69,6 +69,10 @@ The version is now a `Cancel` of a reserved tag, which earlier nodes pass over. 
 
 A node says `Outdated` in place of a page that holds a later kind of write (`node/legible.rs`). A client that names no version cannot read that answer, and gets `NotReader`.
 
+The first roll between two real builds showed the other direction. With every node back on the older build, the newer command line sent its new kind of write. No node could decode it, so each closed the connection, and the write ended `unknown` after its whole time-out.
+A node now answers a later client's undecodable write with `NetworkOutdated`, which is true of any network in which that node still runs. It then closes, since requests have no lengths and the rest of the message cannot be read. The client sends its other requests again.
+Holding the same code to a lower number could never have shown this, since that code decodes everything.
+
 ## Tests
 
 `crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.

@@ -56,4 +56,13 @@ impl Literacy {
         };
         encode_into(&Reply::Declined { tag, why: why.worded_for(version) }, message);
     }
+
+    /// The answer to a `request` that this release cannot decode, if it is a later client's write. Its kind needs a
+    /// version that the network cannot have while this node runs.
+    pub fn last_word(&self, request: &[u8]) -> Option<Reply> {
+        const WRITE: u8 = 0;
+        let ([WRITE], rest) = request.split_first_chunk()? else { return None };
+        let (tag, why) = (u64::from_le_bytes(*rest.first_chunk()?), Decline::NotYet(NotYet::NetworkOutdated));
+        (self.version.load(Relaxed) > LATEST).then_some(Reply::Declined { tag, why })
+    }
 }

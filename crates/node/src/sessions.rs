@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use keelway_core::{Input, Session, Stage};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::wire::{Query, Reply, Request, Steer, Tag};
-use keelway_format::{Decline, DecodeError, NsId, Page, Seq, encode_into};
+use keelway_format::{Decline, NsId, Page, Seq, encode_into};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -256,17 +256,20 @@ impl OpenSession {
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.
-    pub async fn feed(&self, mut message: &[u8], incoming: &Arc<Account>) -> Result<(), DecodeError> {
+    /// Nothing can be read past a request that does not decode, so that ends the session, perhaps with a last reply.
+    pub async fn feed(&self, mut message: &[u8], incoming: &Arc<Account>) -> Result<(), Option<Reply>> {
         let is_long = message.len() > LEAST_SHARE_BYTES;
         while !message.is_empty() {
             let (mut inputs, mut bytes) = (Vec::new(), 0);
             while !message.is_empty() && inputs.len() < PART_REQUESTS && bytes < PART_BYTES {
-                let (before, request) = (message.len(), Request::deserialize(&mut message)?);
+                let before = message;
+                let request =
+                    Request::deserialize(&mut message).map_err(|_| self.literacy.last_word(before))?;
                 if let Some(version) = request.spoken() {
                     self.literacy.set(version);
                     continue;
                 }
-                bytes += memory_bytes(&request, before - message.len());
+                bytes += memory_bytes(&request, before.len() - message.len());
                 self.outlet.note_request(&request, is_long, incoming);
                 inputs.extend(self.fit(request));
             }

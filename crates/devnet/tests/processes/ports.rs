@@ -2,7 +2,7 @@
 
 use crate::support::{Net, PATIENCE, agent, eventually, parse};
 use keelway_format::wire::{self, Reply, Request};
-use keelway_format::{Action, Decline, decode_all, encode};
+use keelway_format::{Action, Decline, NotYet, decode_all, encode, version::LATEST};
 use keelway_node::config::Tls;
 use rustls::pki_types::CertificateDer;
 use serde_json::json;
@@ -50,6 +50,21 @@ fn bad_bytes_end_their_own_connection_and_no_other() {
         encode(&Reply::Founding(net.devnet.founding().clone()))
     );
     assert_eq!(net.save(0, net.create("still", true), Action::data("works")), 2);
+}
+
+#[test]
+fn a_later_clients_unknown_kind_of_write_is_told_that_the_network_is_outdated() {
+    let net = Net::start(1);
+    let write = encode(&(0u8, 7u64, [0xffu8; 80]));
+    for version in [LATEST + 1, LATEST] {
+        let mut socket = socket(&net).unwrap();
+        socket.send(Message::binary([encode(&Request::speaks(version)), write.clone()].concat())).unwrap();
+        if version > LATEST {
+            let told = Reply::Declined { tag: 7, why: Decline::NotYet(NotYet::NetworkOutdated) };
+            assert_eq!(socket.read().unwrap().into_data(), encode(&told));
+        }
+        assert!(matches!(socket.read().unwrap(), Message::Close(Some(_))));
+    }
 }
 
 #[test]

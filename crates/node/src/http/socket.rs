@@ -87,6 +87,7 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
             }
         }
     };
+    let mut last_word = None;
     let receive = async {
         while let Some(message) = messages.next().await {
             let message = message.ok()?;
@@ -100,7 +101,10 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
             if message.is_text() {
                 return Some((CloseCode::UNSUPPORTED_DATA, "requests are binary messages"));
             }
-            if message.is_binary() && session.feed(message.as_payload(), &incoming).await.is_err() {
+            if message.is_binary()
+                && let Err(reply) = session.feed(message.as_payload(), &incoming).await
+            {
+                last_word = reply.as_ref().map(keelway_format::encode);
                 return Some((
                     CloseCode::INVALID_FRAME_PAYLOAD_DATA,
                     "a message must hold whole requests of protocol version 1",
@@ -130,6 +134,9 @@ async fn converse(session: OpenSession, account: Arc<Account>, stream: Upgraded)
     drop(session);
     let farewell = async {
         let mut sink = sink.lock().await;
+        if let Some(reply) = last_word {
+            sink.feed(Message::binary(reply)).await?;
+        }
         if let Some((code, reason)) = complaint {
             sink.send(Message::close(Some(code), reason)).await?;
         }
