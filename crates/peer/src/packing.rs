@@ -15,6 +15,8 @@ use std::time::Duration;
 const KEY_SLOTS: usize = 1 << 16;
 /// They do so only while a connection carries this many writes a second.
 const BUSY_WRITES_PER_S: usize = 4096;
+/// A member has a table for each of its links, so few slots are in the cache. It fetches those of so many writes at once.
+const LOOK_AHEAD: usize = 32;
 
 /// What each packed item starts with. Without `PLAIN`, a length and so many bytes follow.
 const PLAIN: u8 = 1;
@@ -99,10 +101,16 @@ impl Packer {
         let mut out = Vec::with_capacity(bytes.len() + 16);
         out.push(u8::from(!self.memory.keys.is_empty()));
         put_counted(head, &mut out);
+        let mut plains = Vec::new();
         while !rest.is_empty() {
-            if let Some(plain) = Plain::take(&mut rest) {
-                self.pack_plain(&plain, &mut out);
-                self.writes.0 += 1;
+            plains.extend(std::iter::from_fn(|| Plain::take(&mut rest)).take(LOOK_AHEAD));
+            if !plains.is_empty() {
+                self.writes.0 += plains.len();
+                // In this short loop, the waits for memory overlap.
+                for plain in &plains {
+                    std::hint::black_box(self.memory.slot([plain.key[0], plain.key[1]]).map(|slot| slot[0] ^ slot[31]));
+                }
+                plains.drain(..).for_each(|plain| self.pack_plain(&plain, &mut out));
                 continue;
             }
             let mut after = rest;
