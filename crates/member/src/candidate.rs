@@ -82,15 +82,15 @@ impl Candidate {
         Self { is_copy: true, ..Self::new(data) }
     }
 
-    /// Starts the signature checks and the loads, unless they have started. Returns the jobs that are out.
+    /// Starts the signature checks and the loads, unless they have started.
     /// The checks are split at most `ways` ways, since a signature costs less in a larger job.
-    pub fn start(&mut self, committee: Prefix, ways: usize, host: &mut Host) -> usize {
+    pub fn start(&mut self, committee: Prefix, ways: usize, host: &mut Host) {
         if matches!(self.stage, Stage::Fresh) {
             let of = host.tuning.jobs_for(self.batch.work()).min(ways).min(self.batch.write_count());
             let token = host.out.token();
             for number in 0..of {
                 let (batch, part) = (self.batch.clone(), Part { token, number, of });
-                checks::start(Unchecked { committee, batch, part }, &mut host.out);
+                checks::start(Unchecked { committee, batch, part }, host.tuning.workers, &mut host.out);
             }
             self.stage = match of {
                 0 => Stage::Verified(Vec::new()),
@@ -107,10 +107,6 @@ impl Candidate {
                     );
                 }
             }
-        }
-        match &self.stage {
-            Stage::Verifying { parts, .. } => parts.iter().filter(|part| part.is_none()).count(),
-            _ => 0,
         }
     }
 

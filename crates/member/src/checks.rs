@@ -14,6 +14,8 @@ use keelway_marks::mark;
 /// A job takes in no further batch past these. It would save little more, and hold the others up.
 const JOINED_WRITES: usize = 128;
 const JOINED_BYTES: usize = 256 << 10;
+/// Once a turn has a job for every worker, another would only queue. Its jobs then grow to this many times as much.
+const BACKLOG_FACTOR: usize = 8;
 /// A turn may have very many outputs, so a job to join is sought only among the last.
 const OUTPUTS_SEARCHED: usize = 64;
 
@@ -37,20 +39,27 @@ pub(crate) fn size<'a>(parts: impl IntoIterator<Item = &'a Unchecked>) -> (usize
     })
 }
 
-pub(crate) fn start(new: Unchecked, out: &mut Outbox) {
-    let may_join = |parts: &[Unchecked]| {
+pub(crate) fn start(new: Unchecked, workers: usize, out: &mut Outbox) {
+    let (mut jobs, mut smallest) = (0, None);
+    for output in out.outputs.iter_mut().rev().take(OUTPUTS_SEARCHED).filter(|_| new.part.of == 1) {
+        let Output::Job(Some(Work::CheckBatches(parts))) = output else { continue };
+        jobs += 1;
         let (writes, bytes) = size(parts.iter().chain([&new]));
-        new.part.of == 1 && writes <= JOINED_WRITES && bytes <= JOINED_BYTES
-    };
-    for output in out.outputs.iter_mut().rev().take(OUTPUTS_SEARCHED) {
-        if let Output::Job(Some(Work::CheckBatches(parts))) = output
-            && may_join(parts)
-        {
-            mark("core.batches_checked_together");
-            return parts.push(new);
+        let fill = writes.div_ceil(JOINED_WRITES).max(bytes.div_ceil(JOINED_BYTES));
+        if parts.len() < JOINED_WRITES && smallest.as_ref().is_none_or(|(least, _)| fill < *least) {
+            smallest = Some((fill, parts));
+        }
+        if fill <= 1 && smallest.is_some() {
+            break;
         }
     }
-    out.job(Work::CheckBatches(vec![new]));
+    match smallest {
+        Some((fill, parts)) if fill <= if jobs < workers { 1 } else { BACKLOG_FACTOR } => {
+            mark("core.batches_checked_together");
+            parts.push(new);
+        }
+        _ => out.job(Work::CheckBatches(vec![new])),
+    }
 }
 
 /// A bad write spoils only its own batch.
@@ -98,7 +107,7 @@ mod tests {
         let batches = [(5, None), (9, Some(8)), (3, None), (7, Some(0)), (1, None), (120, None)];
         (0..)
             .zip(batches)
-            .for_each(|(token, (count, forged))| start(unchecked(token, count, forged), &mut out));
+            .for_each(|(token, (count, forged))| start(unchecked(token, count, forged), 4, &mut out));
         let counts = |output| match output {
             Output::Job(Some(Work::CheckBatches(parts))) => {
                 Vec::from_iter(run(parts).into_iter().map(|part| part.writes.map(|writes| writes.len())))
@@ -107,5 +116,18 @@ mod tests {
         };
         let jobs = Vec::from_iter(out.outputs.into_iter().map(counts));
         assert_eq!(jobs, [vec![Some(5), None, Some(3), None, Some(1)], vec![Some(120)]]);
+    }
+
+    #[test]
+    fn a_backlog_is_shared_among_the_workers_in_large_jobs() {
+        for (batches, expected) in [(2, vec![1, 1]), (6, vec![3, 3]), (14, vec![6, 6, 2])] {
+            let (mut out, batch) = (Outbox::new(PublicKey::default(), 0), unchecked(0, 160, None));
+            (0..batches).for_each(|_| start(Unchecked { batch: batch.batch.clone(), ..batch }, 2, &mut out));
+            let parts = |output| match output {
+                Output::Job(Some(Work::CheckBatches(parts))) => parts.len(),
+                _ => unreachable!("only checks were started"),
+            };
+            assert_eq!(Vec::from_iter(out.outputs.into_iter().map(parts)), expected);
+        }
     }
 }

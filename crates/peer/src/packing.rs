@@ -108,7 +108,9 @@ impl Packer {
                 self.writes.0 += plains.len();
                 // In this short loop, the waits for memory overlap.
                 for plain in &plains {
-                    std::hint::black_box(self.memory.slot([plain.key[0], plain.key[1]]).map(|slot| slot[0] ^ slot[31]));
+                    std::hint::black_box(
+                        self.memory.slot([plain.key[0], plain.key[1]]).map(|slot| slot[0] ^ slot[31]),
+                    );
                 }
                 plains.drain(..).for_each(|plain| self.pack_plain(&plain, &mut out));
                 continue;

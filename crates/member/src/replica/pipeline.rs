@@ -17,10 +17,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How many batches may be worked on ahead of the first unchecked one.
-const LOOK_AHEAD: usize = 32;
-/// A job's result waits for a turn of the core, so a worker must find its next job ready.
-const JOBS_PER_WORKER: usize = 2;
+/// How many batches may be worked on ahead of the first unchecked one, and how much of them for each worker. A job's
+/// way to its worker and back can take far longer than the job, and a member that is behind must still gain.
+const LOOK_AHEAD: usize = 128;
+const SIGNATURES_PER_WORKER: usize = 4096;
+const BYTES_PER_WORKER: usize = 4 << 20;
 /// In a larger job a signature costs hardly less.
 const FULL_JOB_SIGNATURES: usize = 512;
 const CONTENTION_WAIT: Duration = Duration::from_millis(10);
@@ -248,13 +249,17 @@ impl Replica {
 
     /// The batches that wait share the workers, so a member that is behind checks each small one in one piece.
     fn start_checks(&mut self, host: &mut Host) {
-        let (mut jobs, workers) = (0, host.tuning.workers);
+        let (mut signatures, mut bytes, workers) = (0, 0, host.tuning.workers);
         let share = workers / self.unchecked_batches();
         for Slot { candidate, .. } in self.slots.range_mut(self.checked..).take(LOOK_AHEAD) {
-            if jobs < JOBS_PER_WORKER * workers {
-                let pieces = candidate.batch.write_count().div_ceil(FULL_JOB_SIGNATURES);
-                jobs += candidate.start(self.committee, share.max(pieces).clamp(1, workers), host);
+            if signatures >= workers * SIGNATURES_PER_WORKER || bytes >= workers * BYTES_PER_WORKER {
+                break;
             }
+            // A namespace that must be loaded counts like a signature.
+            signatures += candidate.batch.work().max(candidate.batch.header.sections.len());
+            bytes += candidate.batch.data.len();
+            let pieces = candidate.batch.write_count().div_ceil(FULL_JOB_SIGNATURES);
+            candidate.start(self.committee, share.max(pieces).clamp(1, workers), host);
         }
     }
 

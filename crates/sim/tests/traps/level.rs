@@ -127,6 +127,25 @@ fn a_crowd_of_gateways_that_doubles_its_rate_waits_for_no_credit_however_late_th
 }
 
 #[test]
+fn a_follower_whose_threads_wake_late_keeps_up_with_a_batch_on_every_beat() {
+    holds(|| {
+        let mut auction = Auction::new(1, 1, |plan| plan.tuning.first_credit_bytes = 1 << 20)?;
+        auction.stage.hosts[C].processors = Processors::default().late_by(ms(60));
+        let applied = |stage: &Stage, node| stage.replica(node, root()).map_or(0, |replica| replica.applied);
+        let before = applied(&auction.stage, A);
+        for _ in 0..1000 {
+            let draft = Draft::data(auction.stage.app.ns, &auction.stage.bidder, "a bid");
+            auction.bids.push(auction.stage.send(auction.users[0], draft, ms(60_000)));
+            auction.stage.run_for(ms(4))?;
+        }
+        let [leader, late] = [A, C].map(|node| applied(&auction.stage, node) - before);
+        println!("it has applied {late} of {leader} batches");
+        expect(leader > 600 && leader - late < 75, "it lags by no more than its threads are late")?;
+        auction.drains(250)
+    });
+}
+
+#[test]
 fn a_slow_disk_in_the_majority_costs_time_and_no_rate() {
     holds(|| {
         let mut auction = Auction::new(2, 1, |_| ())?;
