@@ -1,8 +1,8 @@
-"""A member of a 200 MB namespace's committee dies and is retired. Three nodes could take its seat: two whose disks are too small, each with an operator
-of its own and a 24 Mbit/s link, and a large one that shares an operator with a member. The repair fills the small ones in turn without end, and never
+"""A member of a 200 MB namespace's committee dies and is retired. Three nodes could take its seat: two whose disks are too small, each at a site
+of its own and with a 24 Mbit/s link, and a large one that shares a site with a member. The repair fills the small ones in turn without end, and never
 takes the large one, so the committee stays at two live members. Default settings.
 
-With --control the large node has an operator of its own."""
+With --control the large node has a site of its own."""
 
 from shelfkit import *
 from operatorkit import join, key_of
@@ -40,7 +40,7 @@ with Net(3, before_start=own_address) as net:
         tc(f"filter add dev lo parent 1: u32 match ip dport {node.peer} 0xffff flowid 1:{number}")
     leader = net.leader(ns)
     dead = next(node for node in net.nodes[:3] if node is not leader)
-    join(net, "large", operator=None if CONTROL else f"op-{leader.name}")
+    join(net, "large", site=None if CONTROL else leader.name)
     time.sleep(25)
     dead.stop(signal.SIGKILL)
     net.ok("node", "retire", dead.name, "--key", f"op-{dead.name}", "--timeout", "30s")

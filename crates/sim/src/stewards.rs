@@ -31,12 +31,14 @@ pub struct Kwb {
     pub bytes: Arc<[u8]>,
 }
 
-/// What `recover plan` is given. It names every node that does not answer as lost.
+/// What `recover plan` is given.
 #[derive(Clone, Default)]
 pub struct PlanInputs {
     pub backups: Vec<Kwb>,
     /// Nodes to name lost even if they answer.
     pub lost: Vec<usize>,
+    /// Otherwise it names every node that does not answer as lost.
+    pub awaits_silent: bool,
     pub replace: Vec<Prefix>,
     /// The plans that were applied.
     pub earlier: Vec<Arc<DecreeProof>>,
@@ -96,7 +98,7 @@ pub trait Scene {
             founding: world.founding.clone(),
             courier: world.new_key(),
             lost: inputs.lost.iter().map(|node| world.key_of(*node).to_string()).collect(),
-            lost_silent: true,
+            lost_silent: !inputs.awaits_silent,
             urls: given.map(|node| (world.key_of(*node).to_string(), format!("n{node}"))).collect(),
             heir: inputs.heir.map(|node| world.key_of(node)),
             stewards: Vec::new(),

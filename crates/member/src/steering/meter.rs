@@ -145,6 +145,8 @@ pub struct Care {
     pub stuck: Vec<(Member, Index, Duration)>,
     /// The disks that have had no room for this committee, and until when that counts against them.
     pub outgrown: std::collections::BTreeMap<PublicKey, (DiskId, Duration)>,
+    /// When it last turned to each of those all the same.
+    pub retried: std::collections::BTreeMap<PublicKey, Duration>,
     /// When it began to ask the members that seem absent, and that a shrinking committee would let go.
     pub absent_asked_at: Option<Duration>,
     /// Why it is handing over.

@@ -309,7 +309,7 @@ impl Run {
     }
 
     fn awaits_vouches(&self) -> bool {
-        self.outage.lacks_a_disk || !self.rotated.is_empty() || self.roster_lists_old_disks()
+        self.outage.lacks_a_disk || self.misses_a_former_key() || self.roster_lists_old_disks()
     }
 
     /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered

@@ -37,6 +37,15 @@ impl Run {
         }
     }
 
+    /// Whether a key that will never answer again still has a seat, or a place in some node's address book.
+    pub(super) fn misses_a_former_key(&self) -> bool {
+        let former = || self.world.hosts.iter().flat_map(|host| &host.former_keys).map(|key| key.public());
+        let mut books = self.present().into_iter().filter_map(|node| self.world.hosts[node].process.as_ref());
+        !self.rotated.is_empty()
+            && (self.world.is_changing_a_key()
+                || books.any(|book| former().any(|key| book.peers.contains(&key))))
+    }
+
     pub(super) fn fold(&self, entries: &[Entry]) -> Roster {
         let directory = Directory::new(self.world.founding.clone()).expect("the network was founded");
         let mut roster = Roster::founded(directory.genesis());

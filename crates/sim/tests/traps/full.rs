@@ -259,6 +259,37 @@ fn a_node_that_was_too_small_is_not_filled_again_for_evenness() {
 }
 
 #[test]
+fn a_repair_does_not_fill_small_disks_again_and_again() {
+    const SELDOM: &str = "each is filled twice at most";
+    for small in [&[D][..], &[D, E]] {
+        needs("core.outgrown_nodes_rest", SELDOM, || {
+            let mut plan = Plan::calm(3 + small.len(), &[&[A, B, C]]);
+            (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 64 << 10);
+            plan.tuning.catch_up_bytes = 16 << 10;
+            let mut stage = crate::repair::stage(plan)?;
+            fill(&mut stage, 800)?;
+            small.iter().for_each(|node| leave_free(&mut stage, *node, 9 * RESERVE));
+            stage.kill(C);
+            let is_full = |world: &World, node| world.status(node).is_some_and(|it| it.disk_full);
+            for _ in 0..2 * small.len() {
+                let filled = |world: &World| small.iter().copied().find(|node| is_full(world, *node));
+                stage.demand("a newcomer fills up", |world| filled(world).is_some())?;
+                let node = filled(&stage).expect("one is full");
+                stage.demand("it has its room back", |world| !is_full(world, node))?;
+            }
+            let is_any_full = |world: &World| small.iter().any(|node| is_full(world, *node));
+            expect(!stage.run_until(ms(600_000), is_any_full)?, SELDOM)?;
+            stage.tell("D's operator makes room");
+            leave_free(&mut stage, D, 100 * RESERVE);
+            expect(
+                stage.run_until(ms(3_600_000), |world| world.replica(D, root()).is_some_and(|d| !d.gated))?,
+                "D sits",
+            )
+        });
+    }
+}
+
+#[test]
 fn a_node_that_was_too_small_gets_its_seat_back_with_a_new_disk() {
     const BACK: &str = "C has its seat back";
     needs("core.new_disks_are_not_outgrown", BACK, || {

@@ -25,6 +25,8 @@ const SWAMPED_LOAD: u32 = u32::MAX / 2;
 const ROOM_DOUBLINGS: u64 = 6;
 /// A node that had no room for a committee has room once it has dropped its copy. For this long it is only a spare to it.
 const OUTGROWN_FOR: Duration = Duration::from_secs(24 * 3600);
+/// As a last resort it is tried again at once, and then only this often. Each try fills its disk for its other committees too.
+const RETRY_OUTGROWN_EVERY: Duration = Duration::from_secs(3600);
 
 /// What a node's load is measured in.
 #[derive(Clone, Copy, PartialEq)]
@@ -113,7 +115,9 @@ impl Review<'_> {
         host: &mut Host,
     ) -> Option<(Plan, &'static str)> {
         let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
-        let (mut caps, mut has_unfit_newcomer) = (Vec::new(), false);
+        let lacks_room = aim.iter().any(|one| is_full_newcomer(one, replica, host))
+            && rule("core.full_newcomers_give_way");
+        let (mut caps, mut has_unfit_newcomer) = (Vec::new(), lacks_room);
         while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &caps, host) {
             has_unfit_newcomer |=
                 aim.iter().any(|one| !present.contains(one) && !plan.members.contains(&one.node));
@@ -144,7 +148,9 @@ impl Review<'_> {
             && (has_unfit_newcomer || is_hopeless(host))
             && rule("core.unapprovable_moves_are_called_off"))
         .then(|| {
-            (Plan { members: nodes(present), newcomers: Vec::new() }, "the members cannot approve the move")
+            let why =
+                if lacks_room { "a newcomer has no room" } else { "the members cannot approve the move" };
+            (Plan { members: nodes(present), newcomers: Vec::new() }, why)
         })
     }
 
@@ -184,12 +190,6 @@ impl Review<'_> {
         let carries_over = has_asked && rule("core.silence_outlasts_a_term");
         let steady_since =
             replica.steady_since.max(if carries_over { Duration::ZERO } else { lead.care.leads_since });
-        // An operator's choice stands, since the data may be meant for those nodes alone.
-        let is_full_newcomer = |member: &Member| {
-            host.steering.reports.is_nearly_full(&member.node)
-                && !replica.raft.config().is_voter(*member)
-                && !replica.ledger.pinned
-        };
         let stays_full = |member: &Member| {
             let is_due = |since: Duration| since + host.tuning.repair.dead_after <= host.now.elapsed;
             lead.care.stuck.iter().any(|(stuck, _, since)| stuck == member && is_due(*since))
@@ -227,7 +227,7 @@ impl Review<'_> {
                 Some("a member is drained or retired")
             } else if listing.info.disk != member.disk && runs_on(listing.info.disk) {
                 Some("a member has a new disk")
-            } else if is_full_newcomer(member) && rule("core.full_newcomers_give_way") {
+            } else if is_full_newcomer(member, replica, host) && rule("core.full_newcomers_give_way") {
                 Some("a newcomer has no room")
             } else if stays_full(member) && rule("core.full_members_give_way") {
                 Some("a member stays too full to follow")
@@ -279,6 +279,8 @@ impl Review<'_> {
                 lead.care.outgrown.get(&candidate.node.key).is_some_and(|(disk, _)| is_same(disk));
             candidate.reluctant |= candidate.is_outgrown;
         }
+        let rests = |one: &Seat| one.is_outgrown && lead.care.retried.contains_key(&one.node.key);
+        candidates.retain(|one| !(rests(one) && rule("core.outgrown_nodes_rest")));
         // A chosen node that has a new disk takes its own seat again, however the members are spread.
         if replica.ledger.pinned && candidates.iter().any(is_renewed) && rule("core.repairs_keep_the_pin") {
             candidates.retain(is_renewed);
@@ -388,6 +390,9 @@ impl Review<'_> {
         self.moving += 1;
         let shared = u32::from(is_shared(replica.committee));
         for node in &plan.newcomers {
+            lead.care
+                .retried
+                .extend(lead.care.outgrown.contains_key(node).then_some((*node, host.now.elapsed)));
             host.steering.reports.expect(node, |report| {
                 report.seats = report.seats.saturating_add(1);
                 report.shares = report.shares.saturating_add(shared);
@@ -418,6 +423,13 @@ fn is_absent(member: &Member, replica: &Replica, host: &Host) -> bool {
     *member != replica.seat.member && !(has_reported && replica.raft.is_caught_up(*member))
 }
 
+/// An operator's choice stands, since the data may be meant for those nodes alone.
+fn is_full_newcomer(member: &Member, replica: &Replica, host: &Host) -> bool {
+    host.steering.reports.is_nearly_full(&member.node)
+        && !replica.raft.config().is_voter(*member)
+        && !replica.ledger.pinned
+}
+
 /// A member that is too full to follow answers every review, and yet counts toward no majority. It does not even hear
 /// that some of what it holds has moved away.
 fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
@@ -428,7 +440,8 @@ fn note_stuck(lead: &mut Lead, replica: &Replica, host: &Host) {
             .then(|| known.copied().unwrap_or((*voter, matched, host.now.elapsed)))
     };
     lead.care.stuck = replica.raft.config().voters.iter().filter_map(stuck).collect();
-    let Care { stuck, outgrown, .. } = &mut lead.care;
+    let Care { stuck, outgrown, retried, .. } = &mut lead.care;
+    retried.retain(|_, at| host.now.elapsed < *at + RETRY_OUTGROWN_EVERY);
     let learners =
         replica.raft.config().learners.iter().filter(|one| host.steering.reports.is_nearly_full(&one.node));
     let full = stuck.iter().map(|(voter, ..)| voter).chain(learners);

@@ -169,3 +169,15 @@ fn a_plan_seats_no_heir_whose_old_disk_knows_nothing_of_its_key() {
         stage.apply(&plan)
     });
 }
+
+#[test]
+fn a_plan_does_not_wait_for_the_former_key_of_a_node_that_answers() {
+    needs("recover.heirs_answer_for_former_keys", "no answer from", || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.rotate_key(C, D)?;
+        stage.run_for(ms(15_000))?;
+        stage.lose(&[A, B])?;
+        stage.recover_with(PlanInputs { lost: vec![A, B], awaits_silent: true, ..Default::default() })?;
+        stage.end_in(1, D, &["first"])
+    });
+}

@@ -205,3 +205,18 @@ fn a_member_that_the_recovered_roster_lacks_bars_no_repair() {
         stage.bid(A, "second").map(drop)
     });
 }
+
+#[test]
+fn a_plan_seats_a_namespace_only_at_its_sites() {
+    const STAYS: &str = "it stays at its sites";
+    needs("recover.seeds_stay_at_their_sites", STAYS, || {
+        let (mut stage, sites) = (staged(two_committees(7), right())?, [A, B, G]);
+        let names = sites.iter().map(|node| format!("n{node}")).collect();
+        stage.change(Change::set([keelway_format::Setting::Sites(names)]))?;
+        stage.bid(A, "second")?;
+        stage.settle()?;
+        stage.lose(&[A, G])?;
+        let plan = stage.plan_with(PlanInputs::default())?;
+        expect(stage.heirs(&plan, stage.child()) == [B], STAYS)
+    });
+}
