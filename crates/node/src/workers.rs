@@ -1,6 +1,7 @@
 //! Threads for the core's jobs. They start on demand, and the one that worked last works next.
 //!
 //! So a steady load stays on a few threads with warm caches, and the rest run out their time and end.
+//! A job belongs to no thread until one takes it, so it does not wait for a thread that the host is slow to wake.
 //! The last one stays, since a host may be out of threads when the next job comes.
 
 use parking_lot::Mutex;
@@ -26,8 +27,8 @@ pub struct Workers {
 #[derive(Default)]
 struct State {
     threads: usize,
-    idle: Vec<(ThreadId, SyncSender<Task>)>,
-    /// Empty unless every thread is busy or starting. The core bounds how many jobs are out.
+    idle: Vec<(ThreadId, SyncSender<()>)>,
+    /// The core bounds how many jobs are out.
     waiting: VecDeque<Task>,
 }
 
@@ -45,11 +46,11 @@ impl Workers {
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
+        state.waiting.push_back(Box::new(task));
         if let Some((_, warmest)) = state.idle.pop() {
             drop(state);
-            return warmest.send(Box::new(task)).expect("a worker that was listed waits");
+            return warmest.send(()).expect("a worker that was listed waits");
         }
-        state.waiting.push_back(Box::new(task));
         if state.threads < self.most_threads {
             // A host that is out of threads only makes the job wait.
             _ = self.add_thread(&mut state);
@@ -63,32 +64,33 @@ impl Workers {
 
     fn work(&self) {
         let (me, linger) = (std::thread::current().id(), rand::random_range(LINGER));
-        let (sender, tasks) = sync_channel(1);
-        let next = || {
+        let (bell, rung) = sync_channel(1);
+        loop {
             let mut state = self.state.lock();
             if let Some(task) = state.waiting.pop_front() {
-                return Some(task);
+                drop(state);
+                task();
+                continue;
             }
-            state.idle.push((me, sender.clone()));
+            state.idle.push((me, bell.clone()));
             drop(state);
-            tasks.recv_timeout(linger).ok().or_else(|| {
-                let mut state = self.state.lock();
-                let Some(at) = state.idle.iter().position(|(id, _)| *id == me) else {
-                    // Somebody has just picked this thread.
-                    drop(state);
-                    return tasks.recv().ok();
-                };
-                if state.threads == 1 {
-                    drop(state);
-                    crate::rest::give_back();
-                    return tasks.recv().ok();
-                }
+            if rung.recv_timeout(linger).is_ok() {
+                continue;
+            }
+            let mut state = self.state.lock();
+            // Somebody may just have picked this thread.
+            let at = state.idle.iter().position(|(id, _)| *id == me);
+            if let Some(at) = at.filter(|_| state.threads > 1) {
                 state.idle.remove(at);
                 state.threads -= 1;
-                None
-            })
-        };
-        std::iter::from_fn(next).for_each(|task| task());
+                return;
+            }
+            drop(state);
+            if at.is_some() {
+                crate::rest::give_back();
+            }
+            rung.recv().expect("this thread holds a sender");
+        }
     }
 }
 
@@ -146,5 +148,20 @@ mod tests {
         release.send(()).unwrap();
         ran.recv().unwrap();
         assert!(!workers.has_waiting());
+    }
+
+    #[test]
+    fn a_job_does_not_wait_for_a_thread_that_is_slow_to_wake() {
+        let (workers, (done, ran), (bell, _never_heard)) =
+            (Workers::new("test", 2).unwrap(), channel(), sync_channel(1));
+        while workers.state.lock().idle.is_empty() {
+            std::thread::yield_now();
+        }
+        workers.state.lock().idle.push((std::thread::current().id(), bell));
+        for job in 0..2 {
+            let done = done.clone();
+            workers.run(move || done.send(job).unwrap());
+        }
+        assert_eq!(Vec::from_iter(ran.iter().take(2)), [0, 1]);
     }
 }
