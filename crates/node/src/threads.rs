@@ -23,6 +23,10 @@ const MOST_BUSY_PERCENT: u32 = 75;
 const BURST: Duration = Duration::from_millis(8);
 /// A turn with replies for more connections than this makes the node wide at once.
 const CROWD: usize = 1024;
+/// Time awake counts for no more than so many times the processor time in it. A host that gives less is full, or has
+/// paused, and more threads would only cost it more.
+const MOST_STRETCH: u32 = 3;
+/// Reading a thread's processor time takes a system call.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// How long the node stays split, or wide. It doubles each time that fewer threads prove too few again so soon.
 const SHORTEST_STAY: Duration = Duration::from_millis(50);
@@ -39,11 +43,12 @@ thread_local! {
     static SLEEP: Cell<(Option<Instant>, Duration)> = const { Cell::new((None, Duration::ZERO)) };
 }
 
-/// It counts the time for which the socket thread is awake, and not its processor time. A thread that must share its
+/// It counts the time for which the socket thread is awake, and not only its processor time. A thread that must share its
 /// processor is then full sooner, and other processors take over. One that is only woken late is no fuller for that.
 #[derive(Clone, Copy, Default)]
 struct Load {
     looked_at: Duration,
+    worked: Duration,
     excess: Duration,
     /// About how much of the last [`LATELY`] it has been awake.
     lately: Duration,
@@ -66,11 +71,12 @@ impl Stay {
 }
 
 impl Load {
-    /// Since the last look it has `slept` for so long, and other threads have taken turns that took `elsewhere`. Those
-    /// count unless the node is split, since they would be its own if it had the time.
-    fn look(&mut self, slept: Duration, elsewhere: Duration, now: Duration) {
+    /// `worked` is all its processor time. Since the last look it has `slept` for so long, and other threads have taken
+    /// turns that took `elsewhere`. Those count unless the node is split, since they would be its own if it had the time.
+    fn look(&mut self, worked: Duration, slept: Duration, elsewhere: Duration, now: Duration) {
+        let most = MOST_STRETCH * (worked - std::mem::replace(&mut self.worked, worked));
         let span = now - std::mem::replace(&mut self.looked_at, now);
-        let (awake, is_split) = (span.saturating_sub(slept), now < self.split.until);
+        let (awake, is_split) = (span.saturating_sub(slept).min(most), now < self.split.until);
         let busy = if is_split { awake } else { span.min(awake + elsewhere) };
         self.excess = (self.excess + busy).saturating_sub(span * MOST_BUSY_PERCENT / 100).min(BURST);
         self.lately = (self.lately + awake).mul_f64(LATELY.div_duration_f64(LATELY + span));
@@ -120,7 +126,7 @@ pub struct Runtimes {
 impl Runtimes {
     /// Makes the calling thread the socket thread, until `work` ends.
     pub fn serve<T>(&self, work: impl Future<Output = T>) -> T {
-        LOAD.set(Some(Load { looked_at: self.origin.elapsed(), ..Load::default() }));
+        LOAD.set(Some(Load { looked_at: self.origin.elapsed(), worked: worked(), ..Load::default() }));
         SLEEP.take();
         self.sockets.block_on(work)
     }
@@ -207,13 +213,14 @@ impl Threads {
     fn look(&self) -> Duration {
         let now = self.origin.elapsed();
         if let Some(mut load) = LOAD.get().filter(|load| load.looked_at + LOOK_EVERY <= now) {
-            load.look(SLEEP.take().1, Duration::from_nanos(self.elsewhere_ns.swap(0, Relaxed)), now);
+            let elsewhere = Duration::from_nanos(self.elsewhere_ns.swap(0, Relaxed));
+            load.look(worked(), SLEEP.take().1, elsewhere, now);
             if self.has_crowd.swap(false, Relaxed) && load.wide.until <= now {
                 load.widen(now);
             }
             self.split_until_ns.store(load.split.until.as_nanos() as u64, Relaxed);
             self.wide_until_ns.store(load.wide.until.as_nanos() as u64, Relaxed);
-            self.worked_ns.store(worked().as_nanos() as u64, Relaxed);
+            self.worked_ns.store(load.worked.as_nanos() as u64, Relaxed);
             LOAD.set(Some(load));
         }
         now
@@ -254,7 +261,8 @@ mod tests {
     fn run(load: &mut Load, ms: u32, percents: impl Fn(&Load) -> (u32, u32)) {
         for _ in 0..ms {
             let (awake, elsewhere) = percents(load);
-            load.look(MS - MS * awake / 100, MS * elsewhere / 100, load.looked_at + MS);
+            let awake = MS * awake / 100;
+            load.look(load.worked + awake, MS - awake, MS * elsewhere / 100, load.looked_at + MS);
         }
     }
 
@@ -279,6 +287,15 @@ mod tests {
             let mut load = Load::default();
             run(&mut load, 9000, |load| if load.looked_at < load.split.until { (50, 50) } else { unsplit });
             assert_eq!([load.split.length, load.wide.length], [LONGEST_STAY, Duration::ZERO]);
+        }
+    }
+
+    #[test]
+    fn a_thread_that_shares_its_processor_gets_help_unless_the_host_is_full() {
+        for (share, splits) in [(2, true), (10, false)] {
+            let mut load = Load::default();
+            (1..=1000).for_each(|at| load.look(MS * at / share, Duration::ZERO, Duration::ZERO, MS * at));
+            assert_eq!(!load.split.until.is_zero(), splits);
         }
     }
 
