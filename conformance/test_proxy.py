@@ -147,9 +147,11 @@ def test_it_lends_only_what_its_flags_allow(network: Network) -> None:
         keys = {"keys": ["bob"]}
         changes = {
             "grant": keys,
+            "withdraw": keys,
             "revoke": keys,
             "invite": keys,
             "app_grant": keys,
+            "app_withdraw": keys,
             "app_revoke": keys,
             "app_invite": keys,
             "app_sync": None,
@@ -444,3 +446,29 @@ def test_an_atomic_batch_is_ordered_and_safe_to_repeat(network: Network) -> None
             (seq, {"first": 3, "last": 5}) for seq in (4, 5)
         ]
     assert network.payloads("orders") == [b"0", b"1", b"\xff"]
+
+
+def test_withdrawals(network: Network) -> None:
+    for name in "bob", "stranger":
+        network.cli("key", "new", name)
+    bob = {"keys": ["bob"]}
+    with running(network, "--admin", "--all-keys") as proxy:
+
+        def bid() -> int | str:
+            return proxy.fate("write", "room", body=b"bid", key="bob")
+
+        proxy("create", body={"name": "house"})
+        proxy("create", body={"name": "room", "app": "house"})
+        assert proxy.fate("grant", "room", body=bob | {"roles": ["reader", "writer"]}) == 2
+        assert proxy.fate("withdraw", "room", body=bob, key="bob") == "not_yet: no_withdrawals"
+        assert proxy.fate("set_", "room", body={"withdrawals": True}) == 3
+        assert [proxy.fate("withdraw", "room", body=bob | {"roles": ["reader"]}), bid()] == [4, 5]
+        assert [proxy.fate("withdraw", "room", body=bob, key="bob"), bid()] == [6, "not_yet: not_writer"]
+        assert [proxy.fate("grant", "room", body=bob), bid()] == [7, 8]
+        assert [proxy("app_withdraw", "house", body=bob)["outcome"], bid()] == [
+            "saved",
+            "not_yet: not_writer",
+        ]
+        for place in "ns/room", "apps/house":
+            for body in {"keys": ["stranger"]}, bob | {"roles": []}:
+                assert proxy.http.post(f"/v1/{place}/withdrawals", json=body).status_code == 400

@@ -74,6 +74,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 ### Rights, proofs and security
 
 - [Grants that fall](rights.md)
+- [Taking a role back without a ban](withdrawals.md)
 - [The policy keeps the invitation, and not the bid that carried it](redemptions.md)
 - [One command is one entry](one-entry.md)
 - [Limits on writers, the soft close, and rights for an app](room-rules.md) (partly replaced since)

@@ -10,7 +10,7 @@ The next release can be written to suit this one, but this one cannot be changed
 
 ## The design
 
-One number, the version, covers the messages between nodes, the entries of committees' logs, the roster's records and a node's own records. It continues the numbers of the protocol between nodes, and 0.6.0 speaks version 10 and, with [atomic batches](batches.md), 11.
+One number, the version, covers the messages between nodes, the entries of committees' logs, the roster's records and a node's own records. It continues the numbers of the protocol between nodes, and 0.6.0 speaks version 10 and, with [atomic batches](batches.md) and [withdrawals](withdrawals.md), 11 and 12.
 
 | What has a version | It rises | A release that is too old for it |
 |---|---|---|

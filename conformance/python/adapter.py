@@ -100,6 +100,13 @@ class Adapter:
                 settings[in_seconds] = ms and ms / 1000
         return outcome(self.client.set(ns, **settings, **options))
 
+    def withdraw(self, key: keelway.Key, ns: str, keys: list[str], **given: Any) -> Json:
+        roles = [given.pop("roles")] if "roles" in given else []
+        return outcome(self.client.withdraw(ns, keys, *roles, key=key, **given))
+
+    def give_up(self, key: keelway.Key, ns: str) -> Json:
+        return outcome(self.client.leave(ns, key=key))
+
     def revoke(self, key: keelway.Key, ns: str, keys: list[str], id: str | None = None) -> Json:
         return outcome(self.client.revoke(ns, keys, key=key, id=id))
 
@@ -176,6 +183,8 @@ class Adapter:
                     return {"text": app.invite(given["guest"], expires=given["expires"] / 1000)}
                 case "grant":
                     app.grant(given["keys"], given.get("roles", "writer"))
+                case "withdraw" if "roles" in given:
+                    app.withdraw(given["keys"], given["roles"])
                 case "rotate" | "recover":
                     getattr(app, what)(given["keys"])
                 case _:

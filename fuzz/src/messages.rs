@@ -187,6 +187,12 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
         "request",
         batches.iter().flat_map(|write| [&encode(&(0u8, 1u64))[..], write].concat()).collect(),
     ));
+    let withdrawals = vectors("withdrawals", "entries", "/write/bytes");
+    seeds.push(("run", withdrawals.concat()));
+    seeds.push((
+        "request",
+        withdrawals.iter().flat_map(|write| [&encode(&(0u8, 1u64))[..], write].concat()).collect(),
+    ));
     let pages = vectors("batches", "pages", "/bytes").into_iter();
     seeds.extend(pages.map(|page| ("reply", [&[5][..], &page].concat())));
     let proofs =

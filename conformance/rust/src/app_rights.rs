@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 pub enum Op {
     Create { name: String },
     Grant { keys: Vec<PublicKey>, roles: Option<Vec<String>> },
+    Withdraw { keys: Vec<PublicKey>, roles: Option<Vec<String>> },
     Revoke { keys: Vec<PublicKey>, grants_fall: Option<bool> },
     Sync,
     Rotate { keys: Vec<PublicKey> },
@@ -22,6 +23,10 @@ pub fn roles(names: Option<Vec<String>>) -> Vec<Role> {
     all.into_iter().filter(|role| names.iter().any(|name| name == role.name())).collect()
 }
 
+pub fn roles_or_all(names: Option<Vec<String>>) -> Vec<Role> {
+    if names.is_some() { roles(names) } else { Role::ALL.into() }
+}
+
 impl Op {
     pub async fn run(self, app: &App) -> Result<Value, AppError> {
         match self {
@@ -30,6 +35,7 @@ impl Op {
                 return Ok(json!({"text": app.invite(guest, false, Time(expires)).to_string()}));
             }
             Self::Grant { keys, roles: names } => app.grant(&keys, &roles(names)).await?,
+            Self::Withdraw { keys, roles } => app.withdraw(&keys, &roles_or_all(roles)).await?,
             Self::Revoke { keys, grants_fall } => app.revoke(&keys, grants_fall == Some(true)).await?,
             Self::Sync => app.sync().await?,
             Self::Rotate { keys } => app.rotate(Owners::new(1, keys)).await?,

@@ -67,6 +67,12 @@ enum Op {
         roles: Option<Vec<String>>,
         id: Option<String>,
     },
+    Withdraw {
+        keys: Vec<PublicKey>,
+        roles: Option<Vec<String>>,
+        id: Option<String>,
+    },
+    GiveUp,
     Revoke {
         keys: Vec<PublicKey>,
         id: Option<String>,
@@ -205,6 +211,12 @@ impl Adapter {
                 let changes = Changes::of_keys(&keys, |keys| Change::grant(roles.clone(), keys));
                 self.change(ns, key()?, changes.named(id)).await
             }
+            Op::Withdraw { keys, roles, id } => {
+                let roles = app_rights::roles_or_all(roles);
+                let changes = Changes::of_keys(&keys, |keys| Change::withdraw(roles.clone(), keys));
+                self.change(ns, key()?, changes.named(id)).await
+            }
+            Op::GiveUp => self.outcome(&client.leave(ns, key()?).await),
             Op::Revoke { keys, id } => {
                 let changes = Changes::of_keys(&keys, |keys| Change::Revoke { keys, grants: Grants::Stand });
                 self.change(ns, key()?, changes.named(id)).await
@@ -320,6 +332,7 @@ fn setting((name, value): (String, Value)) -> Result<Setting> {
         "sites" => Setting::Sites(from_value(value)?),
         "max_payload" => Setting::MaxPayload(from_value(value)?),
         "batches" => Setting::Batches(from_value(value)?),
+        "withdrawals" => Setting::Withdrawals(from_value(value)?),
         _ => anyhow::bail!("there is no setting {name}"),
     })
 }

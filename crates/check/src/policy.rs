@@ -41,6 +41,8 @@ pub enum Forbidden {
     ClosesEarly,
     #[error("it is a batch, and the namespace takes none")]
     NoBatches,
+    #[error("it gives a role that was withdrawn at {at}, and was not signed since")]
+    Withdrawn { at: Seq },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +74,14 @@ struct Grant {
     by_overseer: Option<Seq>,
 }
 
+#[derive(Clone, Debug)]
+struct Withdrawal {
+    at: Seq,
+    roles: Vec<Role>,
+    /// That of its key, just before.
+    rank: Rank,
+}
+
 /// One app's overseers.
 #[derive(Clone, Debug)]
 struct Office {
@@ -92,12 +102,14 @@ pub struct Policy {
     spares: BTreeMap<PublicKey, Vec<Grant>>,
     revocations: BTreeMap<PublicKey, Vec<(Seq, Grants)>>,
     revoking_entries: BTreeSet<Seq>,
+    withdrawals: BTreeMap<PublicKey, Vec<Withdrawal>>,
     appointments: BTreeMap<Seq, Grant>,
     offices: BTreeMap<NsId, Office>,
     is_group: bool,
     public: bool,
     open: bool,
     batches: bool,
+    lets_all_withdraw: bool,
     closed: bool,
     closes_at: Option<Time>,
     extend_ms: Option<u64>,
@@ -127,12 +139,14 @@ impl Policy {
             spares: BTreeMap::new(),
             revocations: BTreeMap::new(),
             revoking_entries: BTreeSet::new(),
+            withdrawals: BTreeMap::new(),
             appointments: BTreeMap::new(),
             offices: BTreeMap::new(),
             is_group: false,
             public: false,
             open: false,
             batches: false,
+            lets_all_withdraw: false,
             closed: false,
             closes_at: None,
             extend_ms: None,
@@ -162,7 +176,27 @@ impl Policy {
             Action::Create(first) => self.allows_first(first, &write.signers),
             Action::Data { invitation, .. } => self.allows_data(time, &write.signers, invitation.as_deref()),
             Action::Change(change) => self.allows_change(time, &write.signers, change),
-        }
+        }?;
+        self.gives_nothing_back(write)
+    }
+
+    fn gives_nothing_back(&self, write: &Write) -> Result<(), Forbidden> {
+        let since = write.body.order.since();
+        require(since.is_none() || !self.withdrawals.is_empty(), Forbidden::NotEntitled)?;
+        let (roles, keys) = match (&write.body.action, write.body.action.changes()) {
+            (Action::Data { invitation: Some(_), .. }, _) => {
+                let guests = write.signatures().map(|(key, _)| key);
+                (vec![Role::Writer], guests.filter(|guest| !self.is_writer(guest)).collect())
+            }
+            (_, [Change::Grant { role, keys }]) => (vec![*role], keys.clone()),
+            (_, [Change::GrantRoles { roles, keys } | Change::AppGrant { roles, keys }]) => {
+                (roles.clone(), keys.clone())
+            }
+            _ => return Ok(()),
+        };
+        let unknown = (keys.iter().flat_map(|key| self.withdrawals_from(key)))
+            .find(|one| one.roles.iter().any(|role| roles.contains(role)) && since < Some(one.at));
+        unknown.map_or(Ok(()), |one| Err(Forbidden::Withdrawn { at: one.at }))
     }
 
     /// Whether a leader may admit a write that the policy allows.
@@ -220,6 +254,9 @@ impl Policy {
                 let by_overseer = self.appointment(&invitation.issuer).filter(|_| !by_owner);
                 let roles = [Some(Role::Writer), invitation.may_read.then_some(Role::Reader)];
                 for (role, guest) in roles.into_iter().filter_map(|role| role.zip(issuer)) {
+                    if self.withdrawals_from(&guest).any(|one| one.roles.contains(&role)) {
+                        continue;
+                    }
                     self.grant(
                         guest,
                         Grant {
@@ -287,6 +324,7 @@ impl Policy {
             !matches!(
                 change,
                 Revoke { .. }
+                    | Withdraw { .. }
                     | SetOwners(_)
                     | Recover(_)
                     | Close
@@ -352,7 +390,16 @@ impl Policy {
                 | Setting::MaxBytes(_) => rank == Rank::Owner,
                 _ => rank >= Rank::Admin,
             }),
-            Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(signers, key)),
+            Revoke { keys, grants } => keys.iter().all(|key| {
+                self.may_revoke(signers, key)
+                    && (*grants == Grants::Stand || self.withdrawals_from(key).all(|one| one.rank < rank))
+            }),
+            Withdraw { .. } if rank < Rank::Admin && !self.lets_all_withdraw => false,
+            Withdraw { roles, keys, .. } => keys.iter().all(|key| {
+                let is_own = matches!(signers, Signers::Key(signer, _) if signer == key);
+                self.may_revoke(signers, key)
+                    || (is_own && !self.is_owner(key) && self.holds(key, |role| roles.contains(&role)))
+            }),
             Recover(owners) => self.recovery == Some(owners.commitment()) && act_as(owners, signers),
             Close | CloseAt(_) | SetPlacement(_) => rank >= Rank::Admin,
             Trim { .. } if self.is_group => rank >= Rank::Admin,
@@ -425,6 +472,18 @@ impl Policy {
                 }
                 keys.iter().for_each(|key| self.revocations.entry(*key).or_default().push((at, *grants)));
             }
+            Change::Withdraw { roles, keys, .. } => {
+                for key in keys {
+                    let ranks = self.standing(key).map(|grant| rank_of(grant.role));
+                    let rank = ranks.chain(self.appointment(key).map(|_| Rank::Overseer)).max();
+                    let withdrawal =
+                        Withdrawal { at, roles: roles.clone(), rank: rank.unwrap_or(Rank::None) };
+                    self.withdrawals.entry(*key).or_default().push(withdrawal);
+                    for office in self.offices.values_mut().filter(|_| roles.contains(&Role::Admin)) {
+                        office.keys.retain(|holder| holder != key);
+                    }
+                }
+            }
             Change::SetPublic(public) => self.public = *public,
             Change::SetOpen(open) => self.open = *open,
             Change::SetOwners(owners) => self.set_owners(owners),
@@ -449,6 +508,7 @@ impl Policy {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
                 Setting::Batches(on) => self.batches = on,
+                Setting::Withdrawals(on) => self.lets_all_withdraw = on,
                 Setting::CloseAt(time) => self.closes_at = time,
                 Setting::CloseBy(time) => self.closes_by = time,
                 Setting::Extend(ms) => {
@@ -480,7 +540,8 @@ impl Policy {
     }
 
     fn standing_spares(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
-        self.spares.get(key).into_iter().flatten().filter(|grant| self.stands(grant))
+        let spares = self.spares.get(key).into_iter().flatten();
+        spares.filter(|grant| self.stands(grant) && !self.has_ended(key, grant, Seq::MAX))
     }
 
     fn set_owners(&mut self, owners: &Owners) {
@@ -493,7 +554,17 @@ impl Policy {
     }
 
     fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
-        self.grants_to(key).filter(|grant| self.stands(grant))
+        self.grants_to(key).filter(|grant| self.stands(grant) && !self.has_ended(key, grant, Seq::MAX))
+    }
+
+    fn withdrawals_from(&self, key: &PublicKey) -> impl Iterator<Item = &Withdrawal> {
+        self.withdrawals.get(key).into_iter().flatten()
+    }
+
+    /// Whether a grant to this key was withdrawn before entry `by`.
+    fn has_ended(&self, key: &PublicKey, grant: &Grant, by: Seq) -> bool {
+        self.withdrawals_from(key)
+            .any(|one| one.roles.contains(&grant.role) && grant.at < one.at && one.at < by)
     }
 
     fn stands(&self, grant: &Grant) -> bool {
@@ -504,7 +575,10 @@ impl Policy {
             return !fell && self.stands(&self.appointments[&appointed_at]);
         }
         let backs = |above: &Grant| {
-            above.at < grant.at && rank_of(above.role) > rank_of(grant.role) && self.stands(above)
+            above.at < grant.at
+                && rank_of(above.role) > rank_of(grant.role)
+                && self.stands(above)
+                && !self.has_ended(issuer, above, grant.at)
         };
         !fell && (grant.by_owner || self.grants_to(issuer).any(backs))
     }

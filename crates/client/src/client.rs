@@ -299,6 +299,8 @@ impl Client {
             return self.set_closing(draft, done);
         } else if let Some(id) = draft.id.as_deref().and_then(GatheredId::from_text) {
             return self.retry_gathered(draft, id, Box::new(done));
+        } else if crate::withdrawals::may_give_back(&draft) {
+            return self.give(draft, done);
         }
         self.start_write(Command::Write { draft, timeout: self.timeout }, done);
     }

@@ -56,6 +56,7 @@ mod tally;
 pub mod tcp;
 mod upgrade;
 mod window;
+mod withdrawals;
 mod writer;
 
 pub use app::{App, AppChange, AppError, Handover, Listed, Listing, Skip, Sweep, Swept};

@@ -33,7 +33,7 @@ pub struct EntryJson<'a> {
     /// What a grant of one role gives.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub role: Option<&'static str>,
-    /// What a grant of several gives.
+    /// What a grant of several gives, or a withdrawal takes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub roles: Vec<&'static str>,
     /// The fields that a `Set` lists.
@@ -65,9 +65,9 @@ impl<'a> EntryJson<'a> {
         match action {
             Action::Change(change) => match &**change {
                 Change::Grant { role: one, .. } => role = Some(one.name()),
-                Change::GrantRoles { roles: all, .. } | Change::AppGrant { roles: all, .. } => {
-                    roles = all.iter().map(|one| one.name()).collect()
-                }
+                Change::GrantRoles { roles: all, .. }
+                | Change::AppGrant { roles: all, .. }
+                | Change::Withdraw { roles: all, .. } => roles = all.iter().map(|one| one.name()).collect(),
                 Change::Set(all) => settings = all.iter().map(|one| (one.name(), one)).collect(),
                 _ => {}
             },
@@ -145,6 +145,7 @@ impl Action {
                 Change::GrantRoles { .. } => "grant_roles",
                 Change::AppGrant { .. } => "app_grant",
                 Change::SetOverseers { .. } => "set_overseers",
+                Change::Withdraw { .. } => "withdraw",
             },
         }
     }
@@ -224,6 +225,11 @@ impl fmt::Display for Change {
             Self::AppGrant { roles, keys } => {
                 let roles = Vec::from_iter(roles.iter().map(|role| role.name()));
                 write!(f, "grant {} in the app's namespaces to ", roles.join(" and "))?;
+                Keys(keys).fmt(f)
+            }
+            Self::Withdraw { roles, keys, .. } => {
+                let names = Vec::from_iter(roles.iter().map(|role| role.name())).join(" and ");
+                write!(f, "withdraw {} from ", if roles[..] == Role::ALL { "every role" } else { &names })?;
                 Keys(keys).fmt(f)
             }
             Self::SetOverseers { app, keys } => {

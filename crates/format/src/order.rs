@@ -31,6 +31,18 @@ pub enum Order {
         nonce: u64,
         after: Option<Box<Predecessor>>,
     },
+    Since(Box<Since>),
+}
+
+/// Says that a grant's signers knew of the entries up to `seq`, so it may give back what those withdrew.
+///
+/// It is no part of the grant's content, so a grant that is signed again with it is still the same write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Since {
+    pub era: Era,
+    pub seq: Seq,
+    /// As [`Order::After`].
+    pub after: Option<WriteId>,
 }
 
 /// An earlier write by the same author.
@@ -55,8 +67,21 @@ impl Order {
         }
     }
 
+    /// For a grant whose signers knew of the entries of `era` up to `seq`. No withdrawal is entry 0.
+    pub fn knowing(era: Era, seq: Seq, after: Option<WriteId>) -> Self {
+        if seq == 0 { Self::in_era(era, after) } else { Self::Since(Box::new(Since { era, seq, after })) }
+    }
+
+    /// The last entry that a grant's signers say they knew of.
+    pub fn since(&self) -> Option<Seq> {
+        if let Self::Since(since) = self { Some(since.seq) } else { None }
+    }
+
     /// The era whose numbers the write names.
     pub fn era(&self) -> Era {
+        if let Self::Since(since) = self {
+            return since.era;
+        }
         let era = self.nonce().and_then(|nonce| Era::try_from(nonce.checked_sub(ERA_NONCES)?).ok());
         era.filter(|era| *era <= limits::ERA).unwrap_or(0)
     }
@@ -66,6 +91,7 @@ impl Order {
             Self::Free => None,
             Self::After(id) => Some(Predecessor { id: *id, signing: None }),
             Self::Signing { after, .. } => after.as_deref().copied(),
+            Self::Since(since) => since.after.map(|id| Predecessor { id, signing: None }),
         }
     }
 

@@ -113,6 +113,15 @@ pub enum NotYet {
     OverBurst { entries: u32, bytes: u32 },
     #[error("the network is too old for this write: its stewards must run `keelway network upgrade`")]
     NetworkOutdated,
+    /// A client signs a grant of its own again by itself. No invitation counts for that role any more.
+    #[error(
+        "entry {at} withdrew that role from the key, and only a grant that is signed since then gives it back"
+    )]
+    Withdrawn { at: Seq },
+    #[error(
+        "only owners and admins may withdraw roles here, until one of them turns on the setting `withdrawals`"
+    )]
+    NoWithdrawals,
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -186,6 +195,8 @@ impl NotYet {
             Self::NoBatches => "no_batches",
             Self::OverBurst { .. } => "over_burst",
             Self::NetworkOutdated => "network_outdated",
+            Self::Withdrawn { .. } => "withdrawn",
+            Self::NoWithdrawals => "no_withdrawals",
         }
     }
 }

@@ -146,15 +146,52 @@ pub enum Change {
         app: NsId,
         keys: Vec<PublicKey>,
     },
+    /// Ends each key's grants of these roles, which ascend. The rights that it gave stand. Only a grant that is signed
+    /// [since](crate::Since) gives it such a role again. Make it with [`Change::withdraw`].
+    Withdraw {
+        roles: Vec<Role>,
+        keys: Vec<PublicKey>,
+        copy_of: Option<Original>,
+    },
+}
+
+/// What a withdrawal repeats. No node reads it. A key may be granted again afterwards, so clients must make each copy
+/// only once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Original {
+    /// The withdrawals in an app's catalog, up to this entry.
+    App { app: NsId, era: crate::Era, seq: Seq },
+    /// The write with this hash, which a recovery left out.
+    Lost { write: Hash },
+}
+
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Reader, Self::Writer, Self::Inviter, Self::Admin];
+}
+
+fn in_order(roles: impl IntoIterator<Item = Role>) -> Vec<Role> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(roles))
 }
 
 impl Change {
     /// The one change that gives each key all these roles.
     pub fn grant(roles: impl IntoIterator<Item = Role>, keys: Vec<PublicKey>) -> Self {
-        let mut roles = Vec::from_iter(roles);
-        roles.sort_unstable();
-        roles.dedup();
+        let roles = in_order(roles);
         if let [role] = roles[..] { Self::Grant { role, keys } } else { Self::GrantRoles { roles, keys } }
+    }
+
+    /// The one change that takes these roles from each key.
+    pub fn withdraw(roles: impl IntoIterator<Item = Role>, keys: Vec<PublicKey>) -> Self {
+        Self::Withdraw { roles: in_order(roles), keys, copy_of: None }
+    }
+
+    /// The roles and keys of a grant, be it for this namespace or for an app's.
+    pub fn gives(&self) -> Option<(&[Role], &[PublicKey])> {
+        match self {
+            Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } => Some((self.roles(), keys)),
+            Self::AppGrant { roles, keys } => Some((roles, keys)),
+            _ => None,
+        }
     }
 
     /// The roles that this change gives. Only a grant has any.
@@ -166,10 +203,11 @@ impl Change {
         }
     }
 
-    /// The keys that this change grants or revokes.
+    /// The keys that this change grants, revokes or withdraws roles from.
     pub fn listed_keys(&self) -> &[PublicKey] {
         match self {
             Self::Grant { keys, .. } | Self::GrantRoles { keys, .. } | Self::Revoke { keys, .. } => keys,
+            Self::Withdraw { keys, .. } => keys,
             _ => &[],
         }
     }

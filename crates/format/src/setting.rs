@@ -45,6 +45,8 @@ pub enum Setting {
     App(Option<NsId>),
     /// Whether writers may send [atomic batches](crate::AtomicBatch), which older clients cannot read.
     Batches(bool),
+    /// Whether keys may leave, and inviters [withdraw](crate::Change::Withdraw) roles. Older clients cannot read that.
+    Withdrawals(bool),
 }
 
 impl Setting {
@@ -72,6 +74,7 @@ impl Setting {
             Self::CloseBy(_) => "close_by",
             Self::App(_) => "app",
             Self::Batches(_) => "batches",
+            Self::Withdrawals(_) => "withdrawals",
         }
     }
 
@@ -92,7 +95,7 @@ impl Setting {
                 rate.is_none_or(|rate| rate.amount > 0 && rate.per_ms > 0)
             }
             Self::Extend(ms) => *ms != Some(0),
-            Self::Batches(_) => true,
+            Self::Batches(_) | Self::Withdrawals(_) => true,
             Self::Public(_) | Self::Open(_) | Self::OwnCommittee(_) | Self::CloseBy(_) | Self::App(_) => true,
             Self::CloseAt(_) | Self::Recovery(_) | Self::MaxAge(_) | Self::MaxBytes(_) => true,
         }
@@ -104,9 +107,11 @@ impl serde::Serialize for Setting {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         use serde::Serialize as Json;
         match self {
-            Self::Public(on) | Self::Open(on) | Self::OwnCommittee(on) | Self::Batches(on) => {
-                Json::serialize(on, serializer)
-            }
+            Self::Public(on)
+            | Self::Open(on)
+            | Self::OwnCommittee(on)
+            | Self::Batches(on)
+            | Self::Withdrawals(on) => Json::serialize(on, serializer),
             Self::MaxPayload(bytes) => Json::serialize(bytes, serializer),
             Self::WritesPerKey(rate) | Self::BytesPerKey(rate) => Json::serialize(rate, serializer),
             Self::App(app) => Json::serialize(app, serializer),
@@ -167,6 +172,8 @@ impl fmt::Display for Setting {
             Self::App(None) => f.write_str("take no app's invitations"),
             Self::Batches(true) => f.write_str("take batches"),
             Self::Batches(false) => f.write_str("take no batches"),
+            Self::Withdrawals(true) => f.write_str("let keys leave, and inviters withdraw roles"),
+            Self::Withdrawals(false) => f.write_str("let only owners and admins withdraw roles"),
         }
     }
 }

@@ -4,7 +4,7 @@
 //! node never sends it what it would take for a lie. Where nothing older will do, the node answers
 //! [`NotYet::Outdated`], which ends that request alone.
 
-use crate::{Action, Decline, NotYet, Page, PolicyPage};
+use crate::{Body, Decline, NotYet, Page, PolicyPage};
 
 pub type Version = u8;
 
@@ -13,24 +13,31 @@ pub const UNNAMED: Version = 1;
 pub const V0_6: Version = 2;
 /// The first that reads [atomic batches](crate::AtomicBatch), and the setting for them.
 pub const BATCHES: Version = 3;
+/// The first that reads [withdrawals](crate::Change::Withdraw), grants since them, and their setting.
+pub const WITHDRAWALS: Version = 4;
 /// What this release's clients name.
-pub const LATEST: Version = BATCHES;
+pub const LATEST: Version = WITHDRAWALS;
 
-fn version_for(action: &Action) -> Version {
-    if action.needs_batches() { BATCHES } else { UNNAMED }
+fn version_for(body: &Body) -> Version {
+    if body.needs_withdrawals() {
+        WITHDRAWALS
+    } else if body.action.needs_batches() {
+        BATCHES
+    } else {
+        UNNAMED
+    }
 }
 
 impl Page {
     /// Whether a client of this version can decode it. For an older one, that takes a pass over its bytes.
     pub fn is_legible_to(&self, client: Version) -> bool {
-        client >= LATEST
-            || !self.runs.iter().any(|run| run.has(|write| client < version_for(&write.body.action)))
+        client >= LATEST || !self.runs.iter().any(|run| run.has(|write| client < version_for(&write.body)))
     }
 }
 
 impl PolicyPage {
     pub fn is_legible_to(&self, client: Version) -> bool {
-        self.entries.iter().all(|entry| client >= version_for(&entry.write.body.action))
+        self.entries.iter().all(|entry| client >= version_for(&entry.write.body))
     }
 }
 
@@ -64,6 +71,7 @@ impl Decline {
             // No truer answer ends a read of 0.5.0, which would otherwise ask again for ever.
             Outdated => (V0_6, Self::NotReader),
             NoBatches | OverBurst { .. } | NetworkOutdated => (BATCHES, Self::NotYet(NotEntitled)),
+            Withdrawn { .. } | NoWithdrawals => (WITHDRAWALS, Self::NotYet(NotEntitled)),
         };
         if client >= since { self } else { earlier }
     }

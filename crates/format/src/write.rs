@@ -219,6 +219,16 @@ impl Body {
         Self { ns, id, order: Order::Free, expect_seq: None, action }
     }
 
+    /// Whether it is a withdrawal, a grant since one, or has the setting for them. Older nodes and clients cannot decode those.
+    #[inline]
+    pub fn needs_withdrawals(&self) -> bool {
+        let needs = |change: &Change| match change {
+            Change::Set(all) => all.iter().any(|one| matches!(one, Setting::Withdrawals(_))),
+            other => matches!(other, Change::Withdraw { .. }),
+        };
+        self.order.since().is_some() || self.action.changes().iter().any(needs)
+    }
+
     /// What `author` signs.
     pub fn digest(&self, author: Author) -> Hash {
         self.digest_of(author, self.action.content())
@@ -423,7 +433,9 @@ impl Write {
                     && first.changes.iter().all(change_fits)
             }
         };
-        if signers_fit && action_fits { Ok(()) } else { Err(Refusal::Malformed) }
+        let order_fits = self.body.order.since().is_none()
+            || matches!(&self.body.action, Action::Change(change) if change.gives().is_some());
+        if signers_fit && action_fits && order_fits { Ok(()) } else { Err(Refusal::Malformed) }
     }
 }
 
@@ -446,7 +458,7 @@ fn change_fits(change: &Change) -> bool {
             Change::GrantRoles { roles, keys } => {
                 roles.len() > 1 && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
             }
-            Change::AppGrant { roles, keys } => {
+            Change::AppGrant { roles, keys } | Change::Withdraw { roles, keys, .. } => {
                 !roles.is_empty() && roles.is_sorted_by(|a, b| a < b) && keys_fit(keys)
             }
             Change::SetOwners(owners) | Change::Recover(owners) => owners_fit(owners),

@@ -203,6 +203,11 @@ fn explain(outcome: Outcome, signer: Option<&Label>) -> Option<String> {
         (Outcome::NotYet(NotYet::NotEntitled), Some(key)) => {
             format!("{key}, or its inviter, lacks the right to do this; `keelway ns policy` shows who has it")
         }
+        (Outcome::NotYet(why @ NotYet::Withdrawn { at }), _) => {
+            format!(
+                "{why}: a guest needs a `keelway grant` in place of its invitation, and a proposal `--since {at}`"
+            )
+        }
         (Outcome::NotYet(why @ NotYet::TicketLapsed), _) => {
             format!("{why}: its owner gets another, and runs `keelway ticket use`")
         }
@@ -211,6 +216,9 @@ fn explain(outcome: Outcome, signer: Option<&Label>) -> Option<String> {
         }
         (Outcome::NotYet(NotYet::OverQuota), _) => {
             "the app is over its quota: get a larger ticket, and run `keelway ticket use`".into()
+        }
+        (Outcome::NotYet(why @ NotYet::NoWithdrawals), _) => {
+            format!("{why}, with `keelway ns set --withdrawals`")
         }
         (Outcome::NotYet(NotYet::NoBatches), _) => {
             "the namespace takes no batches: its owners allow them with `keelway ns set --batches`".into()

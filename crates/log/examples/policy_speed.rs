@@ -36,7 +36,7 @@ fn median_ns(sample: impl FnMut(usize) -> Duration) -> u128 {
 fn main() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     println!(
-        "     keys  data ns  grant ns  revoke ns  all fall ns  worst single grant µs  worst bulk grant µs"
+        "     keys  data ns  grant ns  withdraw ns  revoke ns  all fall ns  worst single grant µs  worst bulk grant µs"
     );
     for count in [10, 10_000, 500_000, 4_000_000] {
         let [owner, admin, inviter] = [(); 3].map(|()| PublicKey(rng.random()));
@@ -54,9 +54,13 @@ fn main() {
         let data = median_ns(|_| land(&mut log, keys[rng.random_range(0..count)], Action::data("bid")));
         let fresh: Vec<PublicKey> = (0..SAMPLES).map(|_| PublicKey(rng.random())).collect();
         let granted = median_ns(|at| land(&mut log, inviter, grant(Role::Writer, &fresh[at..=at])));
+        let withdraw = |key| Action::change(Change::withdraw(Role::ALL, vec![key]));
+        let withdrawn = median_ns(|at| land(&mut log, admin, withdraw(fresh[at])));
         let revoked = median_ns(|at| land(&mut log, admin, revoke(fresh[at])));
         let fall = land(&mut log, owner, revoke(admin)).as_nanos();
         assert!(log.policy().is_some_and(|policy| !policy.may_write(&keys[0], Time(0))));
-        println!("{count:9} {data:8} {granted:9} {revoked:10} {fall:12} {single:22} {bulk:20}");
+        println!(
+            "{count:9} {data:8} {granted:9} {withdrawn:12} {revoked:10} {fall:12} {single:22} {bulk:20}"
+        );
     }
 }

@@ -75,9 +75,10 @@ fn named_items(action: &Action) -> u64 {
         _ => 1,
     };
     let of = |change: &Change| match change {
-        Change::Grant { keys, .. } | Change::Revoke { keys, .. } | Change::SetOverseers { keys, .. } => {
-            keys.len() as u64
-        }
+        Change::Grant { keys, .. }
+        | Change::Revoke { keys, .. }
+        | Change::Withdraw { keys, .. }
+        | Change::SetOverseers { keys, .. } => keys.len() as u64,
         Change::GrantRoles { roles, keys } | Change::AppGrant { roles, keys } => {
             (roles.len() * keys.len()) as u64
         }
@@ -101,7 +102,7 @@ fn is_owners_setting(policy: &Policy, change: &Change) -> bool {
     rank_for(policy, change) == Rank::Owner
 }
 
-/// The change, if it is a setting or a revocation.
+/// The change, if it is a setting, a revocation or a withdrawal.
 pub fn guard(action: &Action) -> Option<&Change> {
     match action {
         Action::Change(change) if change.roles().is_empty() => Some(change),
@@ -210,12 +211,18 @@ impl Policy {
         self.keys.table.get(key).is_some_and(|record| record.can_lose(falls))
     }
 
-    /// Whether this is a revocation that takes something from at least half of the keys that it lists.
+    /// Whether this is a revocation or a withdrawal that takes something from at least half of the keys that it lists.
     /// The grants in the log bound how many of these there can be.
     pub fn takes_rights_away(&self, action: &Action) -> bool {
-        let Some(Change::Revoke { keys, grants }) = guard(action) else { return false };
-        let loses = |key: &&PublicKey| self.can_lose(key, *grants == Grants::Fall);
-        let mut losers: Vec<&PublicKey> = keys.iter().filter(loses).collect();
+        let (keys, mut losers): (_, Vec<&PublicKey>) = match guard(action) {
+            Some(Change::Revoke { keys, grants }) => {
+                (keys, keys.iter().filter(|key| self.can_lose(key, *grants == Grants::Fall)).collect())
+            }
+            Some(Change::Withdraw { roles, keys, .. }) => {
+                (keys, keys.iter().filter(|key| self.has_any_role(key, roles)).collect())
+            }
+            _ => return false,
+        };
         losers.sort_unstable();
         losers.dedup();
         2 * losers.len() >= keys.len()

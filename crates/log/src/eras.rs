@@ -55,7 +55,8 @@ impl Policy {
     /// Only a leader asks this. Logs of 0.5.0 hold such writes, and followers and auditors must go on taking them.
     fn has_renumbered(&self, body: &Body) -> bool {
         body.order.era() != self.era()
-            && body.action.last_named(body.expect_seq) > self.eras.shared_with(body.order.era())
+            && body.action.last_named(body.expect_seq).max(body.order.since().unwrap_or(0))
+                > self.eras.shared_with(body.order.era())
             && rule("numbers-name-their-era")
     }
 

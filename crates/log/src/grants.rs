@@ -5,6 +5,7 @@
 //! owners. A grant that has fallen never stands again.
 
 mod oversight;
+mod withdrawals;
 
 use crate::table::{Row, Table};
 use keelway_format::{Grants, PublicKey, Role, Seq};
@@ -84,6 +85,8 @@ pub(crate) struct Record {
     pub former_owner: bool,
     /// Whether it has been an overseer, or this is a catalog that has given it a role in its app.
     pub has_app_role: bool,
+    /// The highest that it had before a withdrawal, if it had ever been granted by then.
+    pub former_rank: Option<Rank>,
     grants: SmallVec<[Grant; 1]>,
 }
 
@@ -94,6 +97,7 @@ impl Default for Record {
             trusted_until: Seq::MAX,
             former_owner: false,
             has_app_role: false,
+            former_rank: None,
             grants: SmallVec::new(),
         }
     }
@@ -106,7 +110,7 @@ impl Record {
 
     /// Whether a revocation would take anything from this key. `falls` says that its grants would all fall.
     pub fn can_lose(&self, falls: bool) -> bool {
-        (self.former_owner || self.has_app_role || !self.grants.is_empty())
+        (self.former_owner || self.has_app_role || self.former_rank.is_some() || !self.grants.is_empty())
             && (self.revoked_at.is_none() || (falls && self.trusted_until > 0))
     }
 }
@@ -121,6 +125,7 @@ pub(crate) struct Keys {
     /// say in who may revoke the key, or in whether an invitation is recorded.
     spare: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
     oversight: oversight::Oversight,
+    withdrawals: Option<Box<withdrawals::Withdrawals>>,
 }
 
 impl Keys {
@@ -192,7 +197,9 @@ impl Keys {
             && match grant.issuer {
                 Issuer::Owners | Issuer::Owner(_) => true,
                 Issuer::Overseer(_, appointment) => self.stands(self.oversight.get(appointment)),
-                Issuer::Delegate(_) => issuer.grants.iter().any(entitled),
+                Issuer::Delegate(row) => {
+                    issuer.grants.iter().any(entitled) || self.ended_after(row, grant.at).any(entitled)
+                }
             }
     }
 

@@ -23,6 +23,8 @@ pub struct Policy {
     public: bool,
     open: bool,
     batches: bool,
+    /// Whether keys below an admin may withdraw roles.
+    pub(crate) takes_withdrawals: bool,
     pub(crate) eras: Eras,
     shut: bool,
     closed_at: Option<Seq>,
@@ -211,10 +213,10 @@ impl Policy {
         self.keys.holds(record, &wanted) || self.keys.spare_rights(key).any(|right| wanted(right.role))
     }
 
-    /// Whether an inviter would revoke a key that another has vouched for by a spare grant. Leaders do not admit
-    /// that. The accept function takes it.
+    /// Whether an inviter would revoke a key that another has vouched for by a spare grant, or withdraw its roles. Leaders
+    /// do not admit that. The accept function takes it.
     pub fn revokes_anothers_guest(&self, write: &Write) -> bool {
-        let (Signers::Key(signer, _), [Change::Revoke { keys, .. }]) =
+        let (Signers::Key(signer, _), [Change::Revoke { keys, .. } | Change::Withdraw { keys, .. }]) =
             (&write.signers, write.body.action.changes())
         else {
             return false;
@@ -222,13 +224,19 @@ impl Policy {
         self.rank_of(signer) == Rank::Inviter
             && keys
                 .iter()
+                .filter(|key| *key != signer)
                 .flat_map(|key| self.keys.spare_rights(key))
                 .any(|right| right.issuer != Some(*signer))
     }
 
+    /// Whether the key holds one of these roles.
+    pub fn has_any_role(&self, key: &PublicKey, roles: &[Role]) -> bool {
+        self.unrevoked(key).is_some_and(|record| self.holds(key, record, |held| roles.contains(&held)))
+    }
+
     /// Whether the key holds exactly this role. Owning, or holding a higher role, does not count.
     pub fn has_role(&self, key: &PublicKey, role: Role) -> bool {
-        self.unrevoked(key).is_some_and(|record| self.holds(key, record, |held| held == role))
+        self.has_any_role(key, &[role])
     }
 
     /// Whether a reader who has proved this key, or none, may read.
@@ -242,10 +250,11 @@ impl Policy {
         self.public || key.is_some_and(|key| self.is_owner(key) || reads(key))
     }
 
-    /// The revocation that took the right to read from this key, if its grant still stands.
+    /// The revocation that took the right to read from this key, if its grant still stands, or else the withdrawal.
     pub fn read_until(&self, key: &PublicKey) -> Option<Seq> {
         let record = self.keys.table.get(key)?;
-        record.revoked_at().filter(|_| self.holds(key, record, |role| role != Role::Writer))
+        let revoked_at = record.revoked_at().filter(|_| self.holds(key, record, |role| role != Role::Writer));
+        revoked_at.or_else(|| self.keys.read_until(key))
     }
 
     /// Whether the key may write data stamped `time`, with no invitation.
@@ -290,7 +299,7 @@ impl Policy {
             let held = || recorded().filter(move |right| right.role == role);
             held().count() < GRANTS_PER_ROLE && held().all(|right| right.issuer != Some(invitation.issuer))
         };
-        records(Role::Writer) || (invitation.may_read && records(Role::Reader))
+        self.invited_to(&guest, invitation).into_iter().flatten().any(records)
     }
 
     /// Folds in a policy entry that was accepted at `seq`.
@@ -308,9 +317,8 @@ impl Policy {
             (Action::Data { invitation: Some(invitation), .. }, Some(policy)) => {
                 let issuer = policy.issuer(&invitation.issuer);
                 for (guest, _) in write.signatures() {
-                    policy.keys.grant(&guest, Role::Writer, issuer, seq, true);
-                    if invitation.may_read {
-                        policy.keys.grant(&guest, Role::Reader, issuer, seq, true);
+                    for role in policy.invited_to(&guest, invitation).into_iter().flatten() {
+                        policy.keys.grant(&guest, role, issuer, seq, true);
                     }
                 }
             }
@@ -330,6 +338,7 @@ impl Policy {
             public: false,
             open: false,
             batches: false,
+            takes_withdrawals: false,
             eras: Eras::default(),
             shut: false,
             closed_at: None,
@@ -378,6 +387,9 @@ impl Policy {
                 }
                 keys.iter().for_each(|key| self.keys.revoke(key, *grants, seq))
             }
+            Change::Withdraw { roles, keys, .. } => {
+                keys.iter().for_each(|key| self.keys.withdraw(key, roles, seq))
+            }
             Change::SetOwners(owners) => self.rotate(owners, seq),
             Change::Recover(owners) => {
                 self.rotate(owners, seq);
@@ -412,6 +424,7 @@ impl Policy {
                 Setting::Public(public) => self.public = public,
                 Setting::Open(open) => self.open = open,
                 Setting::Batches(on) => self.batches = on,
+                Setting::Withdrawals(on) => self.takes_withdrawals = on,
                 Setting::Recovery(commitment) => self.recovery = commitment,
                 Setting::App(app) => self.app = app.filter(|app| *app != ns).map(Box::new),
                 Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => {

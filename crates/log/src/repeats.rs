@@ -1,11 +1,13 @@
 //! What owners must repeat of the changes of rights that a recovery has left out.
 
 use crate::{Eras, Policy};
-use keelway_format::{Action, Change, Entry, Grants, Owners, PublicKey, Seq, Write, WriteId, limits};
+use keelway_format::{
+    Action, Change, Entry, Grants, Hash, Original, Owners, PublicKey, Seq, Write, WriteId, limits,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The changes that give a log with these policy entries the effect of `lost`, in order: ends of oversights, at
-/// most one change of owners, and then revocations. A recovery's plan has checked `lost` against the history that saved them.
+/// most one change of owners, revocations, and then withdrawals. A recovery's plan has checked `lost` against the history that saved them.
 pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
     let mut revoked = BTreeMap::new();
     for Entry { write, .. } in entries {
@@ -46,6 +48,39 @@ pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
         changes.extend((!keys.is_empty()).then_some(Change::Revoke { keys, grants }));
     }
     changes
+        .extend(withdrawals(lost, entries, |key| !owners.keys.contains(key) && !revoked.contains_key(key)));
+    changes
+}
+
+/// A key may have been granted again since a withdrawal was repeated. So each repeat names its original, and is made once.
+fn withdrawals(lost: &[Write], entries: &[Entry], may_lose: impl Fn(&PublicKey) -> bool) -> Vec<Change> {
+    let originals = BTreeSet::from_iter(lost.iter().filter_map(original));
+    let (mut done, mut changes) = (BTreeSet::new(), Vec::new());
+    let kept = entries.iter().filter(|_| !originals.is_empty()).map(|entry| (&entry.write, false));
+    for (write, is_lost) in kept.chain(lost.iter().map(|write| (write, true))) {
+        if let [Change::Withdraw { roles, keys, .. }] = write.body.action.changes()
+            && let Some(hash) = original(write).filter(|hash| originals.contains(hash))
+        {
+            let is_due = |key: &PublicKey| done.insert((hash, roles, *key)) && is_lost && may_lose(key);
+            let (keys, copy_of) =
+                (Vec::from_iter(keys.iter().copied().filter(is_due)), Some(Original::Lost { write: hash }));
+            changes.extend((!keys.is_empty()).then(|| Change::Withdraw {
+                roles: roles.clone(),
+                keys,
+                copy_of,
+            }));
+        }
+    }
+    changes
+}
+
+/// The hash of a withdrawal, or of the one that it repeats.
+fn original(write: &Write) -> Option<Hash> {
+    match write.body.action.changes() {
+        [Change::Withdraw { copy_of: Some(Original::Lost { write }), .. }] => Some(*write),
+        [Change::Withdraw { .. }] => Some(write.hash()),
+        _ => None,
+    }
 }
 
 /// Leaders take no new overseers, so a change of overseers that was lost ends that app's oversight.

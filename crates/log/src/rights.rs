@@ -6,8 +6,8 @@
 use crate::grants::{Rank, Record};
 use crate::policy::Policy;
 use keelway_format::{
-    Action, Change, FirstPolicy, Network, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Setting, Signers,
-    Time, Write,
+    Action, Change, FirstPolicy, Grants, Network, NotYet, NsId, Owners, PublicKey, Refusal, Seq, Setting,
+    Signers, Time, Write,
 };
 use keelway_marks::rule;
 
@@ -30,10 +30,11 @@ pub(crate) fn create(network: NsId, first: &FirstPolicy, write: &Write) -> Rulin
 }
 
 fn fits_first_policy(change: &Change) -> bool {
-    use Change::{Close, Delete, Recover, Resume, Revoke, SetOverseers, SetOwners, Trim};
+    use Change::{Close, Delete, Recover, Resume, Revoke, SetOverseers, SetOwners, Trim, Withdraw};
     !matches!(
         change,
         Revoke { .. }
+            | Withdraw { .. }
             | SetOwners(_)
             | Recover(_)
             | Close
@@ -50,13 +51,14 @@ pub(crate) fn rank_for(policy: &Policy, change: &Change) -> Rank {
         Setting::CloseAt(_) | Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_) => {
             Rank::Admin
         }
-        Setting::Extend(_) | Setting::CloseBy(_) | Setting::App(_) => Rank::Admin,
+        Setting::Extend(_) | Setting::CloseBy(_) | Setting::App(_) | Setting::Withdrawals(_) => Rank::Admin,
         Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => Rank::Admin,
         Setting::Public(_) | Setting::Open(_) | Setting::Recovery(_) => Rank::Owner,
         Setting::MaxAge(_) | Setting::MaxBytes(_) | Setting::Batches(_) => Rank::Owner,
     };
     match change {
         Change::Grant { .. } | Change::GrantRoles { .. } | Change::Revoke { .. } => Rank::Inviter,
+        Change::Withdraw { .. } => Rank::None,
         Change::Close => Rank::Admin,
         // Its admins are workers, which can move every place anyway.
         Change::Trim { .. } if policy.is_group => Rank::Admin,
@@ -72,7 +74,10 @@ fn entitled(holds: bool) -> Result<(), NotYet> {
 impl Policy {
     /// Rules on data or a change stamped `time`. Plain data costs one look-up.
     pub(crate) fn rule_on(&self, write: &Write, time: Time) -> Ruling {
-        let right = self.rule_on_rights(write, time)?;
+        let mut right = self.rule_on_rights(write, time)?;
+        if write.body.action.is_policy() {
+            right = right.and_then(|()| self.rule_on_withdrawals(write));
+        }
         let takes_over = matches!(write.body.action.changes(), [Change::Recover(_)]);
         let is_shut_out = self.is_shut() && !takes_over && !self.owners().are_signers(&write.signers);
         Ok(if is_shut_out { Err(NotYet::Frozen { era: self.era() }) } else { right })
@@ -80,7 +85,7 @@ impl Policy {
 
     /// Whether a change is within its signers' rights, whenever it came. The signatures are the caller's to check.
     pub fn entitles(&self, write: &Write) -> bool {
-        self.rule_on(write, Time(0)) == Ok(Ok(()))
+        matches!(self.rule_on(write, Time(0)), Ok(Ok(()) | Err(NotYet::NoWithdrawals)))
     }
 
     fn rule_on_rights(&self, write: &Write, time: Time) -> Ruling {
@@ -158,7 +163,15 @@ impl Policy {
             Change::Grant { .. } | Change::GrantRoles { .. } => {
                 change.roles().iter().all(|role| rank > Rank::from(*role))
             }
-            Change::Revoke { keys, .. } => keys.iter().all(|key| self.may_revoke(rank, signer, key)),
+            Change::Revoke { keys, grants } => keys.iter().all(|key| {
+                // What a key gave with a rank outlasts that rank, and is as safe from lower keys as it was.
+                let former_rank = || self.keys.table.get(key).and_then(|record| record.former_rank);
+                self.may_revoke(rank, signer, key) && (*grants == Grants::Stand || former_rank() < Some(rank))
+            }),
+            Change::Withdraw { roles, keys, .. } => keys.iter().all(|key| match signer == Some(*key) {
+                true => !self.is_owner(key) && self.has_any_role(key, roles),
+                false => self.may_revoke(rank, signer, key),
+            }),
             Change::Recover(owners) => {
                 self.recovery() == Some(owners.commitment()) && owners.are_signers(signers)
             }

@@ -17,6 +17,7 @@ pub struct Summary<'a> {
     public: bool,
     open: bool,
     batches: bool,
+    withdrawals: bool,
     #[serde(flatten)]
     closing: ClosingState,
     #[serde(serialize_with = "as_text")]
@@ -60,6 +61,7 @@ impl Policy {
             public: self.is_public(),
             open: self.is_open(),
             batches: self.takes_batches(),
+            withdrawals: self.takes_withdrawals,
             closing,
             close_at: self.closing.close_at,
             extend_ms: self.closing.extend_ms,

@@ -14,7 +14,7 @@ use std::ops::{Index, IndexMut};
 const CHUNK_ROWS: usize = 4096;
 const SHARDS: u64 = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Row(u32);
 
 /// Half of a key's hash beside its row, so that a shard grows without touching the rows.

@@ -8,7 +8,7 @@ use crate::host::Host;
 use crate::messages::record::Row;
 use keelway_format::{Write, decode};
 use keelway_marks::rule;
-use keelway_roster::version::{BATCHES, Version};
+use keelway_roster::version::{BATCHES, FIRST, LATEST, Version, WITHDRAWALS};
 use keelway_store::StoreError;
 
 /// Why a node that the stewards have left behind rejects a batch, if that comes before their entry.
@@ -36,19 +36,30 @@ impl Host {
 
     /// Marks the data folder for these writes from another node, since this one's copy of the roster may be behind.
     /// False if this release is too old for one of them.
-    pub(crate) fn make_room_for<'a>(&mut self, mut writes: impl Iterator<Item = &'a Write>) -> bool {
-        if self.storage.version() >= BATCHES || !writes.any(|write| write.body.action.needs_batches()) {
-            return true;
-        }
-        self.storage.raise(BATCHES.min(self.tuning.version));
-        self.tuning.version >= BATCHES
+    pub(crate) fn make_room_for<'a>(&mut self, writes: impl Iterator<Item = &'a Write>) -> bool {
+        let stored = self.storage.version();
+        let needed = if stored >= LATEST { None } else { writes.map(since).max() };
+        let Some(needed) = needed.filter(|needed| *needed > stored.max(FIRST)) else { return true };
+        self.storage.raise(needed.min(self.tuning.version));
+        self.tuning.version >= needed
+    }
+}
+
+/// The first version that can decode the write.
+fn since(write: &Write) -> Version {
+    if write.body.needs_withdrawals() {
+        WITHDRAWALS
+    } else if write.body.action.needs_batches() {
+        BATCHES
+    } else {
+        FIRST
     }
 }
 
 /// Whether a node of a network at this version may be unable to decode the write. No link or log may carry it then.
 #[inline]
 pub fn is_too_new(write: &Write, network: Version) -> bool {
-    network < BATCHES && write.body.action.needs_batches() && rule("core.batches_wait_for_the_version")
+    network < LATEST && network.max(FIRST) < since(write) && rule("core.batches_wait_for_the_version")
 }
 
 /// Fails if a release that speaks up to `spoken` is too old for data at the version `found`.

@@ -11,9 +11,10 @@ pub struct Literacy {
     version: AtomicU8,
 }
 
-/// What a client that is too old for a live page gets in its place, which is made once for them all.
+/// What a client that is too old for a live page gets in its place, which is made once for them all, with the
+/// first version that needs none.
 #[derive(Default)]
-pub struct StandIn(OnceLock<Option<Arc<Page>>>);
+pub struct StandIn(OnceLock<Option<(Version, Arc<Page>)>>);
 
 impl Default for Literacy {
     fn default() -> Self {
@@ -30,15 +31,14 @@ impl Literacy {
     /// it cannot have them.
     pub fn stand_in<'a>(&self, page: &Page, made: &'a StandIn) -> Option<&'a Arc<Page>> {
         let make = || {
-            let (_, left) = (!page.is_legible_to(UNNAMED)).then(|| page.open().ok())??;
-            Some(Arc::new(Page {
-                left,
-                runs: Vec::new(),
-                right: page.right.clone(),
-                head: page.head.clone(),
-            }))
+            let needed = (UNNAMED..=LATEST).find(|version| page.is_legible_to(*version))?;
+            let (_, left) = (needed > UNNAMED).then(|| page.open().ok())??;
+            let empty = Page { left, runs: Vec::new(), right: page.right.clone(), head: page.head.clone() };
+            Some((needed, Arc::new(empty)))
         };
-        (self.version.load(Relaxed) < LATEST).then(|| made.0.get_or_init(make).as_ref())?
+        let version = self.version.load(Relaxed);
+        let (needed, empty) = (version < LATEST).then(|| made.0.get_or_init(make).as_ref())??;
+        (version < *needed).then_some(empty)
     }
 
     /// Encodes any reply but a live page.

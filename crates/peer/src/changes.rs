@@ -13,8 +13,9 @@ fn change(write: &Write) -> Option<&Change> {
     }
 }
 
+/// A withdrawal counts as one.
 pub fn is_revocation(write: &Write) -> bool {
-    matches!(change(write), Some(Change::Revoke { .. }))
+    matches!(change(write), Some(Change::Revoke { .. } | Change::Withdraw { .. }))
 }
 
 pub fn is_long_list(write: &Write) -> bool {

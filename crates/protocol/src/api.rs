@@ -116,6 +116,9 @@ pub struct Draft {
     pub era: Option<Era>,
     /// The ID of a write by the same key that must be in the log first.
     pub after: Option<WriteId>,
+    /// For a grant, the last entry that the caller knew of. It gives back no role that a later one has withdrawn.
+    /// Without it, `keelway_client` signs the grant again if it must.
+    pub since: Option<Seq>,
     /// How long after the call the write may still land.
     pub lifetime: Duration,
 }
@@ -128,7 +131,7 @@ impl Draft {
     /// As [`Draft::new`], without copying the key.
     pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
         let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
-        Self { ns, key, action, id: None, expect_seq: None, era: None, after: None, lifetime }
+        Self { ns, key, action, id: None, expect_seq: None, era: None, after: None, since: None, lifetime }
     }
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {

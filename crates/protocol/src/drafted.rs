@@ -28,6 +28,7 @@ impl Drafted {
     pub fn new(draft: Draft, called_at: Duration) -> Self {
         let era = match (draft.action.needs_era(draft.expect_seq), draft.action.last_named(draft.expect_seq))
         {
+            _ if draft.since > Some(0) => Some(draft.era.unwrap_or(0)),
             (false, _) => Some(0),
             // A takeover is for the present era, which its signers may have no right to read.
             (true, 0) => draft.era,
@@ -78,8 +79,8 @@ impl Drafted {
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
         self.given = Some((id, good_for));
         self.signing = self.is_gathered.then(|| link.random());
-        let mut order =
-            Order::in_era(self.era.unwrap_or_default(), after.map(|one| one.id).or(self.draft.after));
+        let (era, since) = (self.era.unwrap_or_default(), self.draft.since.unwrap_or(0));
+        let mut order = Order::knowing(era, since, after.map(|one| one.id).or(self.draft.after));
         if self.is_gathered || after.is_some_and(|one| one.signing.is_some()) {
             let nonce = self.signing.or(order.nonce()).unwrap_or_default();
             order = Order::Signing { nonce, after: after.map(Box::new) };

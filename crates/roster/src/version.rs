@@ -15,8 +15,10 @@ pub const FIRST: Version = 9;
 pub const V0_6: Version = 10;
 /// The first with [atomic batches](keelway_format::AtomicBatch).
 pub const BATCHES: Version = 11;
+/// The first with [withdrawals](keelway_format::Change::Withdraw).
+pub const WITHDRAWALS: Version = 12;
 /// The highest that this release speaks.
-pub const LATEST: Version = BATCHES;
+pub const LATEST: Version = WITHDRAWALS;
 
 const NAME_START: &str = "roster v";
 

@@ -51,9 +51,10 @@ enum Step {
     Limits,
     App,
     Batches,
+    Withdraw,
 }
 
-const MIX: [(Step, u32); 25] = [
+const MIX: [(Step, u32); 26] = [
     (Step::Data, 24),
     (Step::Create, 2),
     (Step::Named, 6),
@@ -79,6 +80,7 @@ const MIX: [(Step, u32); 25] = [
     (Step::Limits, 1),
     (Step::App, 1),
     (Step::Batches, 2),
+    (Step::Withdraw, 2),
 ];
 
 struct Tenant {
@@ -143,6 +145,7 @@ impl Workload {
             Step::Create => return self.create(world, at, user),
             Step::Chain => return self.chain(world, at, user),
             Step::Revoke => return self.revoke(world, at),
+            Step::Withdraw => return self.withdraw(world, at),
             Step::CoSign => return self.co_sign(world, at),
             Step::Twins | Step::Retry => return self.repeat(world, at, step == Step::Twins),
             Step::Read | Step::Follow | Step::Ask | Step::Cancel | Step::Hop => {
@@ -322,6 +325,33 @@ impl Workload {
             world.send(number % self.users, Draft::new(app.ns, &key, self.data()), ms(3_000));
         }
         writes
+    }
+
+    /// A key loses roles amid its own writes, and is granted again by one who may or may not know of that.
+    fn withdraw(&mut self, world: &mut World, at: usize) -> usize {
+        let Tenant { app, inviter, keys, .. } = &self.tenants[at];
+        let (ns, key) = (app.ns, if self.dice.chance(0.2) { inviter.clone() } else { self.dice.pick(keys) });
+        let roles = self.dice.pick(&[
+            &Role::ALL[..],
+            &[Role::Writer],
+            &[Role::Reader],
+            &[Role::Inviter, Role::Admin],
+        ]);
+        let withdrawal = Action::change(Change::withdraw(roles.iter().copied(), vec![key.public()]));
+        let grant = Action::change(Change::grant(roles.iter().copied(), vec![key.public()]));
+        let since = Some(self.dice.pick(&[0, 5, 20, 1 << 20, 1 << 20]));
+        let allow = Action::change(Change::set([Setting::Withdrawals(self.dice.chance(0.9))]));
+        let changes = [
+            Draft::new(ns, &app.owner, allow),
+            Draft::new(ns, self.dice.pick(&[&key, &app.owner, &app.owner, inviter]), withdrawal),
+            Draft { since, ..Draft::new(ns, &app.owner, grant) },
+        ];
+        for change in changes.into_iter().take(2 + usize::from(self.dice.chance(0.8))) {
+            world.send(self.user(), Draft::new(ns, &key, self.data()), ms(3_000));
+            world.send(self.user(), change, ms(20_000));
+            world.send(self.user(), Draft::new(ns, &key, self.data()), ms(3_000));
+        }
+        8
     }
 
     /// One change, signed by two different pairs of owners.

@@ -62,6 +62,11 @@ impl AppRights {
         self.change(|app| async move { app.grant(&keys, &roles).await })
     }
 
+    fn withdraw(&self, keys: Vec<String>, names: Vec<String>) -> PyResult<Task> {
+        let (keys, roles) = (self.keys(&keys)?, roles(&names)?);
+        self.change(|app| async move { app.withdraw(&keys, &roles).await })
+    }
+
     fn revoke(&self, keys: Vec<String>, grants_fall: bool) -> PyResult<Task> {
         let keys = self.keys(&keys)?;
         self.change(|app| async move { app.revoke(&keys, grants_fall).await })

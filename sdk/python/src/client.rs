@@ -209,6 +209,20 @@ impl Connection {
         self.change_all(ns, key, changes, id)
     }
 
+    fn withdraw(
+        &self,
+        ns: &str,
+        key: &Key,
+        keys: Vec<String>,
+        roles: Vec<String>,
+        id: Option<String>,
+    ) -> PyResult<Task> {
+        let roles = crate::key::roles(&roles)?;
+        let changes =
+            Changes::of_keys(&key.public_keys(&keys)?, |keys| Change::withdraw(roles.clone(), keys));
+        self.change_all(ns, key, changes, id)
+    }
+
     fn revoke(
         &self,
         ns: &str,

@@ -90,8 +90,7 @@ impl Key {
 }
 
 pub fn roles(names: &[String]) -> PyResult<Vec<Role>> {
-    let all = [Role::Reader, Role::Writer, Role::Inviter, Role::Admin];
-    let role = |name: &String| all.into_iter().find(|known| known.name() == name);
+    let role = |name: &String| Role::ALL.into_iter().find(|known| known.name() == name);
     (names.iter().map(role).collect::<Option<Vec<_>>>().filter(|roles| !roles.is_empty()))
         .ok_or_else(|| PyValueError::new_err("role is 'reader', 'writer', 'inviter' or 'admin'"))
 }

@@ -48,6 +48,7 @@ pub fn setting(name: &str, value: &Bound<PyAny>) -> PyResult<Setting> {
         "extend" => Setting::Extend(seconds()?.map(age_ms).transpose()?),
         "close_by" => Setting::CloseBy(seconds()?.map(time).transpose()?),
         "batches" => Setting::Batches(value.extract()?),
+        "withdrawals" => Setting::Withdrawals(value.extract()?),
         _ => return Err(PyValueError::new_err(format!("there is no setting {name}"))),
     })
 }

@@ -4,6 +4,7 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Entry } from "./format/page.js";
 import { settingsOf } from "./format/settings.js";
 import { type Change, type Role, type Write } from "./format/types.js";
+import { resumedEra } from "./lineage.js";
 
 export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
 const GRANTS_PER_ROLE = 4;
@@ -19,6 +20,10 @@ interface Act {
   appointment?: Given | undefined;
 }
 export type Given = Act & { role: Role };
+/** An entry's era and number, which still rise after a recovery. */
+export type Place = { era: number; seq: number };
+/** One withdrawal of one role. */
+export type Withdrawn = Given & Place & Pick<Change & { kind: "withdraw" }, "copyOf">;
 /** The key's grants at numbers above `trusted` fall. */
 export type Revoked = Act & { trusted: number };
 
@@ -54,6 +59,11 @@ export class History {
   ownedSince = 1;
   readonly appGiven = new Lists<Given>();
   readonly revoked = new Lists<Revoked>();
+  readonly withdrawn = new Lists<Withdrawn>();
+  /** The number of the last withdrawal, or 0. */
+  lastWithdrawal = 0;
+  /** That of its last policy entry. */
+  readonly place: Place = { era: 0, seq: 0 };
   /** Every key that has ever been an owner or an admin. */
   readonly governors = new Set<string>();
   /** Those of them that have been owners. */
@@ -64,7 +74,10 @@ export class History {
   private readonly recorded = new Lists<Given>();
 
   constructor(readonly entries: Entry[]) {
-    for (const { seq, write } of entries) this.fold(seq, write);
+    for (const entry of entries) {
+      Object.assign(this.place, { era: Math.max(this.place.era, resumedEra(entry)), seq: entry.seq });
+      this.fold(entry.seq, entry.write);
+    }
   }
 
   isOwner(key: string): boolean {
@@ -97,6 +110,19 @@ export class History {
     return this.granted.of(key).filter((given) => given.role === role);
   }
 
+  withdrawals(key: string | undefined, role: Role): Withdrawn[] {
+    return this.withdrawn.of(key).filter((one) => one.role === role);
+  }
+
+  /** Whether a grant to this key was withdrawn before entry `by`. */
+  hasEnded(key: string | undefined, { role, seq }: Given, by = Infinity): boolean {
+    return this.withdrawals(key, role).some((one) => seq < one.seq && one.seq < by);
+  }
+
+  hasRole(key: string, role: Role): boolean {
+    return this.rights(key).some((right) => right.role === role);
+  }
+
   /** The first revocation that made some of this key's grants fall, or infinity. */
   felledAt(key: string | undefined): number {
     return this.revoked.of(key).find(({ trusted }) => trusted < Infinity)?.seq ?? Infinity;
@@ -119,12 +145,16 @@ export class History {
     if (this.revoked.has(key)) return [];
     return this.recorded
       .of(key)
-      .filter((given) => this.lasts(given))
+      .filter((given) => this.lasts(given) && !this.hasEnded(key, given))
       .concat(this.appointment(key) ?? []);
   }
 
   private lasts({ seq, issuer, rank, role, appointment }: Given): boolean {
-    const entitles = (basis: Given) => basis.seq < seq && RANK[basis.role] > RANK[role] && this.lasts(basis);
+    const entitles = (basis: Given) =>
+      basis.seq < seq &&
+      RANK[basis.role] > RANK[role] &&
+      this.lasts(basis) &&
+      !this.hasEnded(issuer, basis, seq);
     return (
       seq <= least(this.revoked.of(issuer)) &&
       (rank === RANK.owner ||
@@ -145,7 +175,7 @@ export class History {
     } else if (action.invitation) {
       const { issuer, mayRead } = action.invitation;
       const roles: Role[] = mayRead ? ["writer", "reader"] : ["writer"];
-      for (const role of roles)
+      for (const role of roles.filter((role) => this.withdrawals(keys[0], role).length === 0))
         this.record(keys[0]!, {
           seq,
           issuer,
@@ -172,6 +202,13 @@ export class History {
       if (act.rank < RANK.owner) handedOn.set(act.issuer!, act.seq);
       this.offices.set(change.app, { appointment, handedOn, keys: new Set(change.keys) });
       for (const key of change.keys) this.governors.add(key);
+    } else if (change.kind === "withdraw") {
+      this.lastWithdrawal = act.seq;
+      for (const key of change.keys) {
+        for (const role of change.roles)
+          this.withdrawn.add(key, { ...act, ...this.place, role, copyOf: change.copyOf });
+        for (const { keys } of change.roles.includes("admin") ? this.offices.values() : []) keys.delete(key);
+      }
     } else if ("keys" in change) {
       for (const role of "role" in change ? [change.role] : change.roles) {
         const given = { ...act, role };
@@ -196,7 +233,7 @@ export class History {
 
   private record(key: string, given: Given): void {
     const standing = this.recorded.of(key).filter((one) => this.lasts(one));
-    const held = standing.filter(({ role }) => role === given.role);
+    const held = standing.filter((one) => one.role === given.role && !this.hasEnded(key, one));
     if (held.length < GRANTS_PER_ROLE && held.every(({ issuer }) => issuer !== given.issuer))
       this.recorded.set(key, [...standing, given]);
   }

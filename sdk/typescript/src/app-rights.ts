@@ -4,16 +4,19 @@
  */
 
 import { type Given, type History, least, RANK, type Revoked } from "./app-history.js";
-import { grantOf, inOrder } from "./format/settings.js";
-import { type Change, type Grants, LIMITS, type Role } from "./format/types.js";
+import { copiesIn, isLater, withdrawalIn } from "./app-withdrawals.js";
+import { grantOf, inOrder, withdrawalOf } from "./format/settings.js";
+import { type Change, type Grants, LIMITS, type Role, ROLES } from "./format/types.js";
 
-/** One grant or ban, as a caller asks for it. A ban has no roles. */
+/** One grant, withdrawal or ban, as a caller asks for it. A ban has no roles. */
 export interface Asked {
   keys: Set<string>;
   roles?: Role[];
   grantsFall?: boolean;
-  /** Whether it asks for all that the catalog has taken away: its bans, and the end of its former recovery commitments. */
+  /** Whether it asks for all that the catalog has taken away: its bans and withdrawals, and the end of its former recovery commitments. */
   isSync?: boolean;
+  /** A withdrawal has only this. */
+  withdrawn?: { keys: Set<string>; roles: Role[] };
 }
 
 export const NOTHING_NEW: Asked = { keys: new Set() };
@@ -43,6 +46,10 @@ function revocations(lot: History, bans: Ban[]): Change[] {
 export const makesGrantsFall = (change: Change): boolean =>
   change.kind === "revoke" && change.grants.kind !== "stand";
 
+/** Whether a namespace can come to lack something by this change. */
+export const needsNewPlan = (change: Change): boolean =>
+  makesGrantsFall(change) || change.kind === "withdraw";
+
 const tighten = (bans: Map<string, number>, [key, trusted]: Ban) =>
   bans.set(key, Math.min(trusted, bans.get(key) ?? Infinity));
 
@@ -54,15 +61,21 @@ export class Rights {
     return roles && [...keys].sort().flatMap((key) => this.bans(key))[0]?.seq;
   }
 
-  /** Whether the catalog might take this revocation from `me`, though it would be no ban. */
+  /** Whether the catalog might take this change from `me`, though it would not count for the app. */
   isBeyond(me: string, asked: Asked): boolean {
+    if (asked.withdrawn) return this.catalog.rank(me) < RANK.owner;
     const ban = { seq: Infinity, trusted: 0, issuer: me, rank: this.catalog.rank(me) };
     return ban.rank > 0 && !asked.roles && this.unbanned(me, asked).some(([key]) => !this.counts(key, ban));
   }
 
   /** What `me` must add to the catalog. After a change that `makesGrantsFall`, more may be missing. */
   unrecorded(me: string, asked: Asked): Change[] {
-    const { keys, roles } = asked;
+    const { keys, roles, withdrawn } = asked;
+    // A withdrawal is always new, since a namespace may have granted the key after the last.
+    if (withdrawn) {
+      const lists = inLists([...withdrawn.keys].map((key) => [key, withdrawn.roles]));
+      return [...lists].map(([roles, keys]) => withdrawalOf(roles, keys));
+    }
     if (!roles) return revocations(this.catalog, this.unbanned(me, asked));
     const lacks = (key: string) =>
       roles.some((role) => !this.standing(key).some((given) => given.role === role && given.issuer === me));
@@ -71,9 +84,9 @@ export class Rights {
   }
 
   /**
-   * The changes that a namespace lacks, in the order in which they must land: the bans, the roles, the setting that
-   * lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
-   * and gives that last. After a change that `makesGrantsFall`, other things may be missing.
+   * The changes that a namespace lacks, in the order in which they must land: the bans, the withdrawals, the roles,
+   * the setting that lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
+   * and gives that last. After a change that `needsNewPlan`, other things may be missing.
    */
   missing(lot: History, me: string, asked: Asked): Change[] {
     const [{ catalog }, rank, banned] = [this, lot.rank(me), this.banned(asked)];
@@ -89,7 +102,12 @@ export class Rights {
     const give = (key: string, role: Role) => {
       const lasts = ({ issuer }: Given) => issuer === undefined || issuer === me || lot.isOwner(issuer);
       const isBarred = allowed.has(key) || lot.revoked.has(key) || this.bans(key).length > 0;
-      if (!isBarred && !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given)))
+      const isBehind = copiesIn(lot, catalog, me, key, role).some(({ upTo }) => isLater(upTo, catalog.place));
+      if (
+        !isBarred &&
+        !isBehind &&
+        !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given))
+      )
         roles.set(key, inOrder([...(roles.get(key) ?? []), role]));
     };
     const isTrusted = ({ issuer }: Given) =>
@@ -97,7 +115,11 @@ export class Rights {
     for (const key of copies ? catalog.appGiven.keys() : [])
       for (const { role } of this.standing(key).filter(isTrusted))
         if (rank > RANK[role] && !this.hasHad(lot, me, key, role)) give(key, role);
-    for (const key of asked.keys) for (const role of asked.roles ?? []) give(key, role);
+    // An owner's grant is in the catalog, where a withdrawal may have followed it.
+    const isRecorded = catalog.rank(me) === RANK.owner;
+    for (const key of asked.keys)
+      for (const role of asked.roles ?? [])
+        if (!(isRecorded && this.hasWithdrawn(key, role))) give(key, role);
 
     const invites = () => [...catalog.appGiven.values()].flat().some(({ role }) => RANK[role] > 0);
     const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
@@ -107,8 +129,10 @@ export class Rights {
       lot.recovery && lot.recovery !== catalog.recovery && catalog.commitments.has(lot.recovery);
     const recovery: Change = { kind: "set_recovery", commitment: catalog.recovery };
     const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
+    const [withdrawals, beyond] = this.missingWithdrawals(lot, me, asked, (key) => mayBan([key, Infinity]));
     return [
       ...revocations(lot, [...allowed]),
+      ...withdrawals,
       ...[...grants].map(([names, keys]) => grantOf(names.split(",") as Role[], keys)),
       ...(takesGuests ? [setting] : []),
       ...(rank === RANK.owner ? this.missingOwnership(lot, me) : []),
@@ -116,8 +140,64 @@ export class Rights {
         lot,
         bans.filter((ban) => !mayBan(ban)),
       ),
+      ...beyond,
       ...(asked.isSync && rank < RANK.owner && isStale ? [recovery] : []),
     ];
+  }
+
+  /** The withdrawals that a namespace lacks: first those that `me` may make, and then those of the others that are asked for. */
+  private missingWithdrawals(
+    lot: History,
+    me: string,
+    { withdrawn, isSync }: Asked,
+    mayWithdraw: (key: string) => boolean,
+  ): [Change[], Change[]] {
+    const { catalog } = this;
+    const lacks = (key: string, role: Role) => {
+      const last = withdrawalIn(catalog, key, role);
+      const isAsked = (isSync || withdrawn?.keys.has(key)) && this.hasWithdrawn(key, role);
+      if (!last || !(mayWithdraw(key) || isAsked)) return false;
+      return copiesIn(lot, catalog, me, key, role).every(({ upTo }) => isLater(last, upTo));
+    };
+    const all = [...catalog.withdrawn.keys()]
+      .filter((key) => !lot.revoked.has(key) && !catalog.isOwner(key))
+      .map((key) => ({ key, roles: ROLES.filter((role) => lacks(key, role)) }))
+      .filter(({ roles }) => roles.length > 0);
+    const copyOf = { kind: "app", app: catalog.entries[0]!.ns, ...catalog.place } as const;
+    // The keys that lose something go first and apart, since no quota or block stops such a list.
+    const changes = (may: boolean) =>
+      [true, false].flatMap((loses) => {
+        const some = all.filter(
+          ({ key, roles }) =>
+            mayWithdraw(key) === may && roles.some((role) => lot.hasRole(key, role)) === loses,
+        );
+        const lists = [
+          ...inLists(some.map(({ key, roles }) => [key, roles.map((role) => ROLES.indexOf(role)).join("")])),
+        ];
+        return lists
+          .sort(([a], [b]) => Number(a > b) - Number(a < b))
+          .map(([places, keys]): Change => ({
+            kind: "withdraw",
+            roles: [...places].map((at) => ROLES[Number(at)]!),
+            keys,
+            copyOf,
+          }));
+      });
+    return [changes(true), changes(false)];
+  }
+
+  /** Whether the app's last word on a role is a withdrawal. */
+  private hasWithdrawn(key: string, role: Role): boolean {
+    return (
+      !!withdrawalIn(this.catalog, key, role) && !this.standing(key).some((given) => given.role === role)
+    );
+  }
+
+  private unwithdrawn(key: string): Given[] {
+    const { catalog } = this;
+    return catalog.appGiven
+      .of(key)
+      .filter(({ role, seq }) => seq > (withdrawalIn(catalog, key, role)?.seq ?? 0));
   }
 
   /**
@@ -145,12 +225,14 @@ export class Rights {
     const banned = new Map<string, number>();
     if (roles) return banned;
     for (const key of keys) banned.set(key, grantsFall ? 0 : Infinity);
-    for (const [key, all] of this.catalog.appGiven) {
+    for (const key of this.catalog.appGiven.keys()) {
       const isCovered = (fallen: Role) =>
         this.standing(key).some(
           ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
         );
-      const lost = all.filter((one) => keys.has(one.issuer!) && this.hasFallen(one) && !isCovered(one.role));
+      const lost = this.unwithdrawn(key).filter(
+        (one) => keys.has(one.issuer!) && this.hasFallen(one) && !isCovered(one.role),
+      );
       if (lost.length > 0 && !this.catalog.isOwner(key))
         tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);
     }
@@ -192,7 +274,7 @@ export class Rights {
   private standing(key: string): Given[] {
     const hasLapsed = ({ role, issuer }: Given) =>
       role === "inviter" && issuer === key && !this.catalog.isOwner(key);
-    return this.catalog.appGiven.of(key).filter((given) => !this.hasFallen(given) && !hasLapsed(given));
+    return this.unwithdrawn(key).filter((given) => !this.hasFallen(given) && !hasLapsed(given));
   }
 
   /** Time stamps join the two logs' numbers. */
@@ -206,9 +288,10 @@ export class Rights {
       return lot.entries.findLast(({ time }) => time <= until)?.seq ?? 0;
     };
     for (const key of this.catalog.revoked.keys()) {
-      const isGuest = lot
-        .rights(key)
-        .every(({ issuer }) => this.bans(key).some((ban) => ban.issuer === issuer));
+      const wasInviter = lot.withdrawals(key, "inviter").length > 0 && lot.given(key, "inviter").length > 0;
+      const isGuest =
+        !wasInviter &&
+        lot.rights(key).every(({ issuer }) => this.bans(key).some((ban) => ban.issuer === issuer));
       const bans = this.bans(key, lot.governors.has(key) ? RANK.owner : isGuest ? RANK.inviter : RANK.admin);
       if (bans.length > 0) ban(key, inLot(least(bans)));
     }
@@ -218,13 +301,13 @@ export class Rights {
 
   /**
    * A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
-   * hold if the app's own ban of the copier makes it fall.
+   * hold if the app's own ban of the copier makes it fall, or the app has withdrawn the role since.
    */
   private hasHad(lot: History, me: string, key: string, role: Role): boolean {
+    const copiedAt = copiesIn(lot, this.catalog, me, key, role).at(-1)?.seq ?? 0;
     return lot
       .given(key, role)
-      .some(
-        ({ rank, issuer }) => (rank === RANK.owner || issuer === me) && least(this.bans(issuer)) === Infinity,
-      );
+      .filter(({ seq, rank, issuer }) => seq > copiedAt && (rank === RANK.owner || issuer === me))
+      .some((given) => least(this.bans(given.issuer)) === Infinity || lot.hasEnded(key, given));
   }
 }

@@ -7,16 +7,18 @@
 
 import { Handover } from "./app-handover.js";
 import { History, RANK } from "./app-history.js";
-import { type Asked, makesGrantsFall, NOTHING_NEW, Rights } from "./app-rights.js";
+import { type Asked, makesGrantsFall, needsNewPlan, NOTHING_NEW, Rights } from "./app-rights.js";
 import { inEach, NOT_ENTITLED, savedIn, Sweeper, trimmedOf } from "./app-sweep.js";
+import { knowsLess } from "./app-withdrawals.js";
 import type { Client } from "./client.js";
 import { parseKey } from "./format/printed.js";
 import { inOrder } from "./format/settings.js";
-import type { Change, Owners, Role } from "./format/types.js";
+import { type Change, type Owners, type Role, ROLES } from "./format/types.js";
 import type { Signer } from "./format/write.js";
 import { checkPublic, invite, type Terms } from "./key.js";
 import { only } from "./options.js";
 import type { ReadError, Written } from "./outcome.js";
+import { isWithdrawn } from "./withdrawals.js";
 
 const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
@@ -92,7 +94,20 @@ export class App {
   }
 
   /**
-   * Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks.
+   * Takes roles from keys, by default all, in the catalog and all the app's namespaces, and keeps their invitations out
+   * of later ones too. They can be granted again. It takes an owner of the catalog, and throws where a ban does.
+   */
+  async withdraw(keys: string | string[], options: { role?: Role | Role[] } = {}): Promise<void> {
+    only(options, "role");
+    const withdrawn = { keys: keysOf(keys), roles: inOrder([options.role ?? ROLES].flat()) };
+    const recorded = await this.record({ ...NOTHING_NEW, withdrawn });
+    if (recorded) savedIn(this.catalog, recorded);
+    const trimmed = await this.inEach({ ...NOTHING_NEW, withdrawn });
+    if (trimmed) throw trimmed;
+  }
+
+  /**
+   * Gives each of the app's namespaces the bans, withdrawals, roles and recovery commitment that it lacks.
    * As a ban does, it throws for a foreign namespace or a trimmed listing, and where this key may not take away
    * what the catalog has.
    */
@@ -129,8 +144,8 @@ export class App {
 
   /** Puts a change in the catalog, unless it is there. The holders of the roles that fall are banned in a second round. */
   private async record(asked: Asked, isFirst = true): Promise<Written | undefined> {
-    if (asked.keys.size === 0 || asked.roles?.length === 0)
-      return { outcome: "refused", reason: "malformed" };
+    const { keys, roles } = asked.withdrawn ?? asked;
+    if (keys.size === 0 || roles?.length === 0) return { outcome: "refused", reason: "malformed" };
     const [rights, me] = [await this.rights(), this.as.key.public];
     const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
     if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };
@@ -141,11 +156,13 @@ export class App {
   }
 
   /** The first that is not saved, or else the last. */
-  private async sendAll(ns: string, changes: Change[]): Promise<Written | undefined> {
+  private async sendAll(ns: string, changes: Change[], since?: number): Promise<Written | undefined> {
     let last;
     for (const change of changes) {
       // Its numbers come from the policy that was just read.
-      last = await this.client.change(ns, change, { ...this.as, era: this.client.knownEra(ns) });
+      last = await (since === undefined
+        ? this.client.change(ns, change, { ...this.as, era: this.client.knownEra(ns) })
+        : this.client.copy(ns, change, this.as, since));
       if (last.outcome !== "saved") break;
     }
     return last;
@@ -169,13 +186,24 @@ export class App {
     return trimmed;
   }
 
-  private async complete(ns: string, lot: History, rights: Rights, asked: Asked): Promise<void> {
+  private async complete(
+    ns: string,
+    lot: History,
+    rights: Rights,
+    asked: Asked,
+    overtaken = -1,
+  ): Promise<void> {
+    // This sweep's own copy of a withdrawal may have landed on a grant that a later sweep has made.
+    if (knowsLess(rights.catalog, lot)) rights = await this.rights();
     const changes = lot.isDeleted ? [] : rights.missing(lot, this.as.key.public, asked);
-    const fall = changes.findIndex(makesGrantsFall);
+    const fall = changes.findIndex(needsNewPlan);
     if (fall >= 0) changes.length = fall + 1;
-    const written = await this.sendAll(ns, changes);
+    const written = await this.sendAll(ns, changes, lot.lastWithdrawal);
     const refusal = written?.outcome === "refused" && written.reason;
     if (!written || refusal === "deleted") return;
+    // A withdrawal has come meanwhile, unless the policy showed none when a node last said so.
+    if (isWithdrawn(written) && overtaken < lot.lastWithdrawal)
+      return this.complete(ns, await this.sweeper.history(ns), rights, asked, lot.lastWithdrawal);
     // A key has been revoked meanwhile, and the next round leaves it out.
     if (refusal !== "names_revoked_key") savedIn(ns, written);
     if (refusal || fall >= 0) return this.complete(ns, await this.sweeper.history(ns), rights, asked);

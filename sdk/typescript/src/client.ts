@@ -12,9 +12,9 @@ import { encode } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
-import { changeFor, grantOf, type Settings } from "./format/settings.js";
+import { changeFor, grantOf, isGrant, type Settings, withdrawalOf } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
-import { LIMITS, type NodeInfo, type Role } from "./format/types.js";
+import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { DeadLetters } from "./group/letters.js";
@@ -41,6 +41,7 @@ import { recover, type Recovered } from "./recovery.js";
 import { resumption } from "./resumption.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
+import { giveBack } from "./withdrawals.js";
 import { Writer } from "./writer.js";
 
 const TIMEOUT_MS = 30_000;
@@ -82,6 +83,8 @@ export interface WriteOptions extends Numbers {
   lifetimeMs?: number;
   timeoutMs?: number;
 }
+
+type Since = { since?: number };
 
 export interface AccessOptions {
   key?: Signer;
@@ -372,6 +375,8 @@ export class Client {
     options = { ...options, ...plainNumbers(this.id(ns), options, point) };
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     const asked = structuredClone(change);
+    if (isGrant(asked))
+      return this.give(ns, options, (options) => this.send(ns, { kind: "change", change: asked }, options));
     const send = (change: Change, id = options.id) =>
       this.send(ns, { kind: "change", change }, { ...options, id });
     if (!setsClosing(asked)) return send(asked);
@@ -399,7 +404,53 @@ export class Client {
   ): Promise<Written> {
     only(options, ...WRITE, "role");
     const grant = (keys: string[]) => grantOf([options.role ?? "writer"].flat(), keys);
-    return this.inParts(ns, keys, grant, options);
+    const all = [keys].flat();
+    return this.give(ns, options, (options) => this.inParts(ns, all, grant, options));
+  }
+
+  /** Takes roles from public keys, by default all. They can be granted again, and what they have granted stands. */
+  withdraw(
+    ns: string,
+    keys: string | string[],
+    options: WriteOptions & { role?: Role | Role[] } = {},
+  ): Promise<Written> {
+    only(options, ...WRITE, "role");
+    return this.inParts(ns, keys, (keys) => withdrawalOf([options.role ?? ROLES].flat(), keys), options);
+  }
+
+  /** Gives up this key's own roles, where `withdrawals` is set. It is `not_entitled` if the key has none, or is an owner. */
+  leave(ns: string, options: WriteOptions & { key?: Signer; role?: Role | Role[] } = {}): Promise<Written> {
+    return this.withdraw(ns, this.signer(options).public, options);
+  }
+
+  /** @internal A change that follows from a policy which was just read, and whose last withdrawal is entry `since`. */
+  copy(ns: string, change: Change, options: WriteOptions, since: number): Promise<Written> {
+    const known = { ...options, era: this.knownEra(ns) };
+    return isGrant(change)
+      ? this.send(ns, { kind: "change", change }, { ...known, since })
+      : this.change(ns, change, known);
+  }
+
+  private give(
+    ns: string,
+    given: WriteOptions,
+    send: (options: WriteOptions & Since) => Promise<Written>,
+  ): Promise<Written> {
+    const options = { ...given };
+    const readHead = async () => {
+      const head = await this.head(ns, {
+        key: [this.signer(options)].flat()[0],
+        timeoutMs: options.timeoutMs,
+      });
+      // An expected number stays one of the caller's era.
+      const { expectSeq, era = 0 } = plainNumbers(this.id(ns), options);
+      return expectSeq === undefined || era === head.era ? head : undefined;
+    };
+    return send(options).then((first) =>
+      giveBack(first, readHead, ({ era, lastSeq }) =>
+        send({ ...options, id: options.id ?? first.id, era, since: lastSeq }),
+      ),
+    );
   }
 
   /** Revokes public keys for ever. The grants that they made stand unless `grants` says otherwise. */
@@ -679,7 +730,7 @@ export class Client {
     return timeoutMs ?? this.options.timeoutMs ?? TIMEOUT_MS;
   }
 
-  private terms(ns: string, options: WriteOptions): Omit<Draft, "action"> & { era?: number } {
+  private terms(ns: string, options: WriteOptions & Since): Omit<Draft, "action"> & { era?: number } {
     const { id, lifetimeMs = LIFETIME_MS } = options;
     const { expectSeq = null, era } = plainNumbers(ns, options);
     checkId(id);
@@ -688,12 +739,13 @@ export class Client {
       id,
       expectSeq,
       era,
+      since: options.since,
       lifetimeMs,
       calledAt: this.session.clock.moment(ns),
     };
   }
 
-  private send(ns: string, action: Action, options: WriteOptions, lane?: Lane): Promise<Written> {
+  private send(ns: string, action: Action, options: WriteOptions & Since, lane?: Lane): Promise<Written> {
     const id = this.id(ns);
     const draft = { ...this.terms(id, options), action };
     return this.session.writes.draft(id, draft, this.timeout(options), lane);
@@ -709,7 +761,7 @@ export class Client {
     ns: string,
     keys: string | string[],
     change: (keys: string[]) => Change,
-    options: WriteOptions,
+    options: WriteOptions & Since,
   ): Promise<Written> {
     const given = [keys].flat();
     checkPublic(given);

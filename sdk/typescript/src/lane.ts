@@ -35,6 +35,8 @@ export interface Draft {
   calledAt: Moment;
   /** The era that it is signed for, if it needs one. No later signing changes it. */
   era?: number | Promise<number>;
+  /** For a grant, the last entry whose withdrawals it may undo. */
+  since?: number;
   /** Whether it stays out of the outbox, since no later run may send it. */
   isFleeting?: boolean;
 }

@@ -6,7 +6,7 @@ import { settledBy } from "./clock.js";
 import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
 import { decreeIn, RECORD as DECREE_RECORD, same } from "./format/decree.js";
 import type { Directory } from "./format/directory.js";
-import { Domain, hashing } from "./format/hash.js";
+import { Domain, hashing, toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { type Change, type Grants, type Owners, Write } from "./format/types.js";
 import { namedEra, signedAs } from "./format/write.js";
@@ -160,5 +160,29 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
     const keys = change.keys.filter((key) => !owners.keys.includes(key) && tighten(key, grants));
     if (keys.length > 0) changes.push({ kind: "revoke", keys, grants });
   }
-  return changes;
+  return [
+    ...changes,
+    ...withdrawals(lost, entries, (key) => !owners.keys.includes(key) && !revoked.has(key)),
+  ];
+}
+
+/** A key may have been granted again since a withdrawal was repeated. So each repeat names its original, and is made once. */
+function withdrawals(lost: Write[], entries: Entry[], mayLose: (key: string) => boolean): Change[] {
+  const done = new Set<string>();
+  const repeat = (write: Write): Change[] => {
+    const change = changeOf(write);
+    if (change?.kind !== "withdraw") return [];
+    const copyOf =
+      change.copyOf?.kind === "lost"
+        ? change.copyOf
+        : ({ kind: "lost", write: toHex(hashOf(write)) } as const);
+    const isNew = (name: string) => !done.has(name) && done.add(name);
+    const keys = change.keys.filter(
+      (key) => isNew(`${copyOf.write} ${change.roles.join()} ${key}`) && mayLose(key),
+    );
+    return keys.length > 0 ? [{ ...change, keys, copyOf }] : [];
+  };
+  if (lost.some((write) => changeOf(write)?.kind === "withdraw"))
+    for (const { write } of entries) repeat(write);
+  return lost.flatMap(repeat);
 }

@@ -37,7 +37,7 @@ export class Parts {
     const id = printId(parseId(name, 0));
     const order = this.link.tag();
     const first = { action: { kind: "change", change: changes[0]! }, expectSeq: null } as const;
-    const era = needsEra(first) ? (terms.era ?? 0) : 0;
+    const era = needsEra(first) || terms.since ? (terms.era ?? 0) : 0;
     let kept: Kept | undefined;
     const prepare = async () => {
       const whole = await this.sign(ns, changes, id, terms, era);
@@ -77,7 +77,9 @@ export class Parts {
       const deadline = this.writes.deadline(ns, { ...terms, lifetimeMs: terms.lifetimeMs * (part + 1) });
       const own = parseId(part === last ? id : `${id}/${part + 1}`, deadline);
       const order =
-        expectSeq === null ? inEra(era, part > 0 ? parseId(`${id}/${part}`, 0) : undefined) : FREE;
+        expectSeq === null
+          ? inEra(era, part > 0 ? parseId(`${id}/${part}`, 0) : undefined, terms.since)
+          : FREE;
       return sign({ ns, id: own, order, expectSeq, action: { kind: "change", change } }, terms.key);
     };
     const earlier = changes

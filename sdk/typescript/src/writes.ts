@@ -163,7 +163,7 @@ export class Writes {
       return this.ask(ns, draft, timeoutMs).then((written) => (isUnused(written) ? past : written));
     }
     const isTakeover = action.kind === "change" && action.change.kind === "recover";
-    if (!needsEra(draft)) draft.era = undefined;
+    if (!needsEra(draft) && !draft.since) draft.era = undefined;
     else if (isTakeover && !this.isClosed) draft.era ??= presentEra(this.queries, ns, timeoutMs);
     const writing = this.start(ns, draft, timeoutMs, lane, draft.isFleeting ? undefined : this.outbox);
     if (draft.id === undefined) return writing;
@@ -532,7 +532,7 @@ export class Writes {
 
   private sign(write: OpenWrite): void {
     const { ns, lane } = write;
-    const { key, action, id: text, expectSeq, era = 0 } = write.draft!;
+    const { key, action, id: text, expectSeq, era = 0, since } = write.draft!;
     try {
       const deadline = this.deadline(ns, write.draft!);
       const id = (write.id =
@@ -556,7 +556,9 @@ export class Writes {
         ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: { ...after, signing: null } }))
         : undefined;
       const signIn = (era: number, follows = after) =>
-        signWith(nonce === undefined ? inEra(era, follows?.id) : { kind: "signing", nonce, after: follows });
+        signWith(
+          nonce === undefined ? inEra(era, follows?.id, since) : { kind: "signing", nonce, after: follows },
+        );
       if (after && !before) write.alone = { after: after.id, sign: async () => signIn(await era, null) };
       // A takeover is stored at once, for the era that is known, and sent only when the node has named the present one.
       const known = typeof era === "number" ? era : this.link.directory.era(ns);

@@ -119,6 +119,9 @@ const ops: Record<string, (call: Call) => unknown> = {
     );
     return outcome(client.set(ns, fields, { key, id }));
   },
+  withdraw: ({ ns, keys, key, id, roles }: Call) =>
+    outcome(client.withdraw(ns, keys, { key, id, role: roles })),
+  give_up: ({ ns, key }: Call) => outcome(client.leave(ns, { key })),
   revoke: ({ ns, keys, key, id }: Call) => outcome(client.revoke(ns, keys, { key, id })),
   close_at: ({ ns, time, key, id }: Call) =>
     outcome(client.change(ns, { kind: "close_at", time }, { key, id })),
@@ -185,6 +188,7 @@ const ops: Record<string, (call: Call) => unknown> = {
       if (what === "invite") return { text: await app.invite(guest, { expires }) };
       if (what === "grant") await app.grant(keys, { role: roles });
       else if (what === "revoke") await app.revoke(keys, { grants: grants_fall ? "fall" : "stand" });
+      else if (what === "withdraw") await app.withdraw(keys, { role: roles });
       else if (what === "sync") await app.sync();
       else await app[what as "rotate" | "recover"](keys);
       return {};

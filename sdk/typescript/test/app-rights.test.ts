@@ -14,7 +14,12 @@ interface Life {
     log: number;
     time: number;
     key: string;
-    asked: { keys: string[]; roles: Role[] | null; grants_fall: boolean } | null;
+    asked: {
+      keys: string[];
+      roles: Role[] | null;
+      grants_fall: boolean;
+      withdrawn?: Record<string, Role[]>;
+    } | null;
     changes: string[];
   }[];
 }
@@ -40,6 +45,10 @@ test("a namespace lacks the same changes as in the vectors", () => {
         keys: new Set(asked.keys),
         roles: asked.roles ?? undefined,
         grantsFall: asked.grants_fall,
+        withdrawn: asked.withdrawn && {
+          keys: new Set(Object.keys(asked.withdrawn)),
+          roles: Object.values(asked.withdrawn)[0]!,
+        },
       };
       const found = !change
         ? rights.missing(lot, key, NOTHING_NEW)

@@ -1,7 +1,9 @@
 //! A namespace's policy, with the parts of its past that an app's rights depend on.
 
 use super::CatalogOwners;
-use keelway_format::{Change, Entry, Grants, Hash, NsId, PublicKey, Role, Seq, Setting, Signers, Time};
+use keelway_format::{
+    Change, Entry, Era, Grants, Hash, NsId, Original, PublicKey, Role, Seq, Setting, Signers, Time,
+};
 use keelway_log::Policy;
 use std::collections::{HashMap, HashSet};
 
@@ -55,6 +57,19 @@ pub(crate) struct Revoked {
     pub rank: Rank,
 }
 
+/// An entry's era and number, which still rise after a recovery.
+pub(crate) type Place = (Era, Seq);
+
+/// One withdrawal of one role.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Withdrawn {
+    pub place: Place,
+    pub role: Role,
+    pub issuer: Option<PublicKey>,
+    pub rank: Rank,
+    pub copy_of: Option<Original>,
+}
+
 #[derive(Debug)]
 pub(crate) struct History {
     pub policy: Box<Policy>,
@@ -62,6 +77,9 @@ pub(crate) struct History {
     given: HashMap<PublicKey, Vec<Given>>,
     pub app_given: HashMap<PublicKey, Vec<Given>>,
     pub revoked: HashMap<PublicKey, Vec<Revoked>>,
+    pub withdrawn: HashMap<PublicKey, Vec<Withdrawn>>,
+    /// The number of the last withdrawal, or 0.
+    pub last_withdrawal: Seq,
     /// Every key that has ever been an owner or an admin.
     pub governors: HashSet<PublicKey>,
     /// Those of them that have been owners.
@@ -81,6 +99,7 @@ impl History {
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let (mut policy, mut names_app, mut owned_since) = (None::<Box<Policy>>, false, 1);
         let (mut ever_owners, mut commitments) = (HashSet::new(), HashSet::new());
+        let (mut withdrawn, mut last_withdrawal) = (HashMap::<_, Vec<_>>::new(), 0);
         for &Entry { seq, ref write, .. } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -113,6 +132,12 @@ impl History {
                             revoked.entry(*key).or_default().push(Revoked { seq, trusted, issuer, rank })
                         });
                     }
+                    &Change::Withdraw { ref roles, ref keys, copy_of } => {
+                        let place = (policy.as_ref()?.era(), seq);
+                        let all = roles.iter().map(|&role| Withdrawn { place, role, issuer, rank, copy_of });
+                        keys.iter().for_each(|key| withdrawn.entry(*key).or_default().extend(all.clone()));
+                        last_withdrawal = seq;
+                    }
                     _ => note(&mut given, change.granted_keys(), change.roles()),
                 }
                 if change.roles().contains(&Role::Admin) {
@@ -131,6 +156,8 @@ impl History {
             given,
             app_given,
             revoked,
+            withdrawn,
+            last_withdrawal,
             governors,
             ever_owners,
             owned_since,
@@ -175,6 +202,19 @@ impl History {
 
     pub fn revocations(&self, key: &PublicKey) -> impl Iterator<Item = &Revoked> {
         self.revoked.get(key).into_iter().flatten()
+    }
+
+    pub fn withdrawals<'a>(
+        &'a self,
+        key: &PublicKey,
+        role: Role,
+    ) -> impl Iterator<Item = &'a Withdrawn> + use<'a> {
+        self.withdrawn.get(key).into_iter().flatten().filter(move |one| one.role == role)
+    }
+
+    /// That of its last policy entry.
+    pub fn place(&self) -> Place {
+        (self.policy.era(), self.entries.last().map_or(0, |last| last.seq))
     }
 
     /// The first revocation that made some of this key's grants fall.

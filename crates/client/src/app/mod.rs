@@ -13,6 +13,7 @@ mod rights;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod withdrawals;
 
 pub use handover::Handover;
 pub(crate) use listing::CatalogOwners;
@@ -196,8 +197,10 @@ impl App {
         if ns == self.catalog {
             return Ok(next);
         }
+        let mut since = 0;
         for change in rights.missing(&self.new_history(), &self.key.public(), &asked) {
-            let draft = self.draft(ns, change).expect_seq(next).in_era(self.client.trust().era(ns));
+            since = if matches!(change, Change::Withdraw { .. }) { next } else { since };
+            let draft = self.copy(ns, change, Some(since)).expect_seq(next);
             let written = self.client.send(draft).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
                 written.outcome
@@ -270,6 +273,12 @@ impl App {
 
     fn kept(&self, ns: NsId) -> Read {
         Read::new(ns).key(&self.key).start(Start::Earliest)
+    }
+
+    /// Its numbers come from a policy that was just read. A grant gives back nothing that is withdrawn after `since`.
+    fn copy(&self, ns: NsId, change: Change, since: Option<Seq>) -> Draft {
+        let since = change.gives().and(since);
+        Draft { since, ..self.draft(ns, change) }.in_era(self.client.trust().era(ns))
     }
 
     fn draft(&self, ns: NsId, change: Change) -> Draft {

@@ -2,13 +2,14 @@
 //! `vectors/apps.json` holds the TypeScript client to the same answers.
 
 use super::history::{Given, History, Rank, Revoked};
+use super::withdrawals::Roles;
 use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, limits};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The grants of a key that is trusted until this time all stand.
 const FOR_EVER: Time = Time(u64::MAX);
 
-/// One grant or ban, as a caller asks for it. The default asks for nothing new.
+/// One grant, withdrawal or ban, as a caller asks for it. The default asks for nothing new.
 #[derive(Clone, Debug, Default)]
 pub struct AppChange {
     pub(super) keys: BTreeSet<PublicKey>,
@@ -16,10 +17,12 @@ pub struct AppChange {
     pub(super) roles: Option<BTreeSet<Role>>,
     pub(super) grants_fall: bool,
     pub(super) is_sync: bool,
+    /// A withdrawal has only this.
+    pub(super) withdrawn: Roles,
 }
 
 impl AppChange {
-    /// Asks for all that the catalog has taken away: its bans, and the end of its former recovery commitments.
+    /// Asks for all that the catalog has taken away: its bans and withdrawals, and the end of its former recovery commitments.
     pub fn sync() -> Self {
         Self { is_sync: true, ..Self::default() }
     }
@@ -31,9 +34,23 @@ impl AppChange {
     /// Each namespace has its own numbers, so the grants that these keys made either all stand or all fall.
     /// A key whose role in the app falls with them is banned too, unless another owner has given it that role.
     pub fn revoke(keys: &[PublicKey], grants_fall: bool) -> Self {
-        Self { keys: keys.iter().copied().collect(), roles: None, grants_fall, is_sync: false }
+        Self { keys: keys.iter().copied().collect(), grants_fall, ..Self::default() }
     }
 
+    pub fn withdraw(keys: &[PublicKey], roles: &[Role]) -> Self {
+        let roles = BTreeSet::from_iter(roles.iter().copied());
+        Self { withdrawn: keys.iter().map(|key| (*key, roles.clone())).collect(), ..Self::default() }
+    }
+
+    pub fn is_withdrawal(&self) -> bool {
+        !self.withdrawn.is_empty()
+    }
+
+    fn withdrawn(&self) -> impl Iterator<Item = (&PublicKey, Role)> {
+        self.withdrawn.iter().flat_map(|(key, roles)| roles.iter().map(move |role| (key, *role)))
+    }
+
+    /// Whether it takes rights away, as all but a grant do.
     pub fn is_revocation(&self) -> bool {
         self.roles.is_none()
     }
@@ -56,7 +73,9 @@ impl AppChange {
     pub(super) fn made_at(&self, lot: &History) -> Option<Seq> {
         let granted = self.granted().filter(|(key, _)| !lot.revoked.contains_key(key));
         let grants = granted.flat_map(|(key, role)| lot.given(key, role).map(|given| given.seq));
-        self.banned().flat_map(|key| lot.revocations(key).map(|one| one.seq)).chain(grants).max()
+        let withdrawals = self.withdrawn().filter_map(|(key, role)| lot.policy.withdrawn_at(key, &[role]));
+        let bans = self.banned().flat_map(|key| lot.revocations(key).map(|one| one.seq));
+        bans.chain(grants).chain(withdrawals).max()
     }
 }
 
@@ -69,6 +88,10 @@ pub(super) struct Rights {
 impl Rights {
     fn all_given(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
         self.catalog.app_given.get(key).into_iter().flatten()
+    }
+
+    fn unwithdrawn(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
+        self.all_given(key).filter(move |given| !self.is_withdrawn(key, given))
     }
 
     /// The catalog's revocations of a key that ban it, by signers of this rank or more.
@@ -98,8 +121,11 @@ impl Rights {
         })
     }
 
-    /// Whether the catalog might take this revocation from `me`, though it would be no ban.
+    /// Whether the catalog might take this change from `me`, though it would not count for the app.
     pub fn is_beyond(&self, me: &PublicKey, asked: &AppChange) -> bool {
+        if asked.is_withdrawal() {
+            return self.catalog.rank(me) < Rank::Owner;
+        }
         let ban = Revoked { seq: Seq::MAX, trusted: 0, issuer: Some(*me), rank: self.catalog.rank(me) };
         ban.rank > Rank::None && self.unbanned(ban.rank, asked).any(|(key, _)| !self.counts(&key, &ban))
     }
@@ -113,7 +139,7 @@ impl Rights {
         for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()) {
             let is_covered =
                 |role| self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role));
-            let lost = self.all_given(key).filter(|given| is_asked(given) && self.has_fallen(given));
+            let lost = self.unwithdrawn(key).filter(|given| is_asked(given) && self.has_fallen(given));
             let lost = lost.filter(|given| !is_covered(given.role));
             if let Some(role) = lost.map(|given| given.role).max()
                 && !self.catalog.policy.is_owner(key)
@@ -143,11 +169,11 @@ impl Rights {
     }
 
     /// An owner makes itself an inviter only so that its invitations count, which ends with its ownership.
-    fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
+    pub(super) fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
         let has_lapsed = |given: &Given| {
             given.role == Role::Inviter && given.issuer == Some(*key) && !self.catalog.policy.is_owner(key)
         };
-        self.all_given(key).filter(move |given| !self.has_fallen(given) && !has_lapsed(given))
+        self.unwithdrawn(key).filter(move |given| !self.has_fallen(given) && !has_lapsed(given))
     }
 
     /// The ban of the first key that a grant names in vain.
@@ -158,7 +184,13 @@ impl Rights {
     /// What `me` must add to the catalog. After a change that [`makes_grants_fall`], more may be missing.
     pub fn unrecorded(&self, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
         let Some(roles) = &asked.roles else {
-            return revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));
+            let bans = revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));
+            // A withdrawal is always new, since a namespace may have granted the key after the last.
+            let withdrawn = in_lists(asked.withdrawn.iter().map(|(key, roles)| (*key, roles.clone())));
+            return bans
+                .into_iter()
+                .chain(withdrawn.map(|(roles, keys)| Change::withdraw(roles, keys)))
+                .collect();
         };
         let lacks =
             |key, role| !self.standing(key).any(|given| given.role == role && given.issuer == Some(*me));
@@ -177,9 +209,9 @@ impl Rights {
         given.map(|given| given.seq).max()
     }
 
-    /// The changes that a namespace lacks, in the order in which they must land: the bans, the roles, the setting that
-    /// lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
-    /// and gives that last. After a change that [`makes_grants_fall`], other things may be missing.
+    /// The changes that a namespace lacks, in the order in which they must land: the bans, the withdrawals, the roles,
+    /// the setting that lets guests in, and what only its owner can give. Of those that `me` may not make, it gives only what is `asked`,
+    /// and gives that last. After a change that [`needs_new_plan`], other things may be missing.
     pub fn missing(&self, lot: &History, me: &PublicKey, asked: &AppChange) -> Vec<Change> {
         let rank = lot.rank(me);
         let may_ban = |key: &PublicKey| match rank {
@@ -204,13 +236,17 @@ impl Rights {
         });
         let of_app =
             of_app.filter(|(key, role)| rank > Rank::from(*role) && !self.has_had(lot, me, key, *role));
-        for (key, role) in of_app.chain(asked.granted()) {
+        // An owner's grant is in the catalog, where a withdrawal may have followed it.
+        let is_recorded = self.catalog.rank(me) == Rank::Owner;
+        let granted = asked.granted().filter(|(key, role)| !(is_recorded && self.has_withdrawn(key, *role)));
+        for (key, role) in of_app.chain(granted) {
             let lasts = |given: &Given| {
                 given.issuer.is_none_or(|issuer| issuer == *me || lot.policy.is_owner(&issuer))
             };
             let is_barred = barred.contains(key)
                 || lot.revoked.contains_key(key)
-                || self.trusted(key, Rank::None).is_some();
+                || self.trusted(key, Rank::None).is_some()
+                || self.is_behind(lot, me, key, role);
             if !is_barred && !lot.given(key, role).any(|given| lasts(given) && lot.stands(key, given)) {
                 roles.entry(*key).or_default().insert(role);
             }
@@ -219,10 +255,13 @@ impl Rights {
         let invites = || self.catalog.app_given.values().flatten().any(|given| given.role >= Role::Inviter);
         let takes_guests = copies && !lot.names_app && lot.app_given.is_empty() && invites();
         let mut changes = revocations(lot, allowed.into_iter());
+        let [withdrawals, withdrawals_beyond] = self.missing_withdrawals(lot, me, asked, may_ban);
+        changes.extend(withdrawals);
         changes.extend(in_lists(roles.into_iter()).map(|(roles, keys)| Change::grant(roles, keys)));
         changes.extend(takes_guests.then(|| Change::set([Setting::App(Some(self.catalog.ns()))])));
         changes.extend(self.missing_ownership(lot, me).filter(|_| rank == Rank::Owner));
         changes.extend(revocations(lot, beyond.into_iter()));
+        changes.extend(withdrawals_beyond);
         if asked.is_sync && rank < Rank::Owner && self.has_former_commitment(lot) {
             changes.push(Change::SetRecovery(self.catalog.policy.recovery()));
         }
@@ -260,6 +299,12 @@ impl Rights {
             let has_banned = |issuer| self.bans(key, Rank::None).any(|ban| ban.issuer == issuer);
             let least = match lot.governors.contains(key) {
                 true => Rank::Owner,
+                false
+                    if lot.withdrawals(key, Role::Inviter).next().is_some()
+                        && lot.given(key, Role::Inviter).next().is_some() =>
+                {
+                    Rank::Admin
+                }
                 false if lot.policy.rights(key).all(|right| has_banned(right.issuer)) => Rank::Inviter,
                 false => Rank::Admin,
             };
@@ -281,17 +326,25 @@ impl Rights {
     }
 
     /// A copy is not made again once the namespace has had it, so that no later change there is undone. That does not
-    /// hold if the app's own ban of the copier makes it fall.
+    /// hold if the app's own ban of the copier makes it fall, or the app has withdrawn the role since.
     fn has_had(&self, lot: &History, me: &PublicKey, key: &PublicKey, role: Role) -> bool {
         let is_trusted = |issuer| self.trusted(&issuer, Rank::None).is_none_or(|until| until == Seq::MAX);
-        lot.given(key, role).any(|given| {
-            (given.rank == Rank::Owner || given.issuer == Some(*me)) && given.issuer.is_none_or(is_trusted)
+        let (copied_at, left_at) =
+            (self.copied_at(lot, me, key, role), lot.policy.withdrawn_at(key, &[role]));
+        lot.given(key, role).filter(|given| given.seq > copied_at).any(|given| {
+            (given.rank == Rank::Owner || given.issuer == Some(*me))
+                && (given.issuer.is_none_or(is_trusted) || left_at > Some(given.seq))
         })
     }
 }
 
 pub(super) fn makes_grants_fall(change: &Change) -> bool {
     matches!(change, Change::Revoke { grants, .. } if *grants != Grants::Stand)
+}
+
+/// Whether a namespace can come to lack something by this change.
+pub(super) fn needs_new_plan(change: &Change) -> bool {
+    makes_grants_fall(change) || matches!(change, Change::Withdraw { .. })
 }
 
 /// The keys that lose something go first and apart, since no quota or block stops such a list.
@@ -306,7 +359,7 @@ fn revocations(lot: &History, bans: impl Iterator<Item = (PublicKey, Seq)>) -> V
 }
 
 /// The keys of each kind, in lists that fit one entry.
-fn in_lists<K: Ord + Clone>(
+pub(super) fn in_lists<K: Ord + Clone>(
     all: impl Iterator<Item = (PublicKey, K)>,
 ) -> impl Iterator<Item = (K, Vec<PublicKey>)> {
     let mut kinds = BTreeMap::<K, Vec<PublicKey>>::new();

@@ -1,12 +1,12 @@
-//! Grants and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
+//! Grants, withdrawals and revocations for a whole app: first in its catalog, and then in each namespace that it lists.
 
 use super::history::History;
-use super::rights::{AppChange, Rights, makes_grants_fall};
+use super::rights::{AppChange, Rights, makes_grants_fall, needs_new_plan};
 use super::{App, AppError, Listed, Listing, not_entitled, saved};
 use futures::{StreamExt, TryStreamExt};
 use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Refusal, Role, Seq, Time};
 use keelway_log::Eras;
-use keelway_protocol::{Draft, Outcome, ReadError, Written};
+use keelway_protocol::{Outcome, ReadError, Written};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -78,7 +78,16 @@ impl App {
         self.in_each(&change).await
     }
 
-    /// Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks. As a ban does, it
+    /// Takes these roles from keys in the catalog and all the app's namespaces, and keeps their invitations out of later
+    /// ones too. They can be granted again. It takes an owner of the catalog, and fails where a ban does.
+    /// Each call is a new withdrawal, and [`App::sync`] finishes one that was cut short.
+    pub async fn withdraw(&self, keys: &[PublicKey], roles: &[Role]) -> Result<(), AppError> {
+        let change = AppChange::withdraw(keys, roles);
+        saved(self.catalog, self.record(&change).await?)?;
+        self.in_each(&change).await
+    }
+
+    /// Gives each of the app's namespaces the bans, withdrawals, roles and recovery commitment that it lacks. As a ban does, it
     /// fails for a foreign namespace or a trimmed listing, and where this key may not take away what the catalog has.
     pub async fn sync(&self) -> Result<(), AppError> {
         self.in_each(&AppChange::sync()).await
@@ -141,7 +150,7 @@ impl App {
             }
             // The holders of the roles that fall are banned in a second round.
             let looks_again = last.is_none() && changes.iter().any(makes_grants_fall);
-            last = self.send_all(self.catalog, changes).await.or(last);
+            last = self.send_all(self.catalog, changes, None).await.or(last);
             if !(looks_again && last.as_ref().is_some_and(|last| last.saved().is_ok())) {
                 let written =
                     last.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
@@ -156,11 +165,10 @@ impl App {
     }
 
     /// The first that is not saved, or else the last.
-    async fn send_all(&self, ns: NsId, changes: Vec<Change>) -> Option<Written> {
-        // Their numbers come from the policy that was just read.
-        let (mut last, era) = (None, Some(self.client.trust().era(ns)));
+    async fn send_all(&self, ns: NsId, changes: Vec<Change>, since: Option<Seq>) -> Option<Written> {
+        let mut last = None;
         for change in changes {
-            if last.insert(self.client.send(Draft { era, ..self.draft(ns, change) }).await).saved().is_err() {
+            if last.insert(self.client.send(self.copy(ns, change, since)).await).saved().is_err() {
                 break;
             }
         }
@@ -174,6 +182,7 @@ struct Plan<'a> {
     /// The result if that is nothing.
     otherwise: Swept,
     is_frozen: bool,
+    last_withdrawal: Seq,
     _turn: Option<tokio::sync::SemaphorePermit<'a>>,
 }
 
@@ -237,7 +246,7 @@ impl Sweep<'_> {
 
     /// With no listing, the caller has put the namespace into the app.
     pub(super) async fn complete(&self, ns: NsId, listing: Option<&Listing>) -> Result<Swept, AppError> {
-        let mut last = None::<Written>;
+        let (mut last, mut overtaken) = (None::<Written>, None);
         loop {
             let plan = match (self.plan(ns, listing).await, &last) {
                 (Err(AppError::Read(_, ReadError::Timeout(why))), Some(last)) => {
@@ -248,11 +257,11 @@ impl Sweep<'_> {
                 (plan, _) => plan?,
             };
             let (mut changes, mut looks_again) = (plan.changes, false);
-            if let Some(at) = changes.iter().position(makes_grants_fall) {
+            if let Some(at) = changes.iter().position(needs_new_plan) {
                 changes.truncate(at + 1);
                 looks_again = true;
             }
-            let Some(written) = self.app.send_all(ns, changes).await else {
+            let Some(written) = self.app.send_all(ns, changes, Some(plan.last_withdrawal)).await else {
                 return Ok(match plan.otherwise {
                     Swept::Settled => last.map_or(Swept::Settled, Swept::from),
                     other => other,
@@ -261,6 +270,9 @@ impl Sweep<'_> {
             match written.outcome {
                 // A key has been revoked meanwhile, and the next round leaves it out.
                 Outcome::Refused(Refusal::NamesRevokedKey { .. }) => {}
+                // The same for a withdrawal, unless the policy showed none when a node last said so.
+                Outcome::NotYet(NotYet::Withdrawn { .. })
+                    if overtaken.replace(plan.last_withdrawal) < Some(plan.last_withdrawal) => {}
                 Outcome::Saved(_) if looks_again => last = Some(written),
                 Outcome::Saved(_) if matches!(plan.otherwise, Swept::Skipped(_)) => return Ok(plan.otherwise),
                 _ => return Ok(written.into()),
@@ -282,7 +294,9 @@ impl Sweep<'_> {
 
     async fn plan(&self, ns: NsId, listing: Option<&Listing>) -> Result<Plan<'_>, AppError> {
         let (Self { app, rights, asked }, me) = (self, self.app.key.public());
-        let nothing = |otherwise| Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, _turn: None });
+        let nothing = |otherwise| {
+            Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, last_withdrawal: 0, _turn: None })
+        };
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
@@ -305,11 +319,13 @@ impl Sweep<'_> {
                 Swept::Skipped(Skip::Foreign)
             });
         }
+        // This sweep's own copy of a withdrawal may have landed on a grant that a later sweep has made.
+        let rights = if rights.knows_less_than(&lot) { app.rights().await? } else { rights.clone() };
         let mut changes = rights.missing(&lot, &me, asked);
         if listing.is_some_and(|listing| listing.is_trimmed) {
             changes.retain(|change| match change {
                 Change::SetRecovery(_) => rights.has_former_commitment(&lot),
-                other => matches!(other, Change::Revoke { .. }),
+                other => matches!(other, Change::Revoke { .. } | Change::Withdraw { .. }),
             });
         }
         let is_in_vain = !asked.is_revocation() && asked.keys.iter().all(|key| lot.revoked.contains_key(key));
@@ -320,6 +336,12 @@ impl Sweep<'_> {
         };
         let keys: usize = changes.iter().map(|change| change.listed_keys().len()).sum();
         let is_frozen = lot.policy.is_frozen(head.certificate.statement.era());
-        Ok(Plan { changes, otherwise, is_frozen, _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN) })
+        Ok(Plan {
+            changes,
+            otherwise,
+            is_frozen,
+            last_withdrawal: lot.last_withdrawal,
+            _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN),
+        })
     }
 }

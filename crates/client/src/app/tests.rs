@@ -1,5 +1,7 @@
 //! Random lives of an app on paper, against a plain model. A few are also `vectors/apps.json`.
 
+mod withdrawals;
+
 use super::history::History;
 use super::{AppChange, CatalogOwners, Listing, Rights};
 use keelway_format::*;
@@ -52,7 +54,10 @@ impl World {
         self.writes_left = self.writes_left.checked_sub(1)?;
         self.time += 1;
         let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
-        let body = Body::new(log.ns(), id, action);
+        let last = entries.iter().rfind(|entry| entry.write.body.action.kind() == "withdraw");
+        let since = last.filter(|_| action.changes().iter().any(|change| change.gives().is_some()));
+        let order = Order::knowing(0, since.map_or(0, |last| last.seq), None);
+        let body = Body { order, ..Body::new(log.ns(), id, action) };
         let write = Hashed::new(Write { body, signers: Signers::Key(key(signer), Signature([0; 64])) });
         (log.judge(&write, time, Known::NEW) == Decision::Accept).then(|| {
             entries.push(Entry { seq: log.append(&write, time, |_, _| {}), time, write: write.write })
@@ -102,11 +107,19 @@ impl World {
 
     fn note(&mut self, at: usize, me: u8, asked: Option<&AppChange>, changes: &[Change]) {
         let names = |roles: &BTreeSet<Role>| Vec::from_iter(roles.iter().map(|role| role.name()));
+        let describe = |one: &AppChange| {
+            let mut asked = json!({"keys": one.keys, "roles": one.roles.as_ref().map(names), "grants_fall": one.grants_fall});
+            if one.is_withdrawal() {
+                asked["withdrawn"] =
+                    one.withdrawn.iter().map(|(key, roles)| (key.to_string(), names(roles))).collect();
+            }
+            asked
+        };
         self.cases.push(json!({
             "log": at,
             "time": self.time,
             "key": key(me),
-            "asked": asked.map(|one| json!({"keys": one.keys, "roles": one.roles.as_ref().map(names), "grants_fall": one.grants_fall})),
+            "asked": asked.map(describe),
             "changes": Vec::from_iter(changes.iter().map(|change| hex::encode(encode(change)))),
         }));
     }
@@ -120,7 +133,7 @@ impl World {
         self.note(at, me, asked, &changes);
         for change in changes {
             self.change(at, me, change.clone())?;
-            if super::rights::makes_grants_fall(&change) {
+            if super::rights::needs_new_plan(&change) {
                 return self.complete(at, me, asked);
             }
         }
@@ -398,7 +411,11 @@ fn vectors() {
         json!({"logs": logs, "cases": cases})
     };
     let mut lives = serde_json::Value::from_iter(
-        (7..12).map(World::live).chain([after_a_wider_fall(false), after_an_oversight()]).map(life),
+        (7..12)
+            .map(World::live)
+            .chain([after_a_wider_fall(false), after_an_oversight()])
+            .chain((0..2).map(withdrawals::live))
+            .map(life),
     );
     // The order of keys otherwise depends on which crates are built beside this one.
     lives.sort_all_objects();

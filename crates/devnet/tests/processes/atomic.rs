@@ -3,10 +3,10 @@
 use crate::support::{Net, PATIENCE, eventually, sign};
 use futures::TryStreamExt;
 use keelway_client::{Client, Options, Read};
-use keelway_format::version::{UNNAMED, V0_6};
+use keelway_format::version::{BATCHES, UNNAMED, V0_6};
 use keelway_format::wire::{self, Query, Reply, Request};
 use keelway_format::{
-    Action, Body, Change, Decline, Entry, NotYet, NsId, Setting, WriteId, decode_all, encode,
+    Action, Body, Change, Decline, Entry, NotYet, NsId, Role, Setting, WriteId, decode_all, encode,
 };
 use std::cell::RefCell;
 use std::path::Path;
@@ -82,10 +82,11 @@ async fn a_trim_inside_a_batch_erases_just_the_entries_below_its_floor() {
 }
 
 #[test]
-fn an_older_client_is_never_sent_a_batch_and_is_served_elsewhere() {
+fn an_older_client_is_never_sent_a_batch_or_a_withdrawal_and_is_served_elsewhere() {
     let net = Net::start(1);
     let (ns, plain) = (with_batches(&net), net.create("plain", true));
-    for (version, why) in [(V0_6, Decline::NotYet(NotYet::Outdated)), (UNNAMED, Decline::NotReader)] {
+    let outdated = Decline::NotYet(NotYet::Outdated);
+    for (version, why) in [(V0_6, outdated), (UNNAMED, Decline::NotReader), (BATCHES, outdated)] {
         let url = net.url(0, wire::PATH).replace("http", "ws");
         let socket = RefCell::new(tungstenite::connect(url).unwrap().0);
         let send = |request: Request| socket.borrow_mut().send(encode(&request).into()).unwrap();
@@ -97,10 +98,15 @@ fn an_older_client_is_never_sent_a_batch_and_is_served_elsewhere() {
 
         ask(1, ns, Query::Follow);
         let Reply::Page { page, .. } = next() else { panic!("a follow starts with a head") };
-        let first = page.first();
-        net.save(0, ns, lines(first..=first + 2));
+        let (mut first, mut last) = (page.first(), page.first() + 2);
+        net.save(0, ns, lines(first..=last));
+        if version == BATCHES {
+            assert!(matches!(next(), Reply::Live(page) if page.entries() == 3));
+            let withdrawal = Change::withdraw(Role::ALL, vec![keelway_client::new_key().public()]);
+            (first, last) = (net.save(0, ns, Action::change(withdrawal)), last + 1);
+        }
         let Reply::Live(page) = next() else { panic!("the head grows") };
-        assert_eq!((page.open().unwrap().0, page.head.item.size), (Vec::new(), first + 2));
+        assert_eq!((page.open().unwrap().0, page.head.item.size), (Vec::new(), last));
         for query in [Query::Fill { from: first, limit: 3 }, Query::Policy { from: 1 }] {
             ask(2, ns, query);
             assert_eq!(next(), Reply::Declined { tag: 2, why });

@@ -4,6 +4,7 @@ use super::catalog::{Said, Tally, kept, listings, recall, unread};
 use super::revocable::{self, Ungranted};
 use super::rights::{Granting, Revoking};
 use super::sweep;
+use super::withdraw::Withdrawing;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out};
@@ -39,7 +40,14 @@ pub enum Command {
         #[command(flatten)]
         what: Granting,
     },
-    /// Give each of an app's namespaces the bans, roles and recovery commitment that it lacks
+    /// Take roles from keys in the catalog and all of the app's namespaces. `app sync` resumes it
+    Withdraw {
+        /// The catalog's name or ID
+        app: String,
+        #[command(flatten)]
+        what: Withdrawing,
+    },
+    /// Give each of an app's namespaces the bans, withdrawals, roles and recovery commitment that it lacks
     Sync {
         /// The catalog's name or ID
         app: String,
@@ -78,6 +86,14 @@ impl Command {
                 unknown_if_unheard(
                     change_all(context, out, app, &AppChange::grant(&keys, &what.roles())).await,
                 )
+            }
+            Self::Withdraw { app, what } => {
+                let keys = what.keys.read(&context.home, out)?;
+                if !what.ungranted {
+                    check_granted(context, context.ns(&app)?, &keys).await?;
+                }
+                let change = AppChange::withdraw(&keys, &what.roles.list());
+                unknown_if_unheard(change_all(context, out, app, &change).await)
             }
             Self::Sync { app } => unknown_if_unheard(sync(context, out, &app).await),
             Self::Revoke { app, what } => {
@@ -130,6 +146,9 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     let app = &context.client()?.app(catalog, &signer.key);
     let (recorded, mut tally) = (app.record(change).await.or_else(AppError::written)?, Tally::default());
     let is_refused = matches!(recorded.outcome, Outcome::Refused(_));
+    // Each copy of a withdrawal names the catalog's, so that must be there.
+    let goes_on =
+        if change.is_withdrawal() { recorded.saved().is_ok() } else { change.is_revocation() || !is_refused };
     // A revoked key loses the catalog too. A grant gives nothing there, so only its failure is a result.
     let is_a_result = match recorded.outcome {
         _ if change.is_revocation() => true,
@@ -145,7 +164,7 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
         out.flush()?;
     }
     let mut is_whole = true;
-    if change.is_revocation() || !is_refused {
+    if goes_on {
         is_whole = in_each(context, out, &mut tally, app, change).await?;
     }
     let exit = tally.end(match (is_refused, is_silently_saved) {

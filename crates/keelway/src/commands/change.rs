@@ -52,6 +52,9 @@ pub struct Delivery {
     /// The point that the change itself names.
     #[arg(skip)]
     point: Option<Point>,
+    /// The last entry that the signers of a proposed grant know of.
+    #[arg(skip)]
+    since: Seq,
     #[command(flatten)]
     receipt: proof::ReceiptFile,
     #[command(flatten)]
@@ -79,6 +82,10 @@ impl Delivery {
     /// For a change that was made from this point, which says what era it is for.
     pub fn at(self, point: Option<Point>) -> Self {
         Self { point, ..self }
+    }
+
+    pub fn since(self, point: Option<Point>) -> Self {
+        Self { since: point.map_or(0, Point::seq), ..self.at(point) }
     }
 
     pub fn is_proposal(&self) -> bool {
@@ -115,7 +122,7 @@ impl Delivery {
             let is_takeover = matches!(changes[..], [Change::Recover(_)]);
             let era = era.unwrap_or_else(|| if is_takeover { context.known_era(ns) } else { 0 });
             let steps = changes.into_iter().map(Action::change);
-            let numbers = proposal::Numbers { expect_seq, era };
+            let numbers = proposal::Numbers { expect_seq, era, since: self.since };
             return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);
         }
         let signer = context.signer()?;

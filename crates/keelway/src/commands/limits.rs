@@ -17,6 +17,10 @@ pub struct Limits {
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL",
           value_parser = clap::builder::BoolishValueParser::new())]
     batches: Option<bool>,
+    /// Let keys leave, and inviters withdraw roles. Clients before 0.6.0 then cannot read the namespace
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true",
+          value_parser = clap::builder::BoolishValueParser::new())]
+    withdrawals: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -64,6 +68,7 @@ impl Limits {
             settings.push(Setting::MaxPayload(size.map(|size| size.0 as u32)));
         }
         settings.extend(self.batches.map(Setting::Batches));
+        settings.extend(self.withdrawals.map(Setting::Withdrawals));
         Ok(settings)
     }
 }

@@ -29,6 +29,7 @@ mod steps;
 mod sweep;
 pub mod ticket;
 mod usage;
+mod withdraw;
 mod write;
 
 pub use profile::dev;
@@ -53,6 +54,10 @@ pub enum UserCommand {
     Pipe(pipe::Args),
     /// Give keys a role in a namespace
     Grant(rights::Grant),
+    /// Take roles from keys, which can be granted again. An open or public namespace still lets them in
+    Withdraw(withdraw::Withdraw),
+    /// Give up this key's own roles in a namespace
+    Leave(withdraw::Leave),
     /// Bar keys from a namespace, for ever
     Revoke(rights::Revoke),
     /// Sign, offline, invitations that let keys write
@@ -107,6 +112,8 @@ impl UserCommand {
             Self::Pipe(args) => args.run(context, out).await,
             Self::Read(args) => args.run(context, out).await,
             Self::Grant(args) => args.run(context, out).await,
+            Self::Withdraw(args) => args.run(context, out).await,
+            Self::Leave(args) => args.run(context, out).await,
             Self::Revoke(args) => args.run(context, out).await,
             Self::Invite(args) => args.run(context, out).await,
             Self::Token(args) => args.run(context, out),

@@ -74,7 +74,7 @@ impl Proposal {
                 .map(|action| json!({"kind": action.kind(), "data": data(action), "keys": action.keys()}));
             let changes: Vec<_> = changes.collect();
             out.json(&json!({"ns": ns, "changes": changes, "expect_seq": first.body.expect_seq,
-                             "era": era, "expires": expires.0, "signed_by": signed_by}))?;
+                             "since": first.body.order.since(), "era": era, "expires": expires.0, "signed_by": signed_by}))?;
             return Ok(Exit::Done);
         }
         let era = if era > 0 { format!(" as it is in era {era}") } else { String::new() };
@@ -91,6 +91,9 @@ impl Proposal {
             for key in action.keys().iter().chain(granted.iter().flat_map(Action::keys)) {
                 out.text(format_args!("    {}", key.printed()))?;
             }
+        }
+        if let Some(since) = first.body.order.since() {
+            out.text(format_args!("It may give back roles that were withdrawn up to entry {since}."))?;
         }
         signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
         Ok(Exit::Done)
@@ -130,6 +133,8 @@ async fn refuse_old_copy(context: &Context, body: &Body) -> Result<()> {
 pub struct Numbers {
     pub expect_seq: Option<Seq>,
     pub era: Era,
+    /// The last entry whose withdrawals its grants may undo.
+    pub since: Seq,
 }
 
 pub fn propose(
@@ -142,10 +147,11 @@ pub fn propose(
 ) -> Result<Exit> {
     ensure!(!path.exists(), "{} exists and may hold signatures: pick another file", path.display());
     let deadline = expires.time(values::local_time());
-    let (Numbers { expect_seq, era }, mut after) = (numbers.unwrap_or_default(), None);
+    let (Numbers { expect_seq, era, since }, mut after) = (numbers.unwrap_or_default(), None);
     let unsigned = |(at, action): (usize, Action)| {
         let (id, expect_seq) = (new_id(deadline), expect_seq.map(|seq| seq.saturating_add(at as u64)));
-        let order = Order::in_era(if action.needs_era(expect_seq) { era } else { 0 }, after);
+        let order =
+            Order::knowing(if since > 0 || action.needs_era(expect_seq) { era } else { 0 }, since, after);
         // A creation that repeats another is not filed under its own ID.
         after = (!matches!(action, Action::Create(_))).then_some(id);
         Body { ns, id, order, expect_seq, action }.with_shares(Vec::new())

@@ -1,11 +1,11 @@
-//! Checks a revocation's keys against the policy before anything is sent.
+//! Checks the keys of a revocation or a withdrawal against the policy before anything is sent.
 //!
 //! A log takes the revocation of any key at all. So a wrong key would be reported as saved, while the
 //! key that was meant went on writing.
 
-use crate::{context::Context, exit::Exit, keys};
+use crate::{context::Context, exit::Exit, keys, report::Report};
 use anyhow::{Result, bail};
-use keelway_client::ReadError;
+use keelway_client::{Outcome, ReadError, Written};
 use keelway_format::{NsId, PublicKey, SecretKey};
 use keelway_log::Log;
 use std::collections::BTreeSet;
@@ -65,6 +65,34 @@ impl Ungranted {
             keys::CURE
         )))
     }
+}
+
+/// Fails if a key was never granted. Returns a result to show if the policy was not read in time.
+pub async fn check(
+    context: &Context,
+    ns: NsId,
+    keys: &[PublicKey],
+    is_proposal: bool,
+) -> Result<Option<Report>> {
+    match policy(context, ns).await {
+        Ok(log) if log.policy().is_none() && !is_proposal => {}
+        Ok(log) => {
+            let mut ungranted = Ungranted::new(keys);
+            ungranted.strike(&log)?;
+            ungranted.refuse(keys.len())?;
+        }
+        Err(error) if is_proposal => {
+            return Err(error.context("the keys cannot be checked (--ungranted leaves that out)"));
+        }
+        Err(error) if is_hopeless(&error) => {}
+        Err(error) => match error.downcast_ref() {
+            Some(&ReadError::Timeout(why)) => {
+                return Ok(Some(Report::new(&Written::bare(Outcome::Unknown(why)), None, None)));
+            }
+            _ => return Err(error),
+        },
+    }
+    Ok(None)
 }
 
 /// The certified policy. Its signatures are not checked again, since a revocation is urgent.

@@ -2,12 +2,12 @@
 
 use super::change::Delivery;
 use super::repeats::Asked;
-use super::revocable::{self, Ungranted};
+use super::revocable;
 use crate::context::{Context, Signer};
 use crate::values::{self, RoleName, When};
-use crate::{exit::Exit, keys::KeyList, print, print::Out, report::Report};
+use crate::{exit::Exit, keys::KeyList, print, print::Out};
 use anyhow::{Context as _, Result, bail, ensure};
-use keelway_client::{AppError, Outcome, Point, ReadError, Written};
+use keelway_client::{AppError, Outcome, Point, ReadError};
 use keelway_format::{Change, Grants, Invitation, NotYet, NsId, PublicKey, Role, limits};
 use serde_json::json;
 
@@ -17,6 +17,9 @@ pub struct Grant {
     ns: String,
     #[command(flatten)]
     what: Granting,
+    /// Let the proposal give back roles that were withdrawn up to this entry
+    #[arg(long, value_name = "N", requires = "propose")]
+    since: Option<Point>,
     #[command(flatten)]
     delivery: Delivery,
 }
@@ -44,10 +47,17 @@ impl Granting {
 impl Grant {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
+        if let Some(since) = self.since {
+            let last = context.client()?.head(ns, context.access()?).await?.item.size;
+            let why = format!(
+                "--since is past the last entry, {last}, so it could undo a withdrawal still to come"
+            );
+            ensure!(since.seq() <= last, Exit::Usage.because(why));
+        }
         let send = async |key: &_, changes| {
             Asked { context, ns, key, waits: Default::default() }.send(changes).await
         };
-        self.delivery.send_by(context, out, ns, self.what.changes(&keys), send).await
+        self.delivery.since(self.since).send_by(context, out, ns, self.what.changes(&keys), send).await
     }
 }
 
@@ -104,25 +114,10 @@ impl Revoke {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (_, point) = self.what.grants_and_point()?;
         let (ns, keys) = (context.ns(&self.ns)?, self.what.keys.read(&context.home, out)?);
-        if !self.what.ungranted {
-            match revocable::policy(context, ns).await {
-                Ok(log) if log.policy().is_none() && !self.delivery.is_proposal() => {}
-                Ok(log) => {
-                    let mut ungranted = Ungranted::new(&keys);
-                    ungranted.strike(&log)?;
-                    ungranted.refuse(keys.len())?;
-                }
-                Err(error) if self.delivery.is_proposal() => {
-                    return Err(error.context("the keys cannot be checked (--ungranted leaves that out)"));
-                }
-                Err(error) if revocable::is_hopeless(&error) => {}
-                Err(error) => match error.downcast_ref() {
-                    Some(&ReadError::Timeout(why)) => {
-                        return Report::new(&Written::bare(Outcome::Unknown(why)), None, None).show(out);
-                    }
-                    _ => return Err(error),
-                },
-            }
+        if !self.what.ungranted
+            && let Some(unknown) = revocable::check(context, ns, &keys, self.delivery.is_proposal()).await?
+        {
+            return unknown.show(out);
         }
         self.delivery.at(point).send(context, out, ns, self.what.changes(&keys)?).await
     }

@@ -181,3 +181,27 @@ fn a_setting_whose_close_was_moved_is_saved_when_it_is_repeated() {
     assert_eq!(shell.json(3, &set.replace("--close-at 1h", "--close-at 150m"))["reason"], "conflict");
     assert_eq!(shell.json(0, "keelway ns show lot")["last_seq"], 3);
 }
+
+#[test]
+fn only_a_proposal_that_knows_of_a_withdrawal_undoes_it() {
+    let shell = owned_jointly();
+    propose(&shell, "first", "grant lot dan", "ann ben");
+    propose(&shell, "spare", "grant lot dan", "ann ben");
+    shell.ok("keelway submit first --key ann");
+    propose(&shell, "out", "withdraw lot dan", "ann ben");
+    let at = shell.json(0, "keelway submit out --key ann")["seq"].as_u64().unwrap();
+    shell.ok("keelway submit first --key dan");
+    assert_eq!(shell.json(5, "keelway submit spare --key dan")["reason"], "withdrawn");
+    assert_eq!(shell.json(5, "keelway write lot bid --key dan")["reason"], "not_writer");
+    shell.fails(
+        2,
+        &format!("keelway grant lot dan --key ann --since {} --propose early", at + 1),
+        "past the last",
+    );
+    propose(&shell, "back", &format!("grant lot dan --since {at}"), "ann ben");
+    shell.ok("keelway submit back --key dan && keelway write lot bid --key dan");
+    assert_eq!(shell.json(5, "keelway leave lot --key dan")["reason"], "no_withdrawals");
+    propose(&shell, "allow", "ns set lot --withdrawals", "ann ben");
+    shell.ok("keelway submit allow --key dan && keelway leave lot --key dan");
+    assert_eq!(shell.json(5, "keelway write lot bid --key dan")["reason"], "not_writer");
+}

@@ -48,6 +48,11 @@ impl Oversight {
     pub fn get(&self, appointment: u32) -> &Grant {
         &self.appointments[appointment as usize]
     }
+
+    /// Takes a key out of every office.
+    pub fn release(&mut self, row: Row) {
+        self.apps.values_mut().for_each(|office| office.holders.retain(|holder| *holder != row));
+    }
 }
 
 impl Keys {

@@ -24,6 +24,8 @@ struct Story {
     heirs: Owners,
     sent: Vec<Write>,
     refused: Vec<Hashed>,
+    /// The grants that a withdrawal has come before.
+    outrun: Vec<Hashed>,
     /// Whether the naive policy let a key write at a number.
     could_write: Vec<(PublicKey, Seq, bool)>,
     outcomes: BTreeSet<String>,
@@ -52,6 +54,7 @@ impl Story {
             heirs,
             sent: vec![],
             refused: vec![],
+            outrun: vec![],
             could_write: vec![],
             outcomes: BTreeSet::new(),
         }
@@ -254,6 +257,31 @@ impl Story {
         self.offer(write);
     }
 
+    /// Withdraws roles, leaves, or grants with a number that may be before or after the last withdrawal.
+    fn come_or_go(&mut self) {
+        let owners = self.room.log.policy().map_or(&self.room.first.owners, |policy| policy.owners()).clone();
+        let mut signers = if self.rng.random_bool(0.4) { self.among(&owners) } else { vec![self.delegate()] };
+        let (count, size) = (self.rng.random_range(1..=4), self.room.log.size());
+        let roles = Vec::from_iter(ROLES.sample(&mut self.rng, count).copied());
+        let (target, mut since) = (if self.rng.random() { self.delegate() } else { self.anybody() }, 0);
+        let change = match self.rng.random_range(0..20) {
+            ..4 => {
+                signers = vec![target];
+                Change::withdraw(roles, keys(&[target]))
+            }
+            4..7 => Change::withdraw(roles, keys(&[target])),
+            7 => Change::withdraw(roles, some_keys(&mut self.rng, 3)),
+            8 => Change::set([Setting::Withdrawals(self.rng.random_bool(0.9))]),
+            roll => {
+                since = size.saturating_sub(*[0, 0, 0, 1, 2, 9].choose(&mut self.rng).unwrap());
+                let (roles, keys) = (roles[..1].to_vec(), some_keys(&mut self.rng, 2));
+                if roll == 9 { Change::AppGrant { roles, keys } } else { Change::grant(roles, keys) }
+            }
+        };
+        let body = Body { order: Order::knowing(0, since, None), ..self.room.body(Action::change(change)) };
+        self.offer(sign(body, &signers));
+    }
+
     fn offer(&mut self, write: Write) {
         let pause = if self.rng.random_bool(0.01) { 70_000 } else { 400 };
         self.room.time = self.room.time.plus_ms(self.rng.random_range(0..pause));
@@ -269,12 +297,16 @@ impl Story {
         match decision {
             Decision::Accept => self.accept(&write),
             Decision::Final(Verdict::Refused(_)) => self.refused.push(hashed),
+            Decision::NotYet(NotYet::Withdrawn { .. }) if write.payload().is_none() => {
+                self.outrun.push(hashed)
+            }
             _ => {}
         }
         for earlier in &self.refused {
             let now = self.room.judge(earlier);
             assert!(matches!(now, Decision::Final(_)), "{earlier:?} was refused, and is now {now:?}");
         }
+        assert!(self.outrun.iter().all(|earlier| self.room.judge(earlier) != Decision::Accept));
         self.outcomes.insert(match decision {
             Decision::Accept => variant(decision),
             Decision::Final(Verdict::Refused(why)) => variant(why),
@@ -369,6 +401,19 @@ proptest! {
     #[test]
     fn the_accept_function_agrees_with_the_naive_policy_and_never_takes_a_refusal_back(seed: u64) {
         Story::run(seed);
+    }
+
+    #[test]
+    fn both_policies_agree_on_withdrawals_and_no_old_grant_undoes_one(seed: u64) {
+        let mut story = Story::new(seed);
+        for step in 1..STEPS {
+            match step % 10 {
+                0 if seed % 4 == 0 => story.oversee(),
+                1 | 3 | 5 | 7 => story.come_or_go(),
+                _ => story.step(),
+            }
+        }
+        story.assert_replays_agree();
     }
 }
 

@@ -13,3 +13,4 @@ mod room;
 mod support;
 mod trail;
 mod vectors;
+mod withdrawals;

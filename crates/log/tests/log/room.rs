@@ -26,6 +26,14 @@ pub fn revoke(whom: &[u8], grants: Grants) -> Action {
     Action::change(Change::Revoke { keys: keys(whom), grants })
 }
 
+pub fn withdraw(roles: &[Role], from: &[u8]) -> Action {
+    Action::change(Change::withdraw(roles.iter().copied(), keys(from)))
+}
+
+pub fn let_all_withdraw() -> Action {
+    Action::change(Change::set([Setting::Withdrawals(true)]))
+}
+
 /// With this, an export may start anywhere.
 pub fn keep_for_a_day() -> Action {
     Action::change(Change::SetRetention(Retention { max_age_ms: Some(86_400_000), max_bytes: None }))
@@ -135,6 +143,14 @@ impl Room {
 
     pub fn write(&mut self, signers: &[u8], action: Action) -> Write {
         sign(self.body(action), signers)
+    }
+
+    /// A grant whose signer knows of every entry so far.
+    pub fn again(&mut self, signer: u8, action: Action) -> Write {
+        sign(
+            Body { order: Order::knowing(self.policy().era(), self.log.size(), None), ..self.body(action) },
+            &[signer],
+        )
     }
 
     pub fn judge(&self, write: &Hashed) -> Decision {

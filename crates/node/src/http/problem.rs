@@ -159,6 +159,12 @@ impl From<NotYet> for Problem {
                     .with("max_bytes", bytes)
             }
             NotYet::NetworkOutdated => early("have the stewards raise the network's version"),
+            NotYet::Withdrawn { at } => {
+                forbidden("have the key granted anew, by a grant that is signed since `at`").with("at", at)
+            }
+            NotYet::NoWithdrawals => {
+                forbidden("have an admin turn on `withdrawals`, then send the same write")
+            }
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),
             NotYet::Frozen { era } => early("have its owners run `keelway ns resume`").with("era", era),

@@ -23,7 +23,11 @@ pub(crate) fn is_repeated(write: &Write) -> bool {
 fn is_repeated_whole(write: &Write) -> bool {
     matches!(
         write.body.action.changes(),
-        [Change::Revoke { .. } | Change::SetOwners(_) | Change::SetOverseers { .. } | Change::Delete]
+        [Change::Revoke { .. }
+            | Change::Withdraw { .. }
+            | Change::SetOwners(_)
+            | Change::SetOverseers { .. }
+            | Change::Delete]
     )
 }
 

@@ -132,7 +132,7 @@ impl Ledger {
             self.served.insert((ns, sent.via));
         }
         if let Action::Change(change) = &write.body.action
-            && let Change::Revoke { keys, .. } = &**change
+            && let Change::Revoke { keys, .. } | Change::Withdraw { keys, .. } = &**change
         {
             keys.iter().for_each(|key| _ = self.revoked.entry(*key).or_insert(era));
         }

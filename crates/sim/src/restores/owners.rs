@@ -11,30 +11,39 @@ use keelway_format::{Role, SecretKey, decode};
 use keelway_log::Resumption;
 use keelway_marks::mark;
 use keelway_protocol::{Answer, Command, Draft, Outcome, Question, Read, ReadError, Start};
-use keelway_roster::Record;
+use keelway_roster::{Record, version};
 
 pub struct Owner {
     pub app: App,
     pub bidder: SecretKey,
     /// The bidders whose revocations it has signed, whether or not those were saved.
     pub revoked: Vec<SecretKey>,
+    /// Whether it withdraws their role in place of that, and never gives it back.
+    withdraws: bool,
 }
 
 fn grant(bidder: &SecretKey) -> Action {
     Action::change(Change::Grant { role: Role::Writer, keys: vec![bidder.public()] })
 }
 
-fn revoke(bidder: &SecretKey) -> Change {
-    Change::Revoke { keys: vec![bidder.public()], grants: Grants::Stand }
-}
-
 impl Owner {
+    fn bar(&self, bidder: &SecretKey) -> Change {
+        let keys = vec![bidder.public()];
+        if self.withdraws {
+            Change::withdraw([Role::Writer], keys)
+        } else {
+            Change::Revoke { keys, grants: Grants::Stand }
+        }
+    }
+
     pub fn found(world: &mut World, user: usize) -> Result<Self, Failure> {
         let (app, bidder) = (world.app_under(Prefix::default()), world.new_key());
         world.issue_ticket(&app, 100, u64::MAX);
         world.save(user, app.ns, &app.owner, app.creation())?;
         world.save(user, app.ns, &app.owner, grant(&bidder))?;
-        Ok(Self { app, bidder, revoked: Vec::new() })
+        let withdraws =
+            version::founded_at(&world.founding) >= version::WITHDRAWALS && bidder.public().0[0] % 2 == 0;
+        Ok(Self { app, bidder, revoked: Vec::new(), withdraws })
     }
 }
 
@@ -71,7 +80,7 @@ impl Run {
         let (next, owner) = (self.world.new_key(), &mut self.owners[at]);
         let former = std::mem::replace(&mut owner.bidder, next);
         say!(self.world, Story, "-- {:?} revokes its bidder", owner.app.ns);
-        let actions = [Action::change(revoke(&former)), grant(&owner.bidder)];
+        let actions = [Action::change(owner.bar(&former)), grant(&owner.bidder)];
         owner.revoked.push(former);
         let app = owner.app.clone();
         let node = self.dice.pick(&self.present());
@@ -103,7 +112,7 @@ impl Run {
 
     /// What the owner writes next, or else whether its namespace is open.
     fn next_chore(&mut self, user: usize, at: usize) -> Result<Result<Draft, bool>, Failure> {
-        let Owner { app, revoked, .. } = &self.owners[at];
+        let owner @ Owner { app, revoked, .. } = &self.owners[at];
         let policy = match self.world.ask(user, app, Question::Policy, ms(5_000))? {
             Ok(Answer::Policy(policy)) => policy,
             Err(ReadError::NotFound) => {
@@ -115,24 +124,30 @@ impl Run {
         let Some(steps) = self.world.resumption(user, &policy)? else { return Ok(Err(false)) };
         let (era, (resumed, _)) = (policy.head.certificate.statement.era(), last_resume(&policy.entries));
         let is_saved = |change: &Change| policy.entries.iter().filter_map(change_in).any(|one| one == change);
-        let change = match (&steps[..], revoked.iter().map(revoke).find(|change| !is_saved(change))) {
-            ([], _) => return Ok(Err(true)),
-            ([_], Some(_)) if resumed < era => Change::Resume { era, open: false },
-            ([_], Some(revocation)) => revocation,
-            ([next, ..], _) => next.clone(),
-        };
+        let change =
+            match (&steps[..], revoked.iter().map(|key| owner.bar(key)).find(|change| !is_saved(change))) {
+                ([], _) => return Ok(Err(true)),
+                ([_], Some(_)) if resumed < era => Change::Resume { era, open: false },
+                ([_], Some(revocation)) => revocation,
+                ([next, ..], _) => next.clone(),
+            };
         match change {
             Change::Revoke { .. } => mark("sim.revocation_is_repeated"),
+            Change::Withdraw { copy_of: Some(_), .. } => mark("sim.withdrawal_is_repeated"),
             Change::Trim { .. } => mark("sim.trim_is_repeated"),
             _ => {}
         }
         Ok(Ok(Draft::new(app.ns, &app.owner, Action::change(change)).in_era(era)))
     }
 
-    /// Each revoked bidder tries to write.
+    /// Each revoked bidder tries to write. One that only lost its role does so behind a grant from before that.
     pub(super) fn cheat(&mut self, at: usize) {
-        let Owner { app, revoked, .. } = &self.owners[at];
-        let drafts = Vec::from_iter(revoked.iter().map(|key| Draft::data(app.ns, key, "a revoked bid")));
+        let Owner { app, revoked, withdraws, .. } = &self.owners[at];
+        let old_grants =
+            revoked.iter().filter(|_| *withdraws).map(|key| Draft::new(app.ns, &app.owner, grant(key)));
+        let drafts = Vec::from_iter(
+            old_grants.chain(revoked.iter().map(|key| Draft::data(app.ns, key, "a revoked bid"))),
+        );
         if !drafts.is_empty() {
             let node = self.dice.below(super::NODES);
             self.send_via(node, drafts);

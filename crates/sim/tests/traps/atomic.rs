@@ -2,11 +2,12 @@
 
 use crate::catching_up::floor;
 use crate::stage::*;
-use crate::upgrades::{OLD, knows_raise, rolled};
+use crate::upgrades::knows_raise;
 use keelway_core::Lane;
 use keelway_format::{Action, Change, NotYet, Rate, Setting, Write};
 use keelway_protocol::Outcome;
-use keelway_sim::ms;
+use keelway_roster::version::BATCHES;
+use keelway_sim::{Plan, ms};
 
 fn allow() -> Change {
     Change::set([Setting::Batches(true)])
@@ -23,8 +24,10 @@ impl Stage {
 fn batches_and_their_setting_wait_for_the_version() {
     const WAITS: &str = "neither is sent on while an older release may run";
     needs("core.batches_wait_for_the_version", WAITS, || {
-        let mut stage = rolled()?;
-        stage.install(C, OLD);
+        let mut plan = Plan { old_nodes: vec![G], ..plan() };
+        plan.tuning.version = BATCHES;
+        let mut stage = crate::repair::stage(plan)?;
+        stage.install(C, BATCHES - 1);
         let (batch, deadline) = (stage.signed_batch(3, 5), stage.time().plus_ms(200_000));
         let setting = stage.world.sign(stage.app.ns, &stage.app.owner, Action::change(allow()), deadline);
         for write in [&batch, &setting] {

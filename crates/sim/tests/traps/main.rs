@@ -92,4 +92,5 @@ mod unsteady;
 mod upgrades;
 mod uplinks;
 mod urgency;
+mod withdrawals;
 mod witnesses;

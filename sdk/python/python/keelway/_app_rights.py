@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from ._arguments import Role, many, owners_of
+from ._arguments import EVERY_ROLE, Role, many, owners_of
 from ._native import AppRights, Task
 from ._tasks import awaiting, blocking
 
@@ -29,6 +29,11 @@ class _Operations:
         too."""
         return self._app.grant(many(keys), many(role))
 
+    def _withdraw(self, keys: str | Iterable[str], role: Role | Iterable[Role] = EVERY_ROLE) -> Task[None]:
+        """As an owner of the catalog, takes roles from keys there and in all the app's namespaces, and keeps
+        their invitations out of later ones too. They can be granted again. It fails where a ban does."""
+        return self._app.withdraw(many(keys), many(role))
+
     def _revoke(self, keys: str | Iterable[str], *, grants_fall: bool = False) -> Task[None]:
         """Bars keys from the catalog and all the app's namespaces, later ones too. With `grants_fall` the
         grants that they made fall, and the keys whose roles in the app fall are banned as well. If listings
@@ -36,7 +41,8 @@ class _Operations:
         return self._app.revoke(many(keys), grants_fall)
 
     def _sync(self) -> Task[None]:
-        """Gives each of the app's namespaces the bans, roles and recovery commitment that it lacks."""
+        """Gives each of the app's namespaces the bans, withdrawals, roles and recovery commitment that it
+        lacks."""
         return self._app.sync()
 
     def _rotate(self, owners: str | Iterable[str], threshold: int | None = None) -> Task[None]:
@@ -58,6 +64,7 @@ class App(_Operations):
 
     create = blocking(_Operations._create)
     grant = blocking(_Operations._grant)
+    withdraw = blocking(_Operations._withdraw)
     revoke = blocking(_Operations._revoke)
     sync = blocking(_Operations._sync)
     rotate = blocking(_Operations._rotate)
@@ -69,6 +76,7 @@ class AsyncApp(_Operations):
 
     create = awaiting(_Operations._create)
     grant = awaiting(_Operations._grant)
+    withdraw = awaiting(_Operations._withdraw)
     revoke = awaiting(_Operations._revoke)
     sync = awaiting(_Operations._sync)
     rotate = awaiting(_Operations._rotate)

@@ -5,6 +5,7 @@ from collections.abc import Set as AbstractSet
 from typing import Literal, TypeAlias
 
 Role: TypeAlias = Literal["reader", "writer", "inviter", "admin"]
+EVERY_ROLE: tuple[Role, ...] = ("reader", "writer", "inviter", "admin")
 
 
 def many(values: str | Iterable[str]) -> list[str]:

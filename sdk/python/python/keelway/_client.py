@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Literal, TypeAlias
 
 from ._app_rights import App, AsyncApp
 from ._apps import Batches, OwnPlaces, Worker
-from ._arguments import Role, batch_of, many, owners_of
+from ._arguments import EVERY_ROLE, Role, batch_of, many, owners_of
 from ._closing import Closing
 from ._exit import settle_when_worker_ends
 from ._native import AppRights, Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
@@ -165,6 +165,31 @@ class _Operations:
         took. As in every change, `id` works as it does in `write`."""
         return self._connection.grant(self._id(ns), self._signer(key), many(keys), many(role), id)
 
+    def _withdraw(
+        self,
+        ns: str,
+        keys: str | Iterable[str],
+        role: Role | Iterable[Role] = EVERY_ROLE,
+        *,
+        key: Key | None = None,
+        id: str | None = None,
+    ) -> Task[Saved]:
+        """Takes roles from public keys, by default all. They can be granted again, and what they have
+        granted stands."""
+        return self._connection.withdraw(self._id(ns), self._signer(key), many(keys), many(role), id)
+
+    def _leave(
+        self,
+        ns: str,
+        role: Role | Iterable[Role] = EVERY_ROLE,
+        *,
+        key: Key | None = None,
+        id: str | None = None,
+    ) -> Task[Saved]:
+        """Gives up this key's own roles, where `withdrawals` is set. It is `not_entitled` if the key has
+        none, or is an owner."""
+        return self._withdraw(ns, self._signer(key).public, role, key=key, id=id)
+
     def _revoke(
         self,
         ns: str,
@@ -212,6 +237,7 @@ class _Operations:
         extend: float | EllipsisType | None = ...,
         close_by: float | EllipsisType | None = ...,
         batches: bool | EllipsisType = ...,
+        withdrawals: bool | EllipsisType = ...,
         key: Key | None = None,
         id: str | None = None,
     ) -> Task[Saved]:
@@ -236,6 +262,7 @@ class _Operations:
             "extend": extend,
             "close_by": close_by,
             "batches": batches,
+            "withdrawals": withdrawals,
         }
         given: dict[str, object] = {name: value for name, value in fields.items() if value is not ...}
         return self._connection.set(self._id(ns), self._signer(key), given, id)
@@ -371,6 +398,8 @@ class Client(_Operations):
     write = blocking(_Operations._write)
     write_batch = blocking(_Operations._write_batch)
     grant = blocking(_Operations._grant)
+    withdraw = blocking(_Operations._withdraw)
+    leave = blocking(_Operations._leave)
     revoke = blocking(_Operations._revoke)
     set = blocking(_Operations._set)
     set_public = blocking(_Operations._set_public)
@@ -500,6 +529,8 @@ class AsyncClient(_Operations):
     write = taking(_Operations._write)
     write_batch = taking(_Operations._write_batch)
     grant = taking(_Operations._grant)
+    withdraw = taking(_Operations._withdraw)
+    leave = taking(_Operations._leave)
     revoke = taking(_Operations._revoke)
     set = taking(_Operations._set)
     set_public = taking(_Operations._set_public)

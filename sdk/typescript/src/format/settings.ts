@@ -61,3 +61,14 @@ export function grantOf(given: Role[], keys: string[]): Change {
   const roles = inOrder(given);
   return roles.length === 1 ? { kind: "grant", role: roles[0]!, keys } : { kind: "grant_roles", roles, keys };
 }
+
+/** Be it for this namespace or for an app's. */
+export const isGrant = ({ kind }: Change): boolean => ["grant", "grant_roles", "app_grant"].includes(kind);
+
+/** The one change that takes these roles from each key. */
+export const withdrawalOf = (roles: Role[], keys: string[]): Change => ({
+  kind: "withdraw",
+  roles: inOrder(roles),
+  keys,
+  copyOf: null,
+});

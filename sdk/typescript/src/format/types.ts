@@ -88,11 +88,17 @@ const SETTINGS = {
   closeBy: { value: option(u64) },
   app: { value: option(NsId) },
   batches: { value: bool },
+  withdrawals: { value: bool },
 };
 /** In the order in which a change lists them. */
 export const SETTING_NAMES = Object.keys(SETTINGS) as (keyof typeof SETTINGS)[];
 export const Setting = variants(SETTINGS);
 export type Setting = Value<typeof Setting>;
+/** What a withdrawal repeats: those in an app's catalog up to an entry, or a write that a recovery left out. */
+const Original = variants({
+  app: { app: NsId, era: u32, seq: u64 },
+  lost: { write: hex(32, "a write's hash") },
+});
 export const Change = variants({
   grant: { role: Role, keys: list(PublicKey) },
   revoke: { keys: list(PublicKey), grants: Grants },
@@ -112,6 +118,7 @@ export const Change = variants({
   grant_roles: { roles: list(Role), keys: list(PublicKey) },
   app_grant: { roles: list(Role), keys: list(PublicKey) },
   set_overseers: { app: NsId, keys: list(PublicKey) },
+  withdraw: { roles: list(Role), keys: list(PublicKey), copyOf: option(Original) },
 });
 export type Change = Value<typeof Change>;
 
@@ -199,6 +206,8 @@ export const Order = variants({
   free: {},
   after: { id: WriteId },
   signing: { nonce: exactU64, after: option(Predecessor) },
+  /** A grant whose signers knew of the entries up to `seq`, so it may give back what those withdrew. */
+  since: { era: u32, seq: u64, after: option(WriteId) },
 });
 export type Order = Value<typeof Order>;
 export const Payload = variants({
@@ -267,6 +276,8 @@ export const NotYet = variants({
   no_batches: {},
   over_burst: { entries: u32, bytes: u32 },
   network_outdated: {},
+  withdrawn: { at: u64 },
+  no_withdrawals: {},
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

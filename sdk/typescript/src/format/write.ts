@@ -6,7 +6,7 @@
 import { batchFlaw, batchIn, type BatchLayout, saltDigest, saltOf, scanBatch } from "./batch.js";
 import { bool, decode, encode, hash, type Hash, Input, string, toBytes, u64 } from "./codec.js";
 import { Domain, hashing, toHex } from "./hash.js";
-import { settingsOf } from "./settings.js";
+import { isGrant, settingsOf } from "./settings.js";
 import { isUsable, message, type Purpose, verify } from "./signature.js";
 import { Action, type Body, type Change, FirstPolicy, Invitation, LIMITS, NsId } from "./types.js";
 import {
@@ -51,9 +51,9 @@ export function scan(input: Input): Layout {
   const { bytes } = input;
   const start = input.skip(32);
   skipId(input);
-  const order = input.choice(3);
+  const order = input.choice(4);
   if (order === 1) skipId(input);
-  if (order === 2) {
+  if (order >= 2) {
     input.at--;
     Order.read(input);
   }
@@ -212,6 +212,7 @@ export const FREE: Order = { kind: "free" };
 
 export function predecessorOf(order: Order): Predecessor | null {
   if (order.kind === "after") return { id: order.id, signing: null };
+  if (order.kind === "since") return order.after && { id: order.after, signing: null };
   return order.kind === "free" ? null : order.after;
 }
 
@@ -220,12 +221,14 @@ const ERA_NONCES = 0x696e657261000000n;
 
 /** The era whose numbers a write names. */
 export function namedEra(order: Order): number {
+  if (order.kind === "since") return order.era;
   const era = order.kind === "signing" ? Number(order.nonce - ERA_NONCES) : 0;
   return era > 0 && era <= LIMITS.era ? era : 0;
 }
 
-/** The order of a write whose numbers are those of `era`. */
-export function inEra(era: number, after?: WriteId): Order {
+/** The order of a write whose numbers are those of `era`. A grant may give back what was withdrawn up to entry `since`. */
+export function inEra(era: number, after?: WriteId, since = 0): Order {
+  if (since > 0) return { kind: "since", era, seq: since, after: after ?? null };
   if (era > 0)
     return {
       kind: "signing",
@@ -269,7 +272,7 @@ export const isTooLarge = (action: Action, encodedBytes: number): boolean =>
 
 /** What is wrong with a write whatever the namespace holds, if anything. */
 export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal | undefined> {
-  const { ns, action, signers } = decode(Write, bytes);
+  const { ns, order, action, signers } = decode(Write, bytes);
   const { digest, isStripped, signersAt } = scan(new Input(bytes));
   if (isTooLarge(action, bytes.length)) return { kind: "too_large" };
   const shares = signers.kind === "key" ? [signers] : signers.shares;
@@ -282,6 +285,8 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
     ascending(shares.map(({ key }) => key)) &&
     (signers.kind === "key" || !invitation);
   if (isStripped || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
+  if (order.kind === "since" && !(action.kind === "change" && isGrant(action.change)))
+    return { kind: "malformed" };
   if (action.kind === "create" && ns !== network) {
     const named = action.policy.network;
     if (named.kind !== "id" || named.id !== network) return { kind: "wrong_network" };
@@ -322,7 +327,7 @@ function changeFits(change: Change): boolean {
   if (
     "roles" in change &&
     !(
-      change.roles.length > (change.kind === "app_grant" ? 0 : 1) &&
+      change.roles.length > (change.kind === "grant_roles" ? 1 : 0) &&
       ascending(change.roles.map((role) => ROLES.indexOf(role)))
     )
   )

@@ -1,12 +1,12 @@
 //! Roles, bans and invitations for all the namespaces of an app.
 
 use super::call::{Answer, As, Body, Call, Failures, NoBody, Ns, Outcomes, usage};
-use super::rights::{Grant, Guests, public_keys};
+use super::rights::{Grant, Guests, Withdrawal, public_keys};
 use crate::commands::app::check_granted;
 use crate::{exit::Exit, report::Report};
 use axum::Json;
 use keelway_client::{App, AppError, ReadError};
-use keelway_format::{Invitation, NsId};
+use keelway_format::{Invitation, NsId, PublicKey};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -18,6 +18,14 @@ impl Call {
 
     fn report(&self, catalog: NsId, result: Result<(), AppError>) -> Answer<Report> {
         Ok(Report::of_app(catalog, result, &self.signer.name)?)
+    }
+
+    /// Fails if a key was never granted. Returns an answer if a policy could not be read.
+    async fn check_granted(&self, catalog: NsId, keys: &[PublicKey]) -> Answer<Option<Report>> {
+        let context = self.proxy.context.signing_as(self.signer.name.clone())?;
+        let Err(error) = check_granted(&context, catalog, keys).await else { return Ok(None) };
+        let error = error.downcast::<ReadError>().map_err(usage)?;
+        self.report(catalog, Err(AppError::Read(catalog, error))).map(Some)
     }
 }
 
@@ -47,16 +55,29 @@ pub struct Ban {
 #[utoipa::path(post, path = "/v1/apps/{ns}/revocations", tag = "apps", params(Ns, As), request_body = Ban, responses(Outcomes))]
 pub async fn app_revoke(Ns { ns }: Ns, call: Call, Body(ban): Body<Ban>) -> Answer<Report> {
     let (app, keys) = (call.app(ns)?, public_keys(&call, ban.keys)?);
-    if ban.ungranted != Some(true) {
-        let context = call.proxy.context.signing_as(call.signer.name.clone())?;
-        if let Err(error) = check_granted(&context, ns, &keys).await {
-            return call.report(ns, Err(AppError::Read(ns, error.downcast::<ReadError>().map_err(usage)?)));
-        }
+    if ban.ungranted != Some(true)
+        && let Some(unread) = call.check_granted(ns, &keys).await?
+    {
+        return Ok(unread);
     }
     call.report(ns, app.revoke(&keys, ban.grants_fall == Some(true)).await)
 }
 
-/// Gives each namespace that the catalog `ns` lists the bans, roles and recovery commitment that it lacks.
+/// Takes roles from keys in the catalog `ns` and all the namespaces that it lists. They can be granted again.
+///
+/// It is saved once each has lost them. Otherwise the answer is the first failure, with its `ns`. It is safe to repeat.
+#[utoipa::path(post, path = "/v1/apps/{ns}/withdrawals", tag = "apps", params(Ns, As), request_body = Withdrawal, responses(Outcomes))]
+pub async fn app_withdraw(Ns { ns }: Ns, call: Call, Body(asked): Body<Withdrawal>) -> Answer<Report> {
+    let (app, roles, keys) = (call.app(ns)?, asked.roles()?, public_keys(&call, asked.keys)?);
+    if asked.ungranted != Some(true)
+        && let Some(unread) = call.check_granted(ns, &keys).await?
+    {
+        return Ok(unread);
+    }
+    call.report(ns, app.withdraw(&keys, &roles).await)
+}
+
+/// Gives each namespace that the catalog `ns` lists the bans, withdrawals, roles and recovery commitment that it lacks.
 #[utoipa::path(post, path = "/v1/apps/{ns}/sync", tag = "apps", params(Ns, As), responses(Outcomes))]
 pub async fn app_sync(Ns { ns }: Ns, call: Call, _: NoBody) -> Answer<Report> {
     call.report(ns, call.app(ns)?.sync().await)

@@ -42,6 +42,8 @@ pub struct Settings {
     close_by: Option<Option<u64>>,
     /// Whether it takes atomic batches.
     batches: Option<bool>,
+    /// Whether keys may leave, and inviters withdraw roles.
+    withdrawals: Option<bool>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -69,6 +71,7 @@ impl Settings {
             self.extend_ms.map(Setting::Extend),
             self.close_by.map(|time| Setting::CloseBy(time.map(Time))),
             self.batches.map(Setting::Batches),
+            self.withdrawals.map(Setting::Withdrawals),
         ];
         let settings = Vec::from_iter(settings.into_iter().flatten());
         anyhow::ensure!(

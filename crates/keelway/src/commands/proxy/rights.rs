@@ -2,13 +2,13 @@
 
 use super::call::{Answer, As, Body, Call, Failures, Ns, Number, Outcomes, usage};
 use super::namespaces::Changing;
-use crate::commands::revocable::{self, Ungranted};
+use crate::commands::revocable;
 use crate::values::{self, RoleName};
 use crate::{context::Signer, home::Label, report::Report};
 use anyhow::{Result, ensure};
 use axum::Json;
 use clap::ValueEnum;
-use keelway_client::{Changes, Outcome, Point, ReadError, Written};
+use keelway_client::{Changes, Point, ReadError};
 use keelway_format::{Change, Grants, Invitation, NsId, PublicKey, Role, SecretKey, Time, limits};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -72,10 +72,14 @@ pub struct Grant {
 
 impl Grant {
     pub fn roles(&self) -> Result<Vec<Role>> {
-        let Some(names) = &self.roles else { return Ok(vec![Role::Writer]) };
-        ensure!(!names.is_empty(), usage("give at least one role, or leave `roles` out"));
-        names.iter().map(|name| RoleName::from_str(name, true).map(Into::into).map_err(usage)).collect()
+        roles_or(self.roles.as_deref(), &[Role::Writer])
     }
+}
+
+fn roles_or(names: Option<&[String]>, default: &[Role]) -> Result<Vec<Role>> {
+    let Some(names) = names else { return Ok(default.into()) };
+    ensure!(!names.is_empty(), usage("give at least one role, or leave `roles` out"));
+    names.iter().map(|name| RoleName::from_str(name, true).map(Into::into).map_err(usage)).collect()
 }
 
 /// Gives keys roles in a namespace.
@@ -87,6 +91,41 @@ pub async fn grant(Ns { ns }: Ns, call: Call<Changing>, Body(grant): Body<Grant>
         Changes::of_keys(&public_keys(&call, grant.keys)?, |keys| Change::grant(roles.clone(), keys)),
     )
     .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Withdrawal {
+    /// Public keys, or names of local keys. A key leaves by naming itself, if the setting `withdrawals` is on.
+    pub keys: Vec<String>,
+    /// Any of `reader`, `writer`, `inviter` and `admin`. The default is all.
+    roles: Option<Vec<String>>,
+    /// Whether to name keys that were never granted. Otherwise such a key is taken for a mistake, and nothing is sent.
+    pub ungranted: Option<bool>,
+}
+
+impl Withdrawal {
+    pub fn roles(&self) -> Result<Vec<Role>> {
+        roles_or(self.roles.as_deref(), &Role::ALL)
+    }
+}
+
+/// Takes roles from keys, which can be granted again. What they have granted stands.
+#[utoipa::path(post, path = "/v1/ns/{ns}/withdrawals", tag = "rights", params(Ns, As, Changing), request_body = Withdrawal, responses(Outcomes))]
+pub async fn withdraw(Ns { ns }: Ns, call: Call<Changing>, Body(asked): Body<Withdrawal>) -> Answer<Report> {
+    let (roles, keys) = (asked.roles()?, public_keys(&call, asked.keys)?);
+    if asked.ungranted != Some(true)
+        && let Some(unknown) = check_granted(&call, ns, &keys).await?
+    {
+        return Ok(unknown);
+    }
+    call.change(ns, Changes::of_keys(&keys, |keys| Change::withdraw(roles.clone(), keys))).await
+}
+
+async fn check_granted(call: &Call<Changing>, ns: NsId, keys: &[PublicKey]) -> Result<Option<Report>> {
+    let context = call.proxy.context.signing_as(call.signer.name.clone())?;
+    let checked = revocable::check(&context, ns, keys, false).await;
+    checked.map_err(|error| if error.is::<ReadError>() { error } else { usage(error) })
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -108,19 +147,10 @@ pub async fn revoke(
     Body(revocation): Body<Revocation>,
 ) -> Answer<Report> {
     let keys = public_keys(&call, revocation.keys)?;
-    if revocation.ungranted != Some(true) {
-        let mut ungranted = Ungranted::new(&keys);
-        match revocable::policy(&call.proxy.context.signing_as(call.signer.name.clone())?, ns).await {
-            Ok(log) if log.policy().is_none() => {}
-            Ok(log) => ungranted.strike(&log).and_then(|()| ungranted.refuse(keys.len())).map_err(usage)?,
-            Err(error) if revocable::is_hopeless(&error) => {}
-            Err(error) => match error.downcast()? {
-                ReadError::Timeout(why) => {
-                    return Ok(Report::new(&Written::bare(Outcome::Unknown(why)), None, None));
-                }
-                other => return Err(other.into()),
-            },
-        }
+    if revocation.ungranted != Some(true)
+        && let Some(unknown) = check_granted(&call, ns, &keys).await?
+    {
+        return Ok(unknown);
     }
     let point = revocation.grants_fall_after.as_ref().map(Number::point).transpose()?;
     let grants = match point.map(Point::seq) {

@@ -53,6 +53,10 @@ fn change(change: &Change) -> Value {
             json!({"kind": crate::room::variant(change), "roles": roles, "keys": keys})
         }
         Change::SetOverseers { app, keys } => json!({"kind": "SetOverseers", "app": app, "keys": keys}),
+        Change::Withdraw { roles, keys, copy_of } => {
+            let roles = Vec::from_iter(roles.iter().map(|role| format!("{role:?}")));
+            json!({"kind": "Withdraw", "roles": roles, "keys": keys, "copy_of_bytes": bytes(copy_of)})
+        }
         Change::Close => json!({"kind": "Close"}),
         Change::CloseAt(time) => json!({"kind": "CloseAt", "time": time.map(|time| time.0)}),
         Change::Trim { floor } => json!({"kind": "Trim", "floor": floor}),

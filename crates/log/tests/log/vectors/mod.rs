@@ -7,6 +7,7 @@ mod json;
 mod messages;
 mod proofs;
 mod rules;
+mod withdrawals;
 
 use crate::room::{OWNER, Room, START, bid, grant, keys, public, revoke, sign};
 use crate::support::{directory, key};
@@ -195,6 +196,7 @@ fn invalid_writes() -> Vec<Value> {
         ("a limit over 1 MiB", Change::set([Setting::MaxPayload(Some((1 << 20) + 1))])),
         ("an extension of no time", Change::set([Setting::Extend(Some(0))])),
         ("no roles in an app", Change::AppGrant { roles: Vec::new(), keys: keys(&[6]) }),
+        ("a withdrawal of no role", Change::withdraw([], keys(&[6]))),
         ("one role as several", roles(&[Role::Writer])),
         ("roles out of order", roles(&[Role::Writer, Role::Reader])),
     ]
@@ -203,12 +205,13 @@ fn invalid_writes() -> Vec<Value> {
         ("a byte too many", edited(|bytes| bytes.push(0)), undecodable),
         ("a byte too few", edited(|bytes| bytes.truncate(bytes.len() - 1)), undecodable),
         ("an unknown kind of ID", edited(|bytes| bytes[32] = 2), undecodable),
-        ("an unknown kind of order", edited(|bytes| bytes[49] = 3), undecodable),
+        ("an unknown kind of order", edited(|bytes| bytes[49] = 4), undecodable),
         ("an option tag of 2", edited(|bytes| bytes[50] = 2), undecodable),
         ("an unknown key type", edited(|bytes| *bytes.iter_mut().nth_back(96).unwrap() = 1), undecodable),
         ("an altered payload", edited(|bytes| bytes[57] ^= 1), "BadSignature"),
         ("another namespace", edited(|bytes| bytes[0] ^= 1), "BadSignature"),
         ("another key's invitation", encode(&room.write(&[7], borrowed)), "BadSignature"),
+        ("data that is signed since an entry", encode(&room.again(6, bid())), "Malformed"),
         ("owners out of order", encode(&unsorted), "Malformed"),
         ("a grant to no keys", encode(&room.write(&[1], grant(Role::Writer, &[]))), "Malformed"),
         ("a grant to a small-order key", encode(&room.write(&[1], Action::change(weak))), "Malformed"),
