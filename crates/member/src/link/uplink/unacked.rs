@@ -151,6 +151,48 @@ mod tests {
         }
     }
 
+    /// The share of a link of 80 MB/s that five gateways get who always want more. All round trips take longer by a
+    /// delay that wanders up to `jitter_ms`, and changes every `steady_ms`.
+    fn share_of_a_jittery_link(base_ms: u64, jitter_ms: u64, steady_ms: u64, seed: u64) -> f64 {
+        use rand::{RngExt, SeedableRng};
+        const BYTES_PER_US: u64 = 80;
+        let (mut unacked, mut dice) = (Unacked::default(), rand::rngs::ChaCha8Rng::seed_from_u64(seed));
+        let (mut link, mut gateways) = (VecDeque::<(Duration, _, _)>::new(), (0..5).cycle());
+        let (mut free_at, mut delay, mut sent, ms) = (Duration::ZERO, 0, 0, Duration::from_millis);
+        for now_ms in 0..10_000 {
+            let now = ms(now_ms);
+            if now_ms % steady_ms == 0 {
+                delay = base_ms + dice.random_range(0..=jitter_ms);
+            }
+            while let Some((_, from, sounding)) = link.pop_front_if(|(at, ..)| *at <= now) {
+                unacked.acknowledged(from, sounding, now);
+            }
+            if now_ms % 100 == 0 {
+                unacked.lapse(now);
+            }
+            let page = |gateway| Parcel { bytes: 64 << 10, ..page_for(gateway) };
+            while let Some(page) = gateways.by_ref().take(5).map(page).find(|page| unacked.has_room(page)) {
+                free_at = free_at.max(now) + Duration::from_micros(page.bytes as u64 / BYTES_PER_US);
+                // Soundings are told apart by their times.
+                let sounding = unacked.send(&page, now + Duration::from_micros(sent % 1000));
+                link.extend(sounding.map(|sounding| (free_at + ms(delay), page.to, sounding)));
+                sent += 1;
+            }
+        }
+        (sent << 16) as f64 / (BYTES_PER_US * 10_000_000) as f64
+    }
+
+    #[test]
+    fn stalls_do_not_keep_readers_from_filling_a_wide_link() {
+        for case @ (base, jitter, steady) in
+            [(2, 100, 50), (2, 250, 100), (2, 250, 400), (30, 100, 50), (80, 60, 200)]
+        {
+            let share =
+                (0..8).map(|seed| share_of_a_jittery_link(base, jitter, steady, seed)).sum::<f64>() / 8.0;
+            assert!(share > 0.8, "{case:?}: {share}");
+        }
+    }
+
     #[test]
     fn pages_that_take_seconds_on_a_thin_link_soon_go_one_at_a_time() {
         let (mut unacked, takes) = (Unacked::default(), Duration::from_secs(2));

@@ -4,6 +4,7 @@
 //! only against the last, so a delay has to pass four tests before the window stays small:
 //!
 //! - **It is long.** Until the link has proved full, the window holds [`AMPLE`] of what has lately been acknowledged.
+//!   A link that carries [`WIDE_BYTES`] in that time keeps that much, unless a trip takes twice as long.
 //! - **It stands.** Each gateway counts with its quickest answer of a round, and a slow round lasts [`STANDS_FOR`].
 //! - **It is shared.** A round is as quick as the quicker half of its gateways.
 //! - **It yields.** If a quarter of the bytes take as long, the delay is excused for a time. If they take far less than
@@ -21,6 +22,8 @@ const QUEUE: Duration = Duration::from_millis(50);
 /// After a quick round the window is at least so many times what was out. The most leaves room for a spike.
 const GROWTH: (f64, f64) = (1.25, 4.0);
 const AMPLE: Duration = Duration::from_millis(300);
+/// On a link of 24 MB/s long trips mostly come from stalls, which a trial cannot tell from a queue.
+const WIDE_BYTES: usize = 7 << 20;
 /// The rate is measured over this long, and falls by at most an eighth each time, so it outlasts a failover.
 const RATE_PERIOD: Duration = Duration::from_millis(300);
 /// A link that has proved full is taken to be thin for this long.
@@ -102,6 +105,9 @@ impl Window {
         let (span, bytes) = (now - self.period.0, self.period.1);
         if span >= RATE_PERIOD {
             let ample_bytes = (bytes as f64 * AMPLE.div_duration_f64(span)) as usize;
+            if ample_bytes >= WIDE_BYTES {
+                self.thin_until = Duration::ZERO;
+            }
             let may_be_wide = self.thin_until <= now && rule("core.windows_start_ample");
             self.ample_bytes = if may_be_wide { ample_bytes.max(self.ample_bytes * 7 / 8) } else { 0 };
             self.period = (now, 0);
@@ -173,10 +179,8 @@ impl Window {
             let as_a_queue = before.took.mul_f64(out_bytes as f64 / before.out_bytes as f64);
             // One large page cannot be cut, and its own time on a thin link is no distance.
             let is_tested = out_bytes <= FIRST_BYTES.max(before.out_bytes / 2);
-            let has_stayed = is_tested
-                && took > before.took * 3 / 5
-                && !is_quick
-                && rule("core.delays_that_stay_are_excused");
+            let has_stayed =
+                is_tested && took > before.took * 3 / 5 && rule("core.delays_that_stay_are_excused");
             if has_stayed {
                 mark("core.delay_excused");
                 let excused = if is_thin { took } else { took.max(before.took) };
@@ -193,11 +197,12 @@ impl Window {
                 return;
             }
         }
+        let is_wide = self.ample_bytes >= WIDE_BYTES && took <= 2 * AMPLE;
         if is_quick {
             let growth = self.limit().div_duration_f64(took).clamp(GROWTH.0, GROWTH.1);
             // A small page can pass ranges that fill the link, since they take another connection.
             self.bytes = self.bytes.max((out_bytes.min(quick_bytes) as f64 * growth) as usize);
-        } else if self.trial.is_some() || out_bytes > self.ample_bytes * 7 / 8 {
+        } else if self.trial.is_some() || (out_bytes > self.ample_bytes * 7 / 8 && !is_wide) {
             let bytes = self.bytes();
             self.trial.get_or_insert((trip, bytes));
             self.bytes = LEAST_BYTES.max(bytes.min(out_bytes) / 4);
