@@ -632,6 +632,7 @@ impl Gateway {
         cx: Context<'_>,
     ) -> bool {
         self.routes.get_mut(committee).into_iter().for_each(|route| route.canaries.forget(call));
+        self.deputies.heard_of((committee, from), call);
         let is_sending = self.is_sending(from, cx.now);
         // Or a client could have another's key barred, by sending its write under the tag of a bad one.
         let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");

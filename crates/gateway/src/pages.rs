@@ -12,6 +12,7 @@ use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, Asker, OVERHEAD_BYTES, Outlook, Part, Question, Reader, Terms, ToMember, What};
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 impl Gateway {
     pub(crate) fn send_scouts(&mut self, cx: Context<'_>) {
@@ -221,6 +222,8 @@ impl Gateway {
                 self.time_gap(Stage::GapPage, ns, cx);
             }
             self.follows.streams.hold(page, terms, is_direct, cx.now);
+            let age_ms = cx.wall.0.saturating_sub(page.head.item.time.0);
+            self.follows.streams.allow_for(ns, Duration::from_millis(age_ms));
             self.advance(ns, cx);
         }
     }

@@ -40,6 +40,8 @@ const OFFER_WAIT: Duration = Duration::from_millis(10);
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// A member that has kept something back or forged a page is not believed for this long.
 const SHUN_FOR: Duration = Duration::from_secs(60);
+/// A member whose deputy has taken its place counts as crowded for this long, since it may well stall again.
+const WARY_FOR: Duration = Duration::from_secs(3);
 /// A question to a committee that is only slow counts as this many, toward the wait before the next.
 const SLOW_SEEKS: u32 = 4;
 /// After this many questions in vain, even such a member is better than none.
@@ -104,6 +106,8 @@ pub(crate) struct Route {
     avoided: BTreeMap<PublicKey, Flaw>,
     /// The members whose offers do not count, each with until when. They are always a minority.
     shunned: Vec<(PublicKey, Duration)>,
+    /// The last member that was left for its deputy, and until when that counts against it.
+    wary_of: Option<(PublicKey, Duration)>,
     /// It concerns the silence since `heard_at`.
     pub probe: Option<Probe>,
     pub canaries: Canaries,
@@ -148,6 +152,7 @@ impl Route {
             credit: Credit::default(),
             avoided: BTreeMap::new(),
             shunned: Vec::new(),
+            wary_of: None,
             probe: None,
             canaries: Canaries::default(),
             targets: Vec::new(),
@@ -361,6 +366,8 @@ impl Route {
         }
         self.is_slow |= self.member == Some(from);
         self.avoided.remove(&from);
+        let is_wary = self.wary_of.is_some_and(|(node, until)| node == from && cx.now < until);
+        let is_crowded = is_crowded || (is_wary && rule("gateway.stalled_members_are_distrusted"));
         self.avoided.extend(is_crowded.then_some((from, Flaw::Crowded)));
         self.avoided.extend(is_shunned.then_some((from, Flaw::Lost)));
         self.enter_term(from, outlook, out, cx);
@@ -434,7 +441,7 @@ impl Route {
             && let Some(deputy) = self.deputy.filter(|deputy| self.may_use(*deputy, cx))
         {
             mark("gateway.deputy_promoted");
-            self.offer = Some((deputy, cx.now));
+            (self.offer, self.wary_of) = (Some((deputy, cx.now)), Some((node, cx.now + WARY_FOR)));
             self.take_offer(out);
         }
         self.forsake(node, out, cx);

@@ -20,6 +20,8 @@ use std::time::Duration;
 
 /// How long a stream that is behind may stand still.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// The same, while its source's pages come late, since the answer to its question waits behind them.
+const LONG_PATIENCE: Duration = Duration::from_secs(6);
 /// What may wait behind the gaps of all streams.
 const MOST_HELD_BYTES: usize = 64 << 20;
 
@@ -52,6 +54,8 @@ struct Behind {
     asked: Option<Seq>,
     asks_once: bool,
     gives_up: bool,
+    /// When it last moved, and when it skips ahead.
+    moved_at: Duration,
     due: Duration,
 }
 
@@ -166,6 +170,16 @@ impl Streams {
         }
     }
 
+    /// A page has come from the source that was stamped so long ago.
+    pub fn allow_for(&mut self, ns: NsId, age: Duration) {
+        if let Some(behind) = self.all.get_mut(&ns).and_then(|stream| stream.behind.as_mut())
+            && self.due.remove(&(behind.due, ns))
+        {
+            behind.due = behind.due.max(behind.moved_at + LONG_PATIENCE.min(PATIENCE + age));
+            self.due.insert((behind.due, ns));
+        }
+    }
+
     /// The source says that the stream should have reached this head.
     pub fn expect(&mut self, head: &Arc<Page>, now: Duration) {
         self.fall_behind(head.head.item.ns, now).into_iter().for_each(|behind| behind.reach(head));
@@ -201,7 +215,7 @@ impl Streams {
         let stream = self.all.get_mut(&ns).filter(|stream| stream.cursor.is_some())?;
         Some(stream.behind.get_or_insert_with(|| {
             self.due.insert((now + PATIENCE, ns));
-            Box::new(Behind { due: now + PATIENCE, ..Behind::default() })
+            Box::new(Behind { moved_at: now, due: now + PATIENCE, ..Behind::default() })
         }))
     }
 
@@ -222,7 +236,7 @@ impl Streams {
             self.held_bytes -= memory_bytes(&page);
             if *cursor < next_last {
                 self.due.remove(&(behind.due, ns));
-                (*cursor, behind.due) = (next_last, now + PATIENCE);
+                (*cursor, behind.moved_at, behind.due) = (next_last, now, now + PATIENCE);
                 self.due.insert((behind.due, ns));
                 return Some(Step::Page(page, terms));
             }

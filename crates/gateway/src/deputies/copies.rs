@@ -1,10 +1,12 @@
 //! Sends a deputy the writes whose answers are late. Whichever verdict comes first is taken, and both give one number.
 //!
-//! A stall begins when the member's oldest write is late, and ends with its next receipts. Meanwhile all that it holds
-//! or is sent is copied, in order. Once the deputy has answered first, new writes go there alone.
+//! A stall begins when the member's oldest write is late. All that it holds is then copied, in order, and so is what it is
+//! sent for as long as it is silent. Once the deputy has answered first, new writes go there alone. The stall ends when
+//! the member has caught up.
 //!
-//! Copies must not add to an overload. They are at most a quarter of the bytes that are answered, and there are none while
-//! writes wait for credit. A deputy whose leader has gone quiet passes on only one of each bundle.
+//! Copies must not add to an overload. They are at most a tenth of the bytes that are answered, where one that is answered
+//! first counts half, and there are none while writes wait for credit.
+//! A deputy whose leader has gone quiet passes on only one of each bundle.
 
 use super::usual::{Usual, as_ms};
 use super::{Deputies, LONGEST_STALL};
@@ -19,7 +21,7 @@ use keelway_peer::{Forwarded, ToMember, What};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const ANSWERS_PER_COPY: usize = 4;
+const ANSWERS_PER_COPY: usize = 10;
 const MOST_SAVED_BYTES: usize = 2 << 20;
 /// A member that answers nothing is given up long before so many writes have gone to it.
 const MOST_WATCHED: usize = 1 << 16;
@@ -28,6 +30,10 @@ struct Stall {
     since: Duration,
     /// When the latest of the writes that the deputy has answered first had left for the member.
     won: Option<Duration>,
+    /// Whether the member has sent no receipts since a write was last late.
+    is_silent: bool,
+    /// The last write that the member was sent.
+    last: Option<Call>,
     /// Those that have been copied once.
     copied: VecDeque<(Duration, Call)>,
 }
@@ -49,7 +55,20 @@ impl Copies {
         self.stall.as_ref().is_some_and(|stall| stall.won.is_some())
     }
 
-    /// The member or the deputy has changed.
+    pub fn is_stalled(&self) -> bool {
+        self.stall.is_some()
+    }
+
+    /// There is a new deputy, which has none of the copies.
+    pub fn start_again(&mut self) {
+        if let Some(Stall { mut copied, .. }) = self.stall.take() {
+            copied.append(&mut self.watched);
+            self.watched = copied;
+        }
+        self.bundle = Bundle::default();
+    }
+
+    /// The member has changed.
     pub fn forget(&mut self) {
         *self = Self { saved_bytes: self.saved_bytes, ..Self::default() };
     }
@@ -61,7 +80,7 @@ impl Copies {
     /// When a stall begins, unless an answer comes first.
     fn due(&self) -> Option<Duration> {
         let is_held = self.was_held && rule("gateway.held_writes_are_not_copied");
-        let (sent_at, _) = self.watched.front().filter(|_| self.stall.is_none() && !is_held)?;
+        let (sent_at, _) = self.watched.front().filter(|_| !is_held)?;
         self.usual.due(as_ms(*sent_at))
     }
 
@@ -98,9 +117,18 @@ impl Deputies {
                 usual.note(as_ms(*oldest), now);
             }
             while watched.pop_front_if(|(at, _)| *at <= sent_at).is_some() {}
+            stall.take_if(|stall| stall.since <= sent_at);
         } else if let Some(stall) = stall {
             mark("gateway.copy_answered_first");
             stall.won = stall.won.max(Some(sent_at));
+            *saved_bytes += open.ask.bytes / 2;
+        }
+    }
+
+    /// A member has answered this request, first or not.
+    pub(crate) fn heard_of(&mut self, (committee, from): Seat, call: Call) {
+        if let Some(post) = self.posts.get_mut(&committee).filter(|post| post.member == Some(from)) {
+            post.copies.stall.take_if(|stall| stall.last == Some(call));
         }
     }
 }
@@ -108,7 +136,7 @@ impl Deputies {
 impl Gateway {
     /// A member has sent so many receipts, which have been dealt with.
     pub(crate) fn count_receipts(&mut self, (committee, from): Seat, count: usize, now: Duration) {
-        let Some(route) = self.routes.get_mut(committee) else { return };
+        let Some(route) = self.routes.get(committee) else { return };
         let deputies = &mut self.deputies;
         if route.pace.is_some()
             && deputies.receipts.add(committee, count as u64, now) >= self.limits.busy_per_s
@@ -117,8 +145,8 @@ impl Gateway {
         }
         if let Some(post) = deputies.posts.get_mut(&committee).filter(|post| post.member == Some(from)) {
             // In a stall the credit runs out for want of answers.
-            post.copies.was_held = post.copies.stall.take().is_none() && route.credit.holds_any();
-            route.detour = None;
+            post.copies.was_held = post.copies.stall.is_none() && route.credit.holds_any();
+            post.copies.stall.iter_mut().for_each(|stall| stall.is_silent = false);
         }
     }
 
@@ -133,14 +161,19 @@ impl Gateway {
                 .retain(|&(at, call)| self.sessions.get(call).is_some_and(|open| open.sent_at == Some(at)));
         }
         if copies.due().is_some_and(|due| due <= cx.now) {
-            copies.stall = Some(Stall { since: cx.now, won: None, copied: VecDeque::new() });
+            let new =
+                Stall { since: cx.now, won: None, is_silent: true, last: None, copied: VecDeque::new() };
+            copies.stall.get_or_insert(new).is_silent = true;
         }
         let (mut late, mut is_too_long) = (Vec::new(), false);
-        if let Some(Stall { since, won, copied }) = &mut copies.stall {
+        if let Some(Stall { since, won, is_silent, last, copied }) = &mut copies.stall {
             // The deputy has dropped the copies that a later one has passed.
             late.extend(std::iter::from_fn(|| copied.pop_front_if(|(at, _)| Some(*at) < *won)));
-            copied.extend(copies.watched.iter().take(MOST_WATCHED.saturating_sub(copied.len())));
-            late.extend(copies.watched.drain(..));
+            *last = copies.watched.back().map(|(_, call)| *call).or(*last);
+            if *is_silent || won.is_some() {
+                copied.extend(copies.watched.iter().take(MOST_WATCHED.saturating_sub(copied.len())));
+                late.extend(copies.watched.drain(..));
+            }
             is_too_long = won.is_some() && *since + LONGEST_STALL <= cx.now;
             *since = if is_too_long { cx.now } else { *since };
         }

@@ -53,7 +53,16 @@ impl Cover {
         now < self.busy_at + LASTS
     }
 
-    /// The source or the deputy has changed.
+    pub fn is_asked(&self) -> bool {
+        self.asked.as_ref().is_some_and(|asked| asked.renew_at.is_some())
+    }
+
+    /// There is a new deputy.
+    pub fn start_again(&mut self) {
+        (self.stands_by, self.asked) = (false, None);
+    }
+
+    /// The source has changed.
     pub fn forget(&mut self) {
         *self = Self { busy_at: self.busy_at, budget: self.budget, ..Self::default() };
     }
@@ -86,6 +95,8 @@ impl Gateway {
         }
         if let Some(cover) = deputies.posts.get_mut(&committee).and_then(|post| post.covers.get_mut(&ns))
             && let Some(last) = cover.stamp_ms.replace(page.head.item.time.0 as f64)
+            // A delay that the deputy does not share must not come to count as usual.
+            && !(cover.is_asked() && self.follows.streams.cursor(ns) >= Some(page.last()))
         {
             cover.usual.note(last, cx.now);
         }

@@ -125,10 +125,7 @@ impl Gateway {
             self.fill_post(committee, post, cx);
             let route = self.routes.of(committee);
             (route.deputy, route.detour) = (post.deputy, post.deputy.filter(|_| post.copies.has_won()));
-            let (Some(member), Some(deputy)) = (post.member, post.deputy) else {
-                post.copies.forget();
-                return true;
-            };
+            let (Some(member), Some(deputy)) = (post.member, post.deputy) else { return true };
             let mut is_too_long = self.drive_copies((committee, deputy), &mut post.copies, cx);
             for (ns, cover) in &mut post.covers {
                 is_too_long |= self.drive_cover((committee, deputy), *ns, cover, cx);
@@ -145,6 +142,7 @@ impl Gateway {
     fn review_post(&mut self, committee: Prefix, post: &mut Post, cx: Context<'_>) {
         (post.review_at, post.has_news) = (cx.now + REVIEW_EVERY, true);
         post.offers.retain(|_, at| cx.now < *at + LASTS);
+        post.deputy.take_if(|deputy| !post.offers.contains_key(deputy));
         post.covers.retain(|_, cover| cover.review(cx.now));
         let route = self.routes.of(committee);
         let me = self.out.me;
@@ -164,9 +162,17 @@ impl Gateway {
         let others =
             post.offers.keys().copied().filter(|node| ![Some(*node), Some(me)].contains(&route.member));
         let deputy = route.best_of(others.filter(|node| *node != me && route.may_use(*node, cx)), me, cx);
-        if std::mem::replace(&mut post.deputy, deputy) != deputy || has_moved {
+        let is_standing_in = post.copies.is_stalled() || post.covers.values().any(Cover::is_asked);
+        if has_moved {
             post.copies.forget();
             post.covers.values_mut().for_each(Cover::forget);
+        } else if post.deputy == deputy
+            || (is_standing_in && post.deputy.is_some_and(|one| route.may_use(one, cx)))
+        {
+            return;
         }
+        post.deputy = deputy;
+        post.copies.start_again();
+        post.covers.values_mut().for_each(Cover::start_again);
     }
 }

@@ -3,8 +3,11 @@
 use crate::audience::*;
 use crate::failovers::{Longest, Rush};
 use crate::stage::*;
-use keelway_format::{Change, Grants, Role};
-use keelway_sim::{Failure, ms};
+use keelway_format::{Action, Change, Grants, Role, SecretKey};
+use keelway_protocol::{Command, Draft, Id, Outcome, Read, ReadError, Start};
+use keelway_sim::{Failure, World, ms};
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use rayon::prelude::*;
 use std::time::Duration;
 
 const DEPUTIES: &str = "gateway.busy_routes_have_deputies";
@@ -17,7 +20,7 @@ fn rush() -> Result<Rush, Failure> {
         (plan.tuning.busy_gateway_per_s, plan.tuning.first_credit_bytes) = (50, 96 << 10);
     })?;
     rush.stage.keep_pages();
-    rush.go_on(1_000).map(|_| rush)
+    rush.go_on(2_500).map(|_| rush)
 }
 
 fn stall(rush: &mut Rush, node: usize, span_ms: u64) -> Result<Duration, Failure> {
@@ -43,6 +46,22 @@ fn a_followers_stall_costs_its_site_about_one_more_round_trip() {
             rush.stage.end()?;
         }
         expect(longest <= ms(140), HIDDEN)
+    });
+}
+
+#[test]
+fn a_gateway_does_not_return_to_a_follower_that_runs_only_between_its_stalls() {
+    needs("gateway.stalled_members_are_distrusted", HIDDEN, || {
+        let (mut rush, mut longest) = (rush()?, Duration::ZERO);
+        for _ in 0..3 {
+            for (change, span_ms) in [(World::freeze as fn(&mut World, usize), 450), (World::thaw, 10)] {
+                change(&mut rush.stage, LONE);
+                let Longest { writer, reader } = rush.go_on(span_ms)?;
+                longest = longest.max(writer).max(reader);
+            }
+        }
+        expect(longest <= ms(140), HIDDEN)?;
+        rush.stage.end()
     });
 }
 
@@ -99,7 +118,7 @@ fn a_stalled_leader_is_passed_few_copies() {
 
 #[test]
 fn copies_are_a_small_share_of_the_writes_however_often_the_members_stall() {
-    const SHARE: &str = "at most a quarter are copied";
+    const SHARE: &str = "at most a tenth are copied in vain";
     needs("gateway.copies_have_a_budget", SHARE, || {
         let mut rush = rush()?;
         for _ in 0..10 {
@@ -109,7 +128,7 @@ fn copies_are_a_small_share_of_the_writes_however_often_the_members_stall() {
             rush.go_on(80)?;
         }
         let (copied, saved) = (extra(&rush.stage).0, total(&rush.stage, |all| all.writes_accepted));
-        expect(copied > 0 && 4 * copied <= saved, SHARE)?;
+        expect(copied > 0 && 10 * copied <= saved, SHARE)?;
         rush.stage.end()
     });
 }
@@ -135,4 +154,61 @@ fn a_reader_that_is_revoked_in_a_stall_gets_no_later_entry_from_the_deputy() {
         expect(rush.stage.reading(reader).at == revoked_at - 1, "it gets all before it")?;
         rush.stage.end()
     });
+}
+
+/// Readers come to F and are revoked at random moments, while its member stalls at others.
+fn readers_come_and_go(seed: u64) -> Result<u64, Failure> {
+    let (mut rush, mut dice) = (with_seed(seed, rush)?, ChaCha8Rng::seed_from_u64(seed));
+    let keys = Vec::from_iter((0..6).map(|_| rush.stage.new_key()));
+    rush.stage
+        .change(Change::Grant { role: Role::Reader, keys: keys.iter().map(|key| key.public()).collect() })?;
+    let mut ended = Vec::new();
+    for key in keys {
+        let (mut steps, mut reader) = ([0, 1, 2, 3].map(|step| (dice.random_range(0..100), step)), None);
+        // A follow comes before its revocation, and a stall before its end.
+        (steps[1].0, steps[3].0) = (steps[0].0 + 3 * steps[1].0, steps[2].0 + 2 * steps[3].0);
+        steps.sort_unstable();
+        let mut now = 0;
+        for (at, step) in steps {
+            rush.go_on(at - std::mem::replace(&mut now, at))?;
+            match step {
+                0 => {
+                    let read = Read::new(rush.stage.app.ns).key(&key).start(Start::Next).follow();
+                    let user = rush.stage.via(F);
+                    reader = Some(rush.stage.call(user, Command::Read(read)));
+                }
+                1 => ended.push((reader.expect("it came first"), send_revocation(&mut rush.stage, &key))),
+                2 => rush.stage.freeze(LONE),
+                _ => rush.stage.thaw(LONE),
+            }
+        }
+        rush.go_on(200)?;
+    }
+    rush.go_on(300)?;
+    for (reader, revocation) in ended {
+        let Some(Outcome::Saved(revoked_at)) = rush.stage.outcome(revocation) else {
+            return Err(Failure::Unexpected("each revocation is saved"));
+        };
+        let reading = rush.stage.reading(reader);
+        let is_exact =
+            [0, revoked_at - 1].contains(&reading.at) && reading.end == Some(Err(ReadError::NotReader));
+        expect(is_exact, "a reader that has begun gets all before its revocation, and no more")?;
+    }
+    let covered = extra(&rush.stage).1;
+    rush.stage.end().map(|()| covered)
+}
+
+fn send_revocation(stage: &mut Stage, key: &SecretKey) -> Id {
+    let change = Change::Revoke { keys: vec![key.public()], grants: Grants::Stand };
+    let (user, draft) = (stage.via(A), Draft::new(stage.app.ns, &stage.app.owner, Action::change(change)));
+    stage.send(user, draft, ms(60_000))
+}
+
+#[test]
+fn covers_end_every_reader_exactly_at_its_revocation() {
+    let seeds = 4 * seed()..4 * seed() + 4;
+    let covered = seeds
+        .into_par_iter()
+        .map(|seed| readers_come_and_go(seed).unwrap_or_else(|why| panic!("{seed}: {why}")));
+    assert!(covered.sum::<u64>() > 0);
 }
