@@ -5,6 +5,7 @@
 //! a little more. That surplus doubles in every round trip without a refusal, and the brake goes with the backlog.
 //!
 //! Namespaces that were not refused pass, unless many of their committee were. Other committees always do.
+//! A namespace may have a committee that the client has yet to hear of, so the newest of those held is tried now and then.
 
 use crate::calls::NEVER;
 use crate::link::Link;
@@ -27,6 +28,8 @@ const MANY_NAMESPACES: usize = 16;
 const PROBE_WRITES: u32 = 4;
 const FIRST_WRITES: u32 = 1024;
 const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// A brake on a whole committee remembers which so many of its writes are the newest.
+const NEWEST_KEPT: usize = 64;
 /// An empty brake stays for this long after a refusal, by when the refused write is back.
 const LINGER: Duration = Duration::from_millis(250);
 
@@ -41,11 +44,32 @@ struct Brake {
     /// The write whose answer ends the round trip.
     marker: Option<Tag>,
     probe_at: Duration,
+    /// Those with their namespaces, and when the next may go.
+    newest: BTreeMap<Tag, NsId>,
+    try_at: Duration,
 }
 
 impl Brake {
     fn covers(&self, ns: NsId) -> bool {
         self.refused.len() >= MANY_NAMESPACES || self.refused.contains(&ns)
+    }
+
+    fn hold(&mut self, ns: NsId, tag: Tag) {
+        self.waiting.join(ns).push(Reverse(tag));
+        self.newest.extend((self.refused.len() >= MANY_NAMESPACES).then_some((tag, ns)));
+        if self.newest.len() > NEWEST_KEPT {
+            self.newest.pop_first();
+        }
+    }
+
+    fn try_newest(&mut self, now: Duration, mut send: impl FnMut(Tag) -> bool) {
+        while self.try_at <= now
+            && let Some((_, ns)) = self.newest.pop_last()
+        {
+            if self.waiting.get_mut(&ns).and_then(BinaryHeap::pop).is_some_and(|Reverse(tag)| send(tag)) {
+                self.try_at = now + PROBE_EVERY;
+            }
+        }
     }
 }
 
@@ -80,12 +104,14 @@ impl Brakes {
 
     /// Takes a write that is due to be sent, if it must wait for [`Brakes::release`].
     pub fn holds(&mut self, link: &Link, ns: NsId, tag: Tag) -> bool {
-        self.on(link, ns).map(|brake| brake.waiting.join(ns).push(Reverse(tag))).is_some()
+        self.on(link, ns).map(|brake| brake.hold(ns, tag)).is_some()
     }
 
     /// Lets out what may go. `send` says whether the write was still open.
     pub fn release(&mut self, now: Duration, mut send: impl FnMut(Tag) -> bool) {
-        self.0.retain(|_, Brake { waiting, allowance, marker, probe_at, refused_at, .. }| {
+        self.0.retain(|_, brake| {
+            brake.try_newest(now, &mut send);
+            let Brake { waiting, allowance, marker, probe_at, refused_at, .. } = brake;
             if *probe_at <= now {
                 (*allowance, *marker) = (u32::max(*allowance, PROBE_WRITES * PARTS), None);
             }
@@ -111,6 +137,29 @@ impl Brakes {
 
     pub fn deadline(&self) -> Duration {
         let holding = self.0.values().filter(|brake| !brake.waiting.is_empty() && brake.allowance < PARTS);
-        holding.map(|brake| brake.probe_at).min().unwrap_or(NEVER)
+        let tries = self.0.values().filter(|brake| !brake.newest.is_empty()).map(|brake| brake.try_at);
+        holding.map(|brake| brake.probe_at).chain(tries).min().unwrap_or(NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_is_tried_ahead_of_a_backlog_that_brakes_its_whole_committee() {
+        let ns = |tag: Tag| NsId([tag as u8; 32]);
+        let mut brake = Brake { refused: (0..16).map(ns).collect(), probe_at: NEVER, ..Brake::default() };
+        [201, 202].into_iter().chain(0..200).for_each(|tag| brake.hold(ns(tag), tag));
+        let mut brakes = Brakes([(Prefix::default(), brake)].into());
+        let sent = [0, 99, 100].map(|ms| {
+            let mut sent = Vec::new();
+            brakes.release(Duration::from_millis(ms), |tag| {
+                sent.push(tag);
+                true
+            });
+            (sent, brakes.deadline() == PROBE_EVERY)
+        });
+        assert_eq!(sent, [(vec![202], true), (vec![], true), (vec![201], false)]);
     }
 }

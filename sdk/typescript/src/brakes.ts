@@ -4,6 +4,7 @@
  * A refusal puts a brake on its namespace. Its writes then wait here, and each answer lets out one and a little more.
  * That surplus doubles in every round trip without a refusal, and the brake goes with the backlog.
  * Namespaces that were not refused pass, unless many of their committee were. Other committees always do.
+ * A namespace may have a committee that the client has yet to hear of, so the newest of those held is tried now and then.
  */
 
 /** Whether a node's hint comes with a full queue. Other hints concern one write or its key. */
@@ -15,6 +16,8 @@ const MANY_NAMESPACES = 16;
 /** So many writes go when none has gone for a while, and so many on a new connection. */
 const WRITES = { probe: 4, first: 1024 };
 const PROBE_EVERY_MS = 100;
+/** A brake on a whole committee remembers which so many of its writes are the newest. */
+const NEWEST_KEPT = 64;
 /** An empty brake stays for this long after a refusal, by when the refused write is back. */
 const LINGER_MS = 250;
 
@@ -36,19 +39,35 @@ class Brake<T> {
   /** The write whose answer ends the round trip. */
   marker: T | undefined;
   probeAt = 0;
+  /** Those in their order, and when the next may go. */
+  readonly newest: T[] = [];
+  tryAt = 0;
 
   covers(ns: string): boolean {
     return this.refused.size >= MANY_NAMESPACES || this.refused.has(ns);
   }
+
+  /** A namespace's next write. Its turn then comes after the others'. */
+  take(ns: string): T | undefined {
+    const line = this.lines.get(ns);
+    if (!line) return undefined;
+    if (line.due.length === 0) line.due = line.fresh.splice(0).reverse();
+    while (line.again.length > 0) line.due.push(line.again.pop()!);
+    const write = line.due.pop();
+    this.lines.delete(ns);
+    if (line.due.length + line.fresh.length > 0) this.lines.set(ns, line);
+    return write;
+  }
 }
 
-export class Brakes<T extends { ns: string }> {
+export class Brakes<T extends { ns: string; tag: number }> {
   private readonly brakes = new Map<string, Brake<T>>();
 
-  /** `send` says whether the write was still open. */
+  /** `send` says whether the write was still open, and `hasRoom` whether the socket takes more. */
   constructor(
     private readonly committeeOf: (ns: string) => string,
     private readonly send: (write: T) => boolean,
+    private readonly hasRoom = () => true,
   ) {}
 
   refused({ ns }: T): void {
@@ -57,6 +76,8 @@ export class Brakes<T extends { ns: string }> {
     if (!brake.covers(ns)) brake.refused.add(ns);
     [brake.surplus, brake.marker, brake.refusedAt] = [SURPLUS.first, undefined, performance.now()];
     brake.probeAt = brake.refusedAt + PROBE_EVERY_MS;
+    // What a full socket has left of a new connection's allowance would only be refused too.
+    if (brake.lines.size > 0) brake.allowance = Math.min(brake.allowance, WRITES.probe);
   }
 
   /** A write that was sent has been answered or given up, which leaves its place to another. */
@@ -76,8 +97,13 @@ export class Brakes<T extends { ns: string }> {
 
   /** Takes a write that is due to be sent, if it must wait for `release`. */
   holds(write: T, wasSent: boolean): boolean {
-    const lines = this.on(write)?.lines;
-    if (!lines) return false;
+    const brake = this.on(write);
+    if (!brake) return false;
+    const { lines, refused, newest } = brake;
+    if (refused.size >= MANY_NAMESPACES) {
+      newest.splice(newest.findLastIndex(({ tag }) => tag < write.tag) + 1, 0, write);
+      if (newest.length > NEWEST_KEPT) newest.shift();
+    }
     const line = lines.get(write.ns) ?? { again: [], fresh: [], due: [] };
     lines.set(write.ns, line);
     (wasSent ? line.again : line.fresh).push(write);
@@ -90,13 +116,13 @@ export class Brakes<T extends { ns: string }> {
       const now = performance.now();
       if (brake.probeAt <= now)
         [brake.allowance, brake.marker] = [Math.max(brake.allowance, WRITES.probe), undefined];
-      for (const [ns, line] of brake.lines) {
-        if (brake.allowance < 1) break;
-        if (line.due.length === 0) line.due = line.fresh.splice(0).reverse();
-        while (line.again.length > 0) line.due.push(line.again.pop()!);
-        const write = line.due.pop()!;
-        brake.lines.delete(ns);
-        if (line.due.length + line.fresh.length > 0) brake.lines.set(ns, line);
+      while (brake.tryAt <= now && brake.newest.length > 0) {
+        const write = brake.take(brake.newest.pop()!.ns);
+        if (write && this.send(write)) brake.tryAt = now + PROBE_EVERY_MS;
+      }
+      for (const ns of brake.lines.keys()) {
+        if (brake.allowance < 1 || !this.hasRoom()) break;
+        const write = brake.take(ns)!;
         if (!this.send(write)) continue;
         brake.allowance--;
         brake.probeAt = now + PROBE_EVERY_MS;

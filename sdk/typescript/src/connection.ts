@@ -23,6 +23,9 @@ export interface Listener {
   lost(connection: Connection, why: string, wasLie: boolean): void;
 }
 
+/** A socket is full once it holds this much, or has taken it with no pause in which replies could be read. */
+const AMPLE_BYTES = 8 << 20;
+
 export const describe = (error: unknown): string => (error instanceof Error ? error.message : String(error));
 
 export class Connection {
@@ -32,6 +35,7 @@ export class Connection {
   reading: Reading | undefined;
   private socket: WebSocket | undefined;
   private readonly outgoing = new Output();
+  private burstBytes = 0;
   private isGreeted = false;
   private isClosed = false;
 
@@ -52,12 +56,18 @@ export class Connection {
 
   /** Requests that are made together are sent together, in messages that a slow link carries quickly. */
   send(request: Request): void {
-    if (this.outgoing.at === 0) soon(() => this.flush());
+    if (this.outgoing.at === 0) soon(() => (this.flush(), (this.burstBytes = 0)));
     if (this.outgoing.put(Request, request).at >= BULK_BYTES) this.flush();
   }
 
+  get isFull(): boolean {
+    return Math.max(this.socket?.bufferedAmount ?? 0, this.burstBytes) >= AMPLE_BYTES;
+  }
+
   flush(): void {
-    if (this.outgoing.at > 0 && !this.isClosed) this.socket?.send(this.outgoing.drain());
+    if (this.outgoing.at === 0 || this.isClosed) return;
+    this.burstBytes += this.outgoing.at;
+    this.socket?.send(this.outgoing.drain());
   }
 
   close(): void {

@@ -189,10 +189,11 @@ export class Lane {
         this.release(write);
         break;
       }
-      if (this.isBraked(write)) break;
+      const { bytes } = write.signed!;
+      const mayWait = write.brake === "free" && this.isLone && bytes.length >= BULK_BYTES;
+      if (this.isBraked(write) || (mayWait && this.link.defers(this))) break;
       write.wasEarly = false;
       write.wasSentInTurn = isFirst && followsSaved;
-      const { bytes } = write.signed!;
       write.hasLeft = true;
       this.link.send({ kind: "write", tag: write.tag, write: bytes }, bytes.length >= BULK_BYTES);
       // Only now, or the ping that goes ahead of a large write would seem to show that it has arrived.
@@ -222,10 +223,13 @@ export class Lane {
     };
   }
 
+  private get isLone(): boolean {
+    return !this.isWriters && this.open.size === 1;
+  }
+
   private isBraked(write: OpenWrite): boolean {
-    const isLone = !this.isWriters && this.open.size === 1;
     if (write.brake === "let out") write.brake = "free";
-    else if (write.brake === "free" && isLone && this.brakes.holds(write, write.doubt === "busy"))
+    else if (write.brake === "free" && this.isLone && this.brakes.holds(write, write.doubt === "busy"))
       [write.brake, write.doubt] = ["held", "busy"];
     return write.brake === "held";
   }

@@ -51,6 +51,8 @@ export class Link {
   readonly urls: Urls;
   readonly pace = new Pace();
 
+  /** Those whose large writes wait for room in the socket, in order. */
+  private readonly waiting = new Set<{ flush(): void }>();
   private current: { connection: Connection; watch: Watch } | undefined;
   /** What the node in use is suspected of. */
   private suspicion: string | undefined;
@@ -88,6 +90,10 @@ export class Link {
     return this.current !== undefined;
   }
 
+  get isFull(): boolean {
+    return this.current?.connection.isFull ?? false;
+  }
+
   get url(): string | undefined {
     return this.current?.connection.target.url;
   }
@@ -112,6 +118,24 @@ export class Link {
     if (isBulk) this.current?.watch.ping(true);
     if (request.kind === "write") this.writesSent++;
     this.current?.connection.send(request);
+  }
+
+  /**
+   * Whether `sender` must wait until it is flushed again. What a socket has taken cannot be held back once the node
+   * turns it away, and nothing can pass it.
+   */
+  defers(sender: { flush(): void }): boolean {
+    if (this.isFull) this.waiting.add(sender);
+    return this.isFull;
+  }
+
+  /** Flushes those that have waited, as far as there is room. */
+  resume(): void {
+    for (const sender of this.waiting) {
+      if (this.isFull) break;
+      this.waiting.delete(sender);
+      sender.flush();
+    }
   }
 
   /** The node has sent something that was proved. `askedAt` is when its request was sent, if it has one. */

@@ -122,6 +122,7 @@ export class Writes {
       write.lane.flush();
       return this.isOpen(write);
     },
+    () => !this.link.isFull,
   );
   /** The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others. */
   private readonly givenUp = new Map<number, { ns: string; write: Signed["hash"] }>();
@@ -240,6 +241,7 @@ export class Writes {
       }
       if (write.declinedAt !== undefined) owed.declined(excused(write.declinedAt));
     }
+    this.link.resume();
     if (!this.link.isUp) return;
     this.brakes.release();
     this.holds.tick(oldest);
@@ -305,6 +307,7 @@ export class Writes {
         receipt,
       );
     });
+    this.link.resume();
     this.brakes.release();
   }
 

@@ -2,11 +2,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Brakes } from "../src/brakes.js";
 
+interface Write {
+  ns: string;
+  tag: number;
+}
+
 test("a full node is kept full, is sent each write about once, and holds up no other namespace", (t) => {
   let [now, requests, saved] = [0, 0, 0];
   t.mock.method(performance, "now", () => now);
-  const [queue, refused]: [{ ns: string }[], { ns: string }[]] = [[], []];
-  const send = (write: { ns: string }) => {
+  const [queue, refused]: [Write[], Write[]] = [[], []];
+  const send = (write: Write) => {
     requests++;
     (queue.length < 100 ? queue : refused).push(write);
     return true;
@@ -22,11 +27,35 @@ test("a full node is kept full, is sent each write about once, and holds up no o
       saved++;
       brakes.closed(write);
     }
-    for (const write of Array.from({ length: now < 1000 ? 50 : 0 }, () => ({ ns: "hot" })))
+    for (const write of Array.from({ length: now < 1000 ? 50 : 0 }, () => ({ ns: "hot", tag: 0 })))
       if (!brakes.holds(write, false)) send(write);
-    assert(!brakes.holds({ ns: "quiet" }, false));
+    assert(!brakes.holds({ ns: "quiet", tag: 0 }, false));
     brakes.release();
   }
   assert(requests < 6500, `${requests} requests`);
   assert.equal(now, 5010);
+});
+
+test("a newcomer is tried ahead of a backlog that brakes its whole committee", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const sent: string[] = [];
+  const brakes = new Brakes<Write>(
+    () => "committee",
+    ({ ns }) => sent.push(ns) > 0,
+  );
+  const dead = Array.from({ length: 200 }, (_, tag) => ({ ns: `dead ${tag}`, tag }));
+  for (const write of dead) brakes.refused(write);
+  for (const write of [{ ns: "older", tag: 200 }, { ns: "newer", tag: 201 }, ...dead])
+    assert(brakes.holds(write, true));
+  for (const [at, expected] of [
+    [0, ["newer"]],
+    [99, []],
+    [100, ["older"]],
+  ] as const) {
+    now = at;
+    brakes.awaits(dead[0]!);
+    brakes.release();
+    assert.deepEqual(sent.splice(0), expected);
+  }
 });
