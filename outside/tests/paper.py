@@ -48,10 +48,11 @@ class Paper:
         name: str = "",
         after: WriteId | None = None,
         expect_seq: int | None = None,
+        since: int | None = None,
     ) -> Write:
         number = next(self.clock)
         write_id = WriteId.named(name, 9000 + number) if name else WriteId(9000, u64(number))
-        return wire.sign(key, NS, write_id, action or wire.data(u64(number)), after, expect_seq)
+        return wire.sign(key, NS, write_id, action or wire.data(u64(number)), after, expect_seq, since)
 
     def append(self, write: Write, time: int = 1000, parts: int | None = None) -> int:
         """Returns its first number. `parts` is how many of a batch's entries land."""

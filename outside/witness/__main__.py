@@ -52,6 +52,7 @@ NEEDED_OF = {
         *("not_yet: no_batches", "refused: malformed", "lines that an ordered writer gathered"),
     ],
     "councils": ["changes: set_owners", "changes: delete", "refused: deleted", "floors set by a retention"],
+    "withdrawals": ["changes: withdraw", "not_yet: withdrawn", "not_yet: no_withdrawals", "roles given back"],
     "tickets": ["not_yet: ticket_lapsed", "writes sent after their ticket had lapsed", "tickets renewed"],
     "workers": ["entries that workers took", "dead letters"],
 }
@@ -106,7 +107,11 @@ def arguments() -> argparse.Namespace:
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
     # An earlier release knows only some of the load, and tickets take an operator's key.
-    unfit = ["lots", "batches", "tickets", "workers"] if args.upgrade_from else ["tickets"] * bool(args.network)
+    unfit = (
+        ["lots", "batches", "withdrawals", "tickets", "workers"]
+        if args.upgrade_from
+        else ["tickets"] * bool(args.network)
+    )
     args.extras = args.sdks + [one for one in args.sideshows if one not in unfit]
     if args.disasters:
         args.extras = [one for one in args.extras if one == "batches"]
@@ -137,6 +142,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
             old_binary=None if args.disasters else args.upgrade_from and args.upgrade_from.resolve(),
             pings=bool(args.network),
             batches="batches" in args.extras,
+            withdrawals="withdrawals" in args.extras,
             hubs=args.hubs,
             relays=args.relays,
             rush=args.rush,

@@ -43,6 +43,7 @@ class Change(IntEnum):
     SET = 14
     GRANT_ROLES = 15
     APP_GRANT = 16
+    WITHDRAW = 18
 
 
 class Cursor:
@@ -281,6 +282,8 @@ class Write:
     batch: Batch | None = None
     part: int = 0
     """Which of its batch's entries it stands for. `action` is that entry's payload."""
+    since: int | None = None
+    """The last entry that a grant's signers knew of, if they name one."""
     forged: bool = False
     """Set by the load, on a write that it knows to have a bad signature or form."""
 
@@ -314,7 +317,7 @@ def _read_setting(cursor: Cursor) -> tuple[str, object]:
         *[("max_age_ms", number(8)), ("max_bytes", number(8)), ("own_committee", flag), ("members", number(1))],
         *[("sites", lambda: cursor.many(cursor.blob)), ("max_payload", number(4)), ("writes_per_key", rate)],
         *[("bytes_per_key", rate), ("extend_ms", number(8)), ("close_by", number(8)), ("app", hashed)],
-        ("batches", flag),
+        *[("batches", flag), ("withdrawals", flag)],
     ]
     if (kind := cursor.int(1)) >= len(kinds):
         raise Malformed(f"a setting of kind {kind}")
@@ -322,12 +325,15 @@ def _read_setting(cursor: Cursor) -> tuple[str, object]:
     return name, read()
 
 
-def _read_predecessor(cursor: Cursor) -> WriteId | None:
-    """Reads an `Order`. Which signing or era it names is passed over."""
+def _read_order(cursor: Cursor) -> tuple[WriteId | None, int | None]:
+    """The predecessor, and the entry that a grant is since. Which signing or era it names is passed over."""
     if (kind := cursor.int(1)) < 2:
-        return WriteId.read(cursor) if kind else None
+        return WriteId.read(cursor) if kind else None, None
+    if kind == 3:
+        _era, since = cursor.int(4), cursor.int(8)
+        return cursor.maybe(lambda: WriteId.read(cursor)), since
     cursor.int(8)
-    return cursor.maybe(lambda: (WriteId.read(cursor), cursor.maybe(lambda: cursor.int(8)))[0])
+    return cursor.maybe(lambda: (WriteId.read(cursor), cursor.maybe(lambda: cursor.int(8)))[0]), None
 
 
 def _read_change(cursor: Cursor) -> PolicyChange:
@@ -339,6 +345,11 @@ def _read_change(cursor: Cursor) -> PolicyChange:
         case Change.GRANT_ROLES | Change.APP_GRANT as kind:
             roles = cursor.many(lambda: Role(cursor.int(1)))
             return PolicyChange(Change(kind), cursor.many(cursor.key), roles=roles)
+        case Change.WITHDRAW:
+            roles, keys = cursor.many(lambda: Role(cursor.int(1))), cursor.many(cursor.key)
+            if cursor.int(1):
+                raise Malformed("a copy of a withdrawal, which this load never sends")
+            return PolicyChange(Change.WITHDRAW, keys, roles=roles)
         case Change.GRANT:
             role = cursor.int(1)
             return PolicyChange(Change.GRANT, cursor.many(cursor.key), role)
@@ -380,7 +391,7 @@ def _read_first_policy(cursor: Cursor) -> FirstPolicy:
 def read_write(cursor: Cursor) -> Write:
     data, start = cursor.data, cursor.at
     ns, write_id = cursor.hash(), WriteId.read(cursor)
-    after, expect_seq = _read_predecessor(cursor), cursor.maybe(lambda: cursor.int(8))
+    (after, since), expect_seq = _read_order(cursor), cursor.maybe(lambda: cursor.int(8))
     action_at = cursor.at
     action: bytes | FirstPolicy | PolicyChange
     invitation, invitation_bytes, batch = None, b"\0", None
@@ -407,6 +418,7 @@ def read_write(cursor: Cursor) -> Write:
         *(data[start : cursor.at], ns, write_id, after, expect_seq, action, invitation),
         *(content, signer, keys, signatures, signed, whole),
         batch=batch,
+        since=since,
         part=batch.index if batch else 0,
     )
 
@@ -418,12 +430,14 @@ def sign(
     action: bytes,
     after: WriteId | None = None,
     expect_seq: int | None = None,
+    since: int | None = None,
 ) -> Write:
     """A sequence of keys signs as owners do."""
+    order = (b"" if since is None else b"\3" + u32(0) + u64(since)) + maybe(after.encode() if after else None)
     keys = [signers] if isinstance(signers, Key) else sorted(signers, key=lambda key: key.public)
     unsigned = b"".join(
         [
-            *(ns, write_id.encode(), maybe(after.encode() if after else None)),
+            *(ns, write_id.encode(), order),
             *(maybe(None if expect_seq is None else u64(expect_seq)), action),
             b"\0" if isinstance(signers, Key) else b"\1" + u32(len(keys)),
         ]
@@ -471,6 +485,10 @@ def revoke(key: bytes, grants_fall: bool = False) -> bytes:
     return bytes([2, Change.REVOKE]) + key_list([key]) + bytes([grants_fall])
 
 
+def withdraw(roles: Sequence[Role], key: bytes) -> bytes:
+    return bytes([2, Change.WITHDRAW]) + u32(len(roles)) + bytes(sorted(roles)) + key_list([key]) + maybe(None)
+
+
 def trim(floor: int) -> bytes:
     return bytes([2, Change.TRIM]) + u64(floor)
 
@@ -493,6 +511,7 @@ def retain(max_age_ms: int | None) -> bytes:
     return bytes([2, Change.SET_RETENTION]) + maybe(None if max_age_ms is None else u64(max_age_ms)) + maybe(None)
 
 
+ALLOW_WITHDRAWALS = bytes([2, Change.SET]) + u32(1) + bytes([16, 1])
 DELETE = bytes([2, Change.DELETE])
 MAKE_PUBLIC = bytes([2, Change.SET_PUBLIC, 1])
 MAKE_PRIVATE = bytes([2, Change.SET_PUBLIC, 0])

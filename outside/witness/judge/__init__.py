@@ -142,6 +142,7 @@ def judge(events: Iterable[Event]) -> Verdict:
         counts["reads that began inside a batch"] += sum(namespace.cuts_batch(seen.entries[0][0]) for seen in reads)
         lines = (namespace.landed_at(attempt) for attempt in history.attempts if attempt.pipeline)
         counts["lines that an ordered writer gathered"] += sum(namespace.cuts_batch(seq) for seq in lines if seq)
+        counts["roles given back"] += sum(entry.write.since is not None for entry in namespace.log)
         counts["trims inside a batch"] += sum(namespace.cuts_batch(floor) for _, floor in namespace.policy.trims)
         if namespace.policy.retentions:
             counts["floors set by a retention"] += len({floor.seq for floor in history.floors})

@@ -116,6 +116,8 @@ class Namespace:
                 yield "authorised", f"{name} is not signed for this namespace and network"
             if revoked := [self.policy.revoked_at[key] for key in write.keys if key in self.policy.revoked_at]:
                 yield "revoked", f"{name} carries a key revoked at {revoked[0]}"
+            elif withdrawn := self.policy.undoes(write):
+                yield "withdrawn", f"{name} gives back what entry {withdrawn} withdrew, and did not know of that"
             elif objection := self.policy.objection(entry):
                 yield "authorised", f"{name} is {objection}"
             if write.expect_seq not in (None, entry.seq - write.part):

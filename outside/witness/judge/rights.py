@@ -1,6 +1,7 @@
 """The rules of crates/log/README.md, apart from open namespaces and recovery, which the load does not use."""
 
 from collections import defaultdict
+from itertools import product
 from math import inf
 from typing import Any, NamedTuple
 
@@ -38,6 +39,7 @@ class Policy:
         self.ever_owners: set[bytes] = set()
         self.grants: dict[bytes, list[Grant]] = defaultdict(list)
         self.revoked_at: dict[bytes, int] = {}
+        self.withdrawals: dict[tuple[bytes, Role], list[int]] = defaultdict(list)
         self.falls_after: dict[bytes, int] = {}
         self.public: list[Spell] = []
         self.trims: list[tuple[int, int]] = []
@@ -56,11 +58,26 @@ class Policy:
         return float(min(extended, inf if close_by is None else close_by))
 
     def _standing(self, key: bytes) -> list[Grant]:
-        return [grant for grant in self.grants.get(key, ()) if self._stands(grant)]
+        return [grant for grant in self.grants.get(key, ()) if self._stands(grant) and self._end(key, grant) == inf]
+
+    def _end(self, key: bytes, grant: Grant) -> float:
+        """The withdrawal that ended this grant of the key's."""
+        return next((at for at in self.withdrawals.get((key, grant.role), ()) if at > grant.at), inf)
+
+    def undoes(self, write: Write) -> int:
+        """The last withdrawal of a role that this grant or invitation gives, if it was not signed since. Else 0."""
+        action, given = write.action, list[tuple[bytes, Role]]()
+        if write.invitation and not self._may_write(write.keys):
+            given = [(write.signer, Role.WRITER)]
+        elif isinstance(action, PolicyChange) and action.kind in (Change.GRANT, Change.GRANT_ROLES, Change.APP_GRANT):
+            given = [(key, role) for key in action.keys for role in action.roles or [Role(action.value or 0)]]
+        unknown = (at for one in given for at in self.withdrawals.get(one, ()) if at > (write.since or 0))
+        return max(unknown, default=0) if given else 0
 
     def _stands(self, grant: Grant) -> bool:
         def backs(earlier: Grant) -> bool:
-            return earlier.at < grant.at and RANKS[earlier.role] > RANKS[grant.role] and self._stands(earlier)
+            is_held = earlier.at < grant.at < self._end(grant.issuer, earlier)
+            return is_held and RANKS[earlier.role] > RANKS[grant.role] and self._stands(earlier)
 
         is_backed = grant.by_owner or any(map(backs, self.grants.get(grant.issuer, ())))
         return is_backed and grant.at <= self.falls_after.get(grant.issuer, grant.at)
@@ -87,7 +104,11 @@ class Policy:
 
     def _may_change(self, write: Write, change: PolicyChange) -> bool:
         rank = self._rank(write.keys)
-        if change.kind == Change.REVOKE:
+        if change.kind == Change.WITHDRAW and rank < ADMIN and not self.settings.get("withdrawals"):
+            return False
+        if change.kind == Change.WITHDRAW and list(change.keys) == [write.signer]:
+            return any(grant.role in change.roles for grant in self._standing(write.signer))
+        if change.kind in (Change.REVOKE, Change.WITHDRAW):
             return all(self._may_revoke(write.signer, rank, key) for key in change.keys)
         if change.kind != Change.APP_GRANT and any(key in self.revoked_at for key in change.keys):
             return False
@@ -103,7 +124,7 @@ class Policy:
         if key in self.owners:
             return [(1, inf)]
         grants = [grant for grant in self.grants.get(key, ()) if grant.role == Role.READER]
-        return self.public + [(grant.at, self.revoked_at.get(key, inf)) for grant in grants]
+        return self.public + [(grant.at, min(self.revoked_at.get(key, inf), self._end(key, grant))) for grant in grants]
 
     def objection(self, entry: Entry) -> str | None:
         """Why the policy so far does not allow this entry, if it does not. Revocation is judged apart."""
@@ -149,7 +170,7 @@ class Policy:
                 self._change(seq, write, change)
         elif isinstance(write.action, PolicyChange):
             self._change(seq, write, write.action)
-        elif write.invitation:
+        elif write.invitation and not self.withdrawals.get((write.signer, Role.WRITER)):
             issuer = write.invitation.issuer
             self.grants[write.signer].append(Grant(seq, Role.WRITER, issuer, self._rank([issuer]) == OWNER))
 
@@ -176,6 +197,9 @@ class Policy:
                     self.revoked_at.setdefault(key, seq)
                     if change.value is not None:
                         self.falls_after[key] = min(change.value, self.falls_after.get(key, change.value))
+            case Change.WITHDRAW:
+                for key, role in product(change.keys, change.roles):
+                    self.withdrawals[key, role].append(seq)
             case Change.SET_PUBLIC if change.value:
                 self.public.append((seq, inf))
             case Change.SET_PUBLIC:

@@ -15,6 +15,7 @@ from . import (
     readers,
     retention,
     rush,
+    shifts,
     tenants,
     typescript_sdk,
     workers,
@@ -121,6 +122,10 @@ def racing_batchers(client: Client) -> list[Awaitable[None]]:
     return [race(client) for race in (*races, batches.forgers, batches.reel)]
 
 
+def shift_workers(client: Client) -> list[Awaitable[None]]:
+    return [shifts.shifts(client, name) for name in ("private", "reel", "rush" if client.stage.rush else "hall")]
+
+
 def ticket_holders(client: Client) -> list[Awaitable[None]]:
     return [tenants.tenants(client, withdraws) for withdraws in (False, False, True)]
 
@@ -203,6 +208,7 @@ SIDESHOWS: dict[str, Parts] = {
     "councils": ([governors], []),
     "surges": ([auction_surge, hall_surge], []),
     "batches": ([batchers, racing_batchers], []),
+    "withdrawals": ([shift_workers], []),
     "tickets": ([ticket_holders], []),
     "workers": ([group_workers], []),
 }

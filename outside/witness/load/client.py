@@ -61,6 +61,8 @@ class Stage:
     """Silent follows ping. Only other machines need that: this one's kernel closes a dead node's connections."""
     batches: bool = False
     """The load has atomic batches, so its sockets name the version that reads them."""
+    withdrawals: bool = False
+    """It has withdrawals, which take that too."""
     hubs: bool = False
     """Gateways steer the writers of a busy committee, so the SDKs also write to the busiest namespace."""
     relays: bool = False
@@ -105,7 +107,9 @@ class Client:
         self._healed_at: float | None = None
 
     def dial(self, url: str) -> Socket:
-        return Socket(self.http, url, self.record, self.name, self.stage.pings, self.stage.batches)
+        return Socket(
+            self.http, url, self.record, self.name, self.stage.pings, self.stage.batches or self.stage.withdrawals
+        )
 
     def any_socket(self) -> Socket:
         return self.random.choice(self.sockets)

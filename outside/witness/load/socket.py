@@ -16,7 +16,7 @@ ANSWER_WAIT_S = 2.0
 REDIAL_WAIT_S = 0.2
 PING_AFTER_S = 1.0
 MESSAGE_BYTES = 8 << 20
-READS_BATCHES = b"\2" + u64((1 << 52) + 3)
+VERSION = b"\2" + u64((1 << 52) + 4)
 """The request that names a client's version."""
 
 # Each variant's name, and the size of the number that it carries.
@@ -30,7 +30,7 @@ NOT_YETS = [
     *[("predecessor_missing", 0), ("deadline_too_far", 8), ("no_ticket", 0), ("over_quota", 0)],
     *[("blocked", 0), ("disk_full", 0), ("other_era", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
     *[("closes_early", 8), ("unplaceable", 0), ("forgotten", 0), ("ticket_lapsed", 0), ("outdated", 0)],
-    *[("no_batches", 0), ("over_burst", 8), ("network_outdated", 0)],
+    *[("no_batches", 0), ("over_burst", 8), ("network_outdated", 0), ("withdrawn", 8), ("no_withdrawals", 0)],
 ]
 DECLINES = [
     ("busy", 4),
@@ -88,9 +88,9 @@ class Socket:
         record: Recorder,
         name: str,
         pings: bool,
-        reads_batches: bool = False,
+        names_version: bool = False,
     ) -> None:
-        self.reads_batches = reads_batches
+        self.names_version = names_version
         self.http, self.url, self.record, self.name, self.pings = http, url, record, name, pings
         self.answer_wait_s: float | None = ANSWER_WAIT_S
         """With None, a request waits for as long as its connection lasts."""
@@ -212,8 +212,8 @@ class Socket:
 
     async def _send(self, ws: aiohttp.ClientWebSocketResponse) -> None:
         with suppress(aiohttp.ClientError, OSError):
-            if self.reads_batches:
-                await ws.send_bytes(READS_BATCHES)
+            if self.names_version:
+                await ws.send_bytes(VERSION)
             while True:
                 message = bytearray(await self._outbox.get())
                 while not self._outbox.empty() and len(message) < MESSAGE_BYTES // 2:
