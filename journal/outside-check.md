@@ -158,6 +158,7 @@ A model that wrote none of the product listed what 0.6.0 newly promises, and hel
 | A group passes an entry only after its tries and with one true letter | `workers`, **new** | `dead-letters` | `test_features.py` |
 | A lapsed ticket stops data and nothing else, and a renewal ends that | `tickets`, **new** | `lapsed-tickets`, `true-reasons`, `progress` | `test_features.py` |
 | Neighbouring builds work together, and `ok-to-stop` is right | `roll`, `--roll-with`, **new** | `others-go-on`, and all the rest | `test_planted.py` |
+| A withdrawal ends writes and reads, and no older grant or invitation undoes it | `withdrawals`, **new** | `withdrawn`, `authorised`, `private` | `test_withdrawals.py` |
 | A replaced key has no seat | `rekey`, **new** outside recoveries | `replaced-keys` | `test_features.py` |
 
 ### Holding the rate
@@ -181,7 +182,11 @@ That run reported one lost write, which was the check's mistake. A new part of t
 | Two of its codes differed from those of HTTP, which its page names | Fixed |
 | Workers with different keys each write a letter for one entry, and an entry can be both taken and lettered | The manual had promised more, and now says so |
 | A recovery that cuts a batch leaves readers with its first entries, which a retry delivers again | Now among the limits. A second recovery, before or after the retry, keeps the batch in one place |
+| Any guest could `leave`, and so make a log unreadable to clients of 0.5.0 | It now takes a setting. It never reached `main` |
+| A key whose role had been given back was turned away while it still sent its invitation | Fixed before it reached `main` |
+| An app's grant that raced its withdrawal left the role in the lots for good, in 17 of 37 tries | The same. The script is `app-grant-outlives-later-withdrawal` |
 
+Withdrawals then held in 60 random histories of an app whose grants, withdrawals, sweeps and creations raced, and in 32 that went through two recoveries with catalog and lots of different ages.
 The proxy still keeps idle connections for ever, so 4,096 of them shut out a health probe.
 
 ### A second reading of the tests
