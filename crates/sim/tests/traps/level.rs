@@ -1,6 +1,7 @@
 //! On crowded machines, the writes that are saved each second stay level, and a backlog drains at that rate.
 
 use crate::audience::{busy, total};
+use crate::overload::neighbour;
 use crate::stage::*;
 use keelway_protocol::{Draft, Id, Outcome};
 use keelway_sim::{Failure, Plan, Processors, ms};
@@ -49,14 +50,19 @@ impl Auction {
     fn offer(&mut self, per_s: u64) -> Result<u64, Failure> {
         let before = self.saved();
         for tick in 0..100 {
-            for _ in tick * per_s / 100..(tick + 1) * per_s / 100 {
-                let draft = Draft::data(self.stage.app.ns, &self.stage.bidder, "a bid");
-                let user = self.users[self.bids.len() % self.users.len()];
-                self.bids.push(self.stage.send(user, draft, ms(60_000)));
-            }
-            self.stage.run_for(ms(10))?;
+            self.offer_for_a_tick((tick + 1) * per_s / 100 - tick * per_s / 100)?;
         }
         Ok(self.saved() - before)
+    }
+
+    /// Offers so many bids, and lets 10 ms pass.
+    fn offer_for_a_tick(&mut self, count: u64) -> Verdict {
+        for _ in 0..count {
+            let draft = Draft::data(self.stage.app.ns, &self.stage.bidder, "a bid");
+            let user = self.users[self.bids.len() % self.users.len()];
+            self.bids.push(self.stage.send(user, draft, ms(60_000)));
+        }
+        self.stage.run_for(ms(10))
     }
 
     /// Every second saves 85% of `best`, until too little is left for that.
@@ -220,4 +226,32 @@ fn clients_whose_bids_are_held_stay_and_send_nothing_again() {
         expect(total(&auction.stage, |all| all.requests) == before + 200, "each is sent once")?;
         auction.stage.end()
     });
+}
+
+/// The bids that a committee with slow disks saves of 400 a second, beside so many writes of a neighbour's.
+fn saved_beside(neighbours_per_s: u64) -> Result<u64, Failure> {
+    let mut auction = Auction::new(4, 1, |plan| {
+        (plan.tuning.bulk_flight_bytes, plan.tuning.first_credit_bytes) = (4_000, 1 << 20);
+    })?;
+    let (app, user) = (neighbour(&mut auction.stage)?, auction.stage.via(D));
+    MEMBERS.into_iter().for_each(|member| auction.stage.hosts[member].flush = ms(100));
+    for tick in 0..400 {
+        if tick % (100 / neighbours_per_s) == 0 {
+            auction.stage.send(user, Draft::data(app.ns, &app.owner, "hello"), ms(60_000));
+        }
+        auction.offer_for_a_tick(4)?;
+    }
+    println!("{} of 1600 are saved.", auction.saved());
+    Ok(auction.saved())
+}
+
+#[test]
+fn a_neighbour_that_seldom_writes_does_not_cap_the_rate_of_a_committee_with_slow_batches() {
+    const KEEPS_UP: &str = "the auction keeps up";
+    needs("core.few_neighbours_are_no_company", KEEPS_UP, || expect(saved_beside(2)? > 1400, KEEPS_UP));
+}
+
+#[test]
+fn a_long_queue_gives_way_to_a_neighbour_that_often_writes() {
+    holds(|| expect(saved_beside(50)? < 1200, "the auction gives way"));
 }
