@@ -246,7 +246,7 @@ fn one_lucky_round_trip_does_not_move_the_lead() {
 
 #[test]
 fn the_lead_does_not_chase_writers_whose_site_has_no_member() {
-    needs("core.only_local_writers_draw_the_lead", CHURN, || {
+    needs("core.only_local_writers_draw_the_lead", "the lead stays", || {
         let mut plan = busy(Plan { link_delay: ms(10), ..plan() });
         plan.tuning.repair.balance = true;
         let mut stage = Stage::steady(plan)?;
