@@ -44,7 +44,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
 | [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
 | [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
-| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node` |
+| [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node`, `start-ignores-new-key` |
 
 ## Only in clients of 0.5.0 or earlier
 

@@ -1,6 +1,6 @@
 # A replaced committee can still save writes while an informed node is within reach
 
-Scripts: `start-ignores-unknown-join-node`
+Scripts: `start-ignores-unknown-join-node`, `start-ignores-new-key`
 State: open
 
 These cases are left by the fixes to [a start that gave up early](start-gives-up-before-informed-node.md), [lost nodes that nobody called](retired-lost-nodes-are-never-called.md) and [a start that did not wait for `join`](start-signs-before-join-answers.md). In each, a majority that a decree named lost comes back with no reboot, and says `saved` of writes that the new era lacks.
@@ -20,5 +20,8 @@ A decree of over 32 KiB did not fit in a call, and the caller stopped at the fir
 `a_lost_majority_that_is_called_fetches_a_decree_that_the_call_has_no_room_for` fails without that.
 
 A start asked only its peers, and so passed over a `join` node that was listed after it had stopped. It now introduces itself to such a node, within the 2 s that it already waited for `join`, and the answer holds the decree. The script failed before that change.
+
+A start also passed over a node that had since replaced its key, as restore 930017325 showed: the dial found another key, and failed. Until its first round is over, a node now introduces itself to whichever key it finds at a peer's address. A decree proves itself, so that key need not be known.
+The test is `a_lost_majority_that_restarts_asks_a_node_that_has_a_new_key`, and the script is `start-ignores-new-key`.
 
 No wait closes every case. A start cannot tell a slow link to an informed node from a dead node, and a committee must restart while the rest of the network is down. So the random restores allow no stray delay, of up to ten seconds, on the one link that a returning majority has.

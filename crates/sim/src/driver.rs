@@ -151,14 +151,7 @@ impl World {
                 say!(self, Messages, "n{node} dismisses s{}", session.0);
                 self.sever(Socket { connection: session.0, is_dialler: false }, self.plan.link_delay);
             }
-            Output::Introduce(info) => {
-                let is_reached =
-                    |to: &usize| self.is_running(*to) && !self.is_cut(node, *to) && !self.is_cut(*to, node);
-                self.node_with(info.key)
-                    .filter(is_reached)
-                    .into_iter()
-                    .for_each(|to| self.introduce(node, to));
-            }
+            Output::Introduce(info) => self.call_on(node, self.node_with(info.key)),
             Output::Peer(key, message) => self.send_to_peer(node, key, &message),
             Output::Job(job) => {
                 let usual = match job.lane() {
@@ -228,6 +221,9 @@ impl World {
             {
                 return self.after(2 * self.plan.link_delay, Event::Outsider(life, Box::new(answer)));
             }
+            if process.peers.contains(&key) && process.node.asks_other_keys() {
+                self.call_on(node, self.host_of(key).filter(|heir| *heir != node));
+            }
             return self.after(LEAST_SLEEP, Event::Unknown(life, key));
         };
         say!(self, Messages, "n{node} > n{peer} {message:?}");
@@ -282,6 +278,13 @@ impl World {
             self.feed(node, Input::PeerDown(key));
         }
         true
+    }
+
+    /// Introduces `node` to the other, if that is in reach.
+    fn call_on(&mut self, node: usize, to: Option<usize>) {
+        let is_reached =
+            |to: &usize| self.is_running(*to) && !self.is_cut(node, *to) && !self.is_cut(*to, node);
+        to.filter(is_reached).into_iter().for_each(|to| self.introduce(node, to));
     }
 
     fn introduce(&mut self, peer: usize, node: usize) {

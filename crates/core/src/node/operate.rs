@@ -85,6 +85,12 @@ impl Node {
         self.host.view.may_sign
     }
 
+    /// Whether a dial that finds another key at a peer's address must introduce this node there before it is reported.
+    /// That peer may have replaced its key since, and may hold a decree.
+    pub fn asks_other_keys(&self) -> bool {
+        !self.has_asked_for_decrees() && keelway_marks::rule("core.starts_ask_new_keys")
+    }
+
     /// The addresses that a restore has taken from the roster, where those nodes may still be. They change only with
     /// the address book.
     pub fn lost_addresses(&self) -> impl Iterator<Item = (PublicKey, String)> {

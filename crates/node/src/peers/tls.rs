@@ -77,7 +77,7 @@ impl Tls {
         let handshake = self.connector.connect(name, BufReader::with_capacity(READ_BYTES, stream));
         let stream = handshake.await.context("no node of this network and version answers there")?.into();
         let found = proved_key(&stream)?;
-        ensure!(found == peer, "the node at that address has another key, {found}");
+        ensure!(found == peer, OtherKey(found));
         Ok(stream)
     }
 
@@ -86,6 +86,15 @@ impl Tls {
         let stream = handshake.await.context("it is no node of this network and version")?.into();
         let key = proved_key(&stream)?;
         Ok((stream, key))
+    }
+}
+
+#[derive(Debug)]
+pub struct OtherKey(pub PublicKey);
+
+impl std::fmt::Display for OtherKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the node at that address has another key, {}", self.0)
     }
 }
 

@@ -67,6 +67,21 @@ fn a_lost_majority_that_was_retired_gets_the_decree_with_its_refusal() {
 }
 
 #[test]
+fn a_lost_majority_that_restarts_asks_a_node_that_has_a_new_key() {
+    needs_beside("core.lost_nodes_are_called", "core.starts_ask_new_keys", OLD_ERA_SAVES, || {
+        let mut stage = staged(two_committees(10), right())?;
+        let backups = stage.backups(&[A])?;
+        stage.lose(&GONE)?;
+        let informed = stage.replace_the_gone(backups)?;
+        stage.rotate_key(informed, D)?;
+        stage.run_for(ms(60_000))?;
+        stage.let_the_gone_reach(informed);
+        GONE.into_iter().for_each(|node| stage.start(node));
+        stage.expect_no_old_era()
+    });
+}
+
+#[test]
 fn a_lost_majority_that_ran_on_stops_within_a_review_of_reaching_any_informed_node() {
     needs_beside("core.peers_are_asked_in_turn", "core.lost_nodes_are_called", OLD_ERA_SAVES, || {
         let mut stage = staged(two_committees(48), right())?;
