@@ -77,6 +77,20 @@ I had guessed that one slow sounding collapses the window. The last row shows th
 **Nothing was changed, and none of this is confirmed on processes.** The next steps are to let a fill wait for the bridge that covers it, and to spread a window's bytes over its round trip.
 In the simulator, each live page may replace an earlier one that is still on the link. That was switched off here, since a node does so only past 4 MiB. With it, over 2.5 s, the first row's readers waited 1,770 and 2,150 ms.
 
+## Where the rest of the wait lies
+
+With [deputies](deputies.md), a busy gateway has open links to all members, so no failover waits for a dial. In the simulator, the longest waits over three leaders are 150 to 205 ms for a kill, and 492 to 615 for a freeze. The best-placed leader's freeze has these parts:
+
+| Part | ms |
+|---|--:|
+| The oldest bid's age when the leader stops | About 45 |
+| Silence until a ping, and the ping's time-out | 326 to 338 |
+| Two rounds of votes | 57 |
+| An offer, the bids again, the clocks, and the first certificate | 43 to 60 |
+
+So all but the silence is at its floor. The 15 machines had 780 to 790 before deputies. The simulator lacks what may explain the difference, none of which was traced: dials, a time-out that stretches to four times the leader's latest pong, and a backlog of 20,000 bids on links that had carried only signatures.
+A first ping after 25 ms of silence, in place of 75, would save 50. It was not tried, since starved machines' round trips reached 326 ms, and each such stall would then cost an election.
+
 ## Not built
 
 | Option | Why not |

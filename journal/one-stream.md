@@ -58,7 +58,7 @@ With 2%, relayed pages had a p99 of 190 to 205 and direct ones 103 to 162. So he
 
 - Arrears stay, for a reader that is revoked while its gateway has no subscription. So do fills, for a reader that is slow itself, starts far back, or runs an older client.
 - A log whose entries age out gives a returning reader nothing with its grant.
-- A move between members still costs readers 200 to 300 ms on those machines, where writers see 130. That was not traced. The new member's window starts small, and keeping the old member until the first page would hide it.
-- A frozen relay still holds its leaves for up to 300 ms, and no writer.
-- A member that does not answer for a gap holds its gateway's readers for 2 s, where it was 1.
-- Stolen processor time can still pass for a thin link, and then cuts the readers' window.
+- A move between members cost readers 200 to 300 ms on those machines, where writers saw 130. A busy gateway now moves to [a deputy](deputies.md) whose link is open, which in the simulator costs one write's wait.
+- A frozen relay still holds its leaves for up to 300 ms, unless a deputy covers them.
+- A member that does not answer for a gap holds its gateway's readers for 2 s, where it was 1, and for up to 6 s if its pages are late too.
+- Stolen processor time can still pass for a thin link, on a member that sends [under 24 MB/s](pacing-readers.md#wide-links-that-stall).

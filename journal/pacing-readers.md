@@ -40,6 +40,25 @@ On 15 machines the change was not enough alone. With other tenants taking 26 of 
 - **The simulator's thin links passed, and a real one did not.** In `readers-hold-up-writes` the worst bids of four runs took 3.6 to 8.9 s, against 0.9 before. A trace showed pages of 1 MiB following each other with no pause, so every batch waited 400 ms. Refusing to excuse such a page's own time left 5.2 s. With a rest after each, three runs had 0.4, 0.4 and 0.9 s, and readers got 1.4 to 1.7 MB/s, against 1.7 and 1.8. Its price is that readers over about 110 ms away may get only one such page at a time, which was not measured.
 - **Half as much again for jitter** let three pages of 250 ms onto a thin link. A quarter lets two.
 
+## Wide links that stall
+
+On starved machines, round trips stretched by 50 to 100 ms at the p99. In one run [readers fell ten seconds behind](bugs/heavy-readers-stay-behind.md), while pages waited 4 s for the window of a member whose sockets held them for under 0.3.
+A trial compares two round trips, so on such a path chance decides it, and each false verdict cuts the window again.
+
+In a model, five gateways want all of a link of 80 MB/s, and every round trip has a delay that is drawn afresh now and then. These are the shares of the link that they get, as means of eight seeds.
+
+| Rule | 2 to 102 ms, every 50 | 2 to 252, every 100 | 30 to 130, every 50 | 80 to 140, every 200 | 30 to 430, every 300 |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.70 | 0.26 | 0.38 | 0.46 | 0.22 |
+| A trial must save two fifths, even if it ends within the limit | 0.73 | 0.31 | 0.55 | 0.63 | 0.25 |
+| After a thin verdict, the window that would just fit | 0.69 | 0.27 | 0.42 | 0.49 | 0.23 |
+| No trial on a link that carries 24 MB/s | 1.00 | 0.86 | 0.87 | 0.80 | 0.45 |
+| The same from 7 MB/s | 1.00 | 0.90 | 0.94 | 0.81 | 0.48 |
+| **The second and the fourth, with a trial past 600 ms** | 1.00 | 0.84 | 0.90 | 0.91 | Not run |
+
+The lower threshold let a link of 20 MB/s keep too long a queue. The price of the higher is that a wide link which is really full holds writers' messages for about 300 ms, where a trial brought that to 100.
+Stalls of the gateways alone did not shrink the window in the simulator: with four of 15 paused for up to 400 ms at a time, the others' readers had the same p99 with and without it.
+
 ## What it costs
 
 - When a link becomes thin, a write can wait behind 300 ms of readers' bytes until the first trial, where it was about 50. In the simulator's thin link, pages took up to 0.5 s in that first stage.

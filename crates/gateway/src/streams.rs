@@ -273,3 +273,21 @@ impl Streams {
         self.due.first().map(|(due, _)| *due)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_is_waited_for_as_much_longer_as_the_sources_pages_are_late() {
+        let s = Duration::from_secs;
+        for (age, gives_up_at) in [(0, 12), (3, 15), (100, 16)] {
+            let (mut streams, ns) = (Streams::default(), NsId::default());
+            streams.heed(ns, PublicKey([1; 32]), 0).cursor = Some(7);
+            assert_eq!(streams.doubt(ns, s(10)), Some(7));
+            streams.allow_for(ns, s(age));
+            assert_eq!(streams.pop_overdue(s(gives_up_at - 1)), None);
+            assert_eq!(streams.pop_overdue(s(gives_up_at)), Some(ns));
+        }
+    }
+}
