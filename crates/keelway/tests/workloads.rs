@@ -78,7 +78,8 @@ workloads!(
     auction, three_sites, neighbours, kill_leader, freeze_leader, cut_off_leader, lose_operator, move_committee,
     kill_in_mid_move, rolling_restart, revocation_race, no_majority, roster_down, power_cuts, partitions, bad_disks,
     lost_disk, bad_hosts, herd, large, invited, flooders, idle, cold, catch_up, crowd, recovery, spread, own_committees, handovers, everyday,
-    tidewell, overload, overload_spread, wake_up, lose_site, lose_all, impatient_herd, restless_crowd, many_gateways, batches;
+    tidewell, overload, overload_spread, wake_up, lose_site, lose_all, impatient_herd, restless_crowd, many_gateways, batches,
+    stalling_followers;
     misbehaving, thin_links
 );
 
