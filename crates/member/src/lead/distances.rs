@@ -14,7 +14,8 @@ use std::time::Duration;
 
 /// The first surveys come quickly, since the first round trip on a link includes its dial.
 const FIRST_SURVEYS: u32 = 3;
-/// A leader under which the committee turns busy goes on at that pace, since it should hand over at once or never.
+/// A leader under which the committee turns busy goes on at that pace, and then halves it at each survey. It should hand
+/// over as early as it can, and the opening's dials may spoil the first round trips.
 const OPENING_SURVEYS: u32 = 10;
 const FIRST_GAP: Duration = Duration::from_millis(200);
 const LATER_GAP: Duration = Duration::from_secs(5);
@@ -83,12 +84,14 @@ impl Distances {
         now: Duration,
     ) -> Option<Member> {
         self.surveys += 1;
-        let is_opening = self.is_opening && self.surveys <= OPENING_SURVEYS;
         self.next_at = now
-            + if self.surveys <= FIRST_SURVEYS || (is_opening && self.surveys < OPENING_SURVEYS) {
-                FIRST_GAP
-            } else {
-                LATER_GAP
+            + match self.surveys {
+                ..=FIRST_SURVEYS => FIRST_GAP,
+                ..OPENING_SURVEYS if self.is_opening => FIRST_GAP,
+                surveys if self.is_opening && rule("core.opening_surveys_thin_out") => {
+                    LATER_GAP.min(FIRST_GAP * (1 << (surveys - OPENING_SURVEYS).min(8)))
+                }
+                _ => LATER_GAP,
             };
         let writes = std::mem::take(&mut self.writes);
         let all: u64 = writes.iter().map(|(_, count)| count).sum();

@@ -20,7 +20,7 @@ pub(crate) const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// A follower is unsteady if its jitter passes twice the steadiest follower's, and this. The way through another site
 /// costs about as much.
 const UNSTEADY: Duration = Duration::from_millis(15);
-/// A leader is unsteady if its own pauses give twice a follower's jitter, and this, at so many reviews in a row.
+/// A leader hands over once its own pauses have given this at so many more reviews than not, to an heir with half of them.
 const UNSTEADY_LEADER: Duration = Duration::from_millis(15);
 const REVIEWS_BEFORE_HANDOVER: u32 = 5;
 /// A batch stands for no more time than this, so that a few late ones show nothing.
@@ -59,7 +59,7 @@ pub(crate) struct Steadiness {
     batches: VecDeque<Proposed>,
     followers: BTreeMap<Member, Follower>,
     review_at: Duration,
-    /// For how many reviews in a row the leader has been unsteady.
+    /// How many more of the recent reviews have found the leader unsteady than not.
     reviews: u32,
 }
 
@@ -99,6 +99,12 @@ impl Steadiness {
         self.signers(now).map(doubted).min()
     }
 
+    /// Whether a follower's signatures are far more uneven than another's.
+    pub(super) fn is_unsteady(&self, follower: Member, now: Duration) -> bool {
+        let most = self.steadiest(now).map_or(UNSTEADY, |steadiest| UNSTEADY.max(2 * steadiest));
+        self.signers(now).any(|(signer, jitter, _)| signer == follower && jitter > most)
+    }
+
     /// The followers that still sign, each with its jitter and its quickest signature.
     fn signers(&self, now: Duration) -> impl Iterator<Item = (Member, Duration, Duration)> {
         let signing = self
@@ -118,19 +124,20 @@ impl Lead {
             return;
         }
         steadiness.review_at = now + REVIEW_EVERY;
-        let Some(steadiest) = steadiness.steadiest(now) else { return };
-        for (follower, jitter, _) in steadiness.signers(now) {
-            if jitter > UNSTEADY.max(2 * steadiest) && rule("core.unsteady_followers_are_left") {
+        for (follower, ..) in steadiness.signers(now) {
+            if steadiness.is_unsteady(follower, now) && rule("core.unsteady_followers_are_left") {
                 host.out.post(replica.envelope(follower), MemberMessage::Unsteady(follower));
             }
         }
 
         // A leader that has too much to do is late as well, and so would its heir be.
         let own = host.link.strain.pauses.get(now);
-        let is_steadier = |(_, jitter, _)| 2 * jitter < own;
-        let is_unsteady =
-            own > UNSTEADY_LEADER && steadiness.signers(now).any(is_steadier) && !self.queues.has_aside();
-        steadiness.reviews = if is_unsteady { steadiness.reviews + 1 } else { 0 };
+        let is_unsteady = own > UNSTEADY_LEADER && !self.queues.has_aside();
+        steadiness.reviews = if is_unsteady {
+            REVIEWS_BEFORE_HANDOVER.min(steadiness.reviews + 1)
+        } else {
+            steadiness.reviews.saturating_sub(1)
+        };
         for (follower, ..) in steadiness.signers(now).filter(|_| is_unsteady) {
             host.out.post(replica.envelope(follower), MemberMessage::Unsteady(replica.seat.member));
             host.steering.reports.ask(follower.node, REVIEW_EVERY, host.view.roster.size, now, &mut host.out);
@@ -139,12 +146,15 @@ impl Lead {
             return;
         }
         // A leader makes no batch while it pauses, so only a follower can tell whether it has paused at the same time.
+        // The signatures cannot, since a machine that pauses also stalls its links, and so makes every follower seem uneven.
         let pauses = |heir: Member| {
             let report = host.steering.reports.within(&heir.node, 3 * REVIEW_EVERY, now);
             report.map_or(own, |report| Duration::from_micros(report.pauses_us.into()))
         };
         let heirs = steadiness.signers(now).filter(|(heir, jitter, _)| {
-            2 * pauses(*heir).max(*jitter) < own
+            2 * pauses(*heir) < own
+                && (2 * *jitter < own || rule("core.heirs_are_not_judged_through_a_stalled_link"))
+                && !steadiness.is_unsteady(*heir, now)
                 && !replica.is_moving()
                 && is_fit_to_lead(*heir, replica, host)
         });

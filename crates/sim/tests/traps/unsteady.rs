@@ -13,25 +13,34 @@ struct Load {
     stage: Stage,
     users: [usize; 2],
     unanswered: Vec<(Id, u64)>,
+    /// Whether what a pausing node sends in another 70 ms of every 250 waits for their end.
+    links_stall: bool,
 }
 
 impl Load {
-    fn new() -> Result<Self, Failure> {
-        let mut stage = Stage::with(three_sites())?;
+    fn of(mut stage: Stage) -> Self {
         let users = [E, F].map(|node| stage.via(node));
-        let mut load = Self { stage, users, unanswered: Vec::new() };
+        Self { stage, users, unanswered: Vec::new(), links_stall: false }
+    }
+
+    fn new() -> Result<Self, Failure> {
+        let mut load = Self::of(Stage::with(three_sites())?);
         load.go_on(1, &[])?;
         Ok(load)
     }
 
     /// Returns the longest wait. The `pausing` nodes stand still for 70 ms of every 250.
     fn go_on(&mut self, seconds: u64, pausing: &[usize]) -> Result<Duration, Failure> {
-        let (Self { stage, users, unanswered }, mut longest_ms) = (self, 0);
+        let (Self { stage, users, unanswered, links_stall }, mut longest_ms) = (self, 0);
         for step in 0..200 * seconds {
             unanswered.extend(users.map(|user| (send_bid(stage, user, "a bid"), stage.time().0)));
             pausing
                 .iter()
                 .for_each(|node| if step % 50 < 14 { stage.freeze(*node) } else { stage.thaw(*node) });
+            for node in pausing.iter().filter(|_| *links_stall) {
+                let left = if (25..39).contains(&(step % 50)) { 39 - step % 50 } else { 0 };
+                [A, B, C].into_iter().for_each(|to| stage.slow_down(*node, to, ms(5 * left)));
+            }
             stage.run_for(ms(5))?;
             unanswered.retain(|(bid, _)| stage.outcome(*bid).is_none());
             longest_ms = longest_ms.max(unanswered.first().map_or(0, |(_, at)| stage.time().0 - at));
@@ -65,6 +74,41 @@ fn a_leader_that_keeps_pausing_hands_over() {
         let mut load = Load::new()?;
         load.go_on(4, &[A])?;
         expect(load.go_on(6, &[A])? < ms(35), STEADY)?;
+        load.stage.end()
+    });
+}
+
+#[test]
+fn so_does_one_whose_links_stall_with_it() {
+    const LEAVES: &str = "it has given way within two seconds";
+    needs("core.heirs_are_not_judged_through_a_stalled_link", LEAVES, || {
+        let mut load = Load::new()?;
+        load.links_stall = true;
+        load.go_on(2, &[A])?;
+        expect(matches!(load.stage.leader(root()), Some(B | C)), LEAVES)?;
+        load.stage.end()
+    });
+}
+
+#[test]
+fn the_lead_does_not_take_a_shorter_path_to_a_member_that_keeps_pausing() {
+    const STAYS: &str = "the lead stays";
+    needs("core.no_path_leads_to_pauses", STAYS, || {
+        let mut plan = three_sites();
+        plan.tuning.repair.balance = true;
+        let mut load = Load::of(Stage::with(plan)?);
+        for (one, other, apart) in [(A, B, 5), (B, C, 5), (A, C, 20)] {
+            load.stage.slow_down(one, other, ms(apart));
+            load.stage.slow_down(other, one, ms(apart));
+        }
+        load.stage.run_for(ms(600_000))?;
+        load.stage.make_leader(root(), A)?;
+        load.stage.run_for(ms(5_000))?;
+        let term = load.stage.term(A);
+        load.go_on(4, &[B])?;
+        expect(load.stage.term(A) == term, STAYS)?;
+        load.go_on(8, &[])?;
+        expect(load.stage.leader(root()) == Some(B), "it leads once it is steady")?;
         load.stage.end()
     });
 }
