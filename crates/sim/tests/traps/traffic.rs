@@ -267,6 +267,7 @@ fn a_distant_leader_hands_over_soon_though_the_opening_spoils_the_first_round_tr
         let spoilt = |_, _| ms(30);
         stage.remove_jitter();
         bid_everywhere(&mut stage, &[], ms(2_000), spoilt)?;
+        stage.make_leader(root(), E)?;
         stage.run_for(ms(600_000))?;
         stage.make_leader(root(), A)?;
         stage.run_for(ms(5_000))?;

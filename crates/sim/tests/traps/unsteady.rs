@@ -101,6 +101,8 @@ fn the_lead_does_not_take_a_shorter_path_to_a_member_that_keeps_pausing() {
             load.stage.slow_down(one, other, ms(apart));
             load.stage.slow_down(other, one, ms(apart));
         }
+        load.stage.make_leader(root(), C)?;
+        load.stage.tell("the round trips from before the sites were apart are forgotten");
         load.stage.run_for(ms(600_000))?;
         load.stage.make_leader(root(), A)?;
         load.stage.run_for(ms(5_000))?;
