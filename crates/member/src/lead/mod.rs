@@ -261,10 +261,7 @@ impl Lead {
         replica.measure_distances(host);
         // Within a site, round trips differ only by queues, and the leader's is the longest whoever leads.
         let site = |member: Member| host.context().nodes.get(&member.node).map(|info| Site(&info.site));
-        let is_steady =
-            |member| !self.steadiness.is_unsteady(member, now) || !rule("core.no_path_leads_to_pauses");
-        let may_lead =
-            |member| site(member) != site(me) && is_fit_to_lead(member, replica, host) && is_steady(member);
+        let may_lead = |member| site(member) != site(me) && is_fit_to_lead(member, replica, host);
         if let Some(to) = self.distances.review(me, voters, may_lead, now) {
             mark("core.shorter_path");
             self.care.place_lead(to, "another member has a shorter path", replica, host);

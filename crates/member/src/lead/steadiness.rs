@@ -100,7 +100,7 @@ impl Steadiness {
     }
 
     /// Whether a follower's signatures are far more uneven than another's.
-    pub(super) fn is_unsteady(&self, follower: Member, now: Duration) -> bool {
+    fn is_unsteady(&self, follower: Member, now: Duration) -> bool {
         let most = self.steadiest(now).map_or(UNSTEADY, |steadiest| UNSTEADY.max(2 * steadiest));
         self.signers(now).any(|(signer, jitter, _)| signer == follower && jitter > most)
     }

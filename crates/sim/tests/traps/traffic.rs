@@ -262,16 +262,14 @@ fn the_lead_does_not_chase_writers_whose_site_has_no_member() {
 fn a_distant_leader_hands_over_soon_though_the_opening_spoils_the_first_round_trips() {
     const SOON: &str = "a member with the shortest path leads within three seconds of true round trips";
     needs("core.opening_surveys_thin_out", SOON, || {
-        let mut stage = Stage::with(sites_apart())?;
+        let mut plan = sites_apart();
+        // Only the bids make the committee busy.
+        plan.tuning.busy_writes = keelway_core::Rate::new(10, 10);
+        let mut stage = Stage::with(plan)?;
         let users = [F, G, 7].map(|node| stage.via(node));
         let spoilt = |_, _| ms(30);
         stage.remove_jitter();
-        bid_everywhere(&mut stage, &[], ms(2_000), spoilt)?;
-        stage.make_leader(root(), E)?;
-        stage.run_for(ms(600_000))?;
-        stage.make_leader(root(), A)?;
-        stage.run_for(ms(5_000))?;
-        bid_everywhere(&mut stage, &users, ms(2_000), spoilt)?;
+        bid_everywhere(&mut stage, &users, ms(2_500), spoilt)?;
         expect(stage.leader(root()) == Some(A), "no member seems better yet")?;
         bid_everywhere(&mut stage, &users, ms(3_000), apart)?;
         expect(matches!(stage.leader(root()), Some(B | C)), SOON)?;

@@ -18,13 +18,10 @@ struct Load {
 }
 
 impl Load {
-    fn of(mut stage: Stage) -> Self {
-        let users = [E, F].map(|node| stage.via(node));
-        Self { stage, users, unanswered: Vec::new(), links_stall: false }
-    }
-
     fn new() -> Result<Self, Failure> {
-        let mut load = Self::of(Stage::with(three_sites())?);
+        let mut stage = Stage::with(three_sites())?;
+        let users = [E, F].map(|node| stage.via(node));
+        let mut load = Self { stage, users, unanswered: Vec::new(), links_stall: false };
         load.go_on(1, &[])?;
         Ok(load)
     }
@@ -86,31 +83,6 @@ fn so_does_one_whose_links_stall_with_it() {
         load.links_stall = true;
         load.go_on(2, &[A])?;
         expect(matches!(load.stage.leader(root()), Some(B | C)), LEAVES)?;
-        load.stage.end()
-    });
-}
-
-#[test]
-fn the_lead_does_not_take_a_shorter_path_to_a_member_that_keeps_pausing() {
-    const STAYS: &str = "the lead stays";
-    needs("core.no_path_leads_to_pauses", STAYS, || {
-        let mut plan = three_sites();
-        plan.tuning.repair.balance = true;
-        let mut load = Load::of(Stage::with(plan)?);
-        for (one, other, apart) in [(A, B, 5), (B, C, 5), (A, C, 20)] {
-            load.stage.slow_down(one, other, ms(apart));
-            load.stage.slow_down(other, one, ms(apart));
-        }
-        load.stage.make_leader(root(), C)?;
-        load.stage.tell("the round trips from before the sites were apart are forgotten");
-        load.stage.run_for(ms(600_000))?;
-        load.stage.make_leader(root(), A)?;
-        load.stage.run_for(ms(5_000))?;
-        let term = load.stage.term(A);
-        load.go_on(4, &[B])?;
-        expect(load.stage.term(A) == term, STAYS)?;
-        load.go_on(8, &[])?;
-        expect(load.stage.leader(root()) == Some(B), "it leads once it is steady")?;
         load.stage.end()
     });
 }
