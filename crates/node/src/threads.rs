@@ -34,6 +34,8 @@ const LONGEST_STAY: Duration = Duration::from_secs(3);
 const SOON: Duration = Duration::from_millis(100);
 /// The socket thread has time to spare while it has lately been busy for less than this share of the time.
 const SPARE_PERCENT: u32 = 55;
+/// A node is also split, and stays so, while turns on other threads have lately taken this share of the time.
+const HEAVY_CORE_PERCENT: u32 = 50;
 const LATELY: Duration = Duration::from_millis(50);
 
 thread_local! {
@@ -52,6 +54,8 @@ struct Load {
     excess: Duration,
     /// About how much of the last [`LATELY`] it has been awake.
     lately: Duration,
+    /// The same for the turns of other threads.
+    lately_elsewhere: Duration,
     split: Stay,
     wide: Stay,
 }
@@ -79,7 +83,13 @@ impl Load {
         let (awake, is_split) = (span.saturating_sub(slept).min(most), now < self.split.until);
         let busy = if is_split { awake } else { span.min(awake + elsewhere) };
         self.excess = (self.excess + busy).saturating_sub(span * MOST_BUSY_PERCENT / 100).min(BURST);
-        self.lately = (self.lately + awake).mul_f64(LATELY.div_duration_f64(LATELY + span));
+        let kept = LATELY.div_duration_f64(LATELY + span);
+        self.lately = (self.lately + awake).mul_f64(kept);
+        // One turn that the host has paused is no heavy load.
+        self.lately_elsewhere = (self.lately_elsewhere + elsewhere.min(span + 2 * BURST)).mul_f64(kept);
+        if self.lately_elsewhere >= LATELY * HEAVY_CORE_PERCENT / 100 {
+            self.split.until = self.split.until.max(now + SHORTEST_STAY);
+        }
         if self.excess < BURST || now < self.wide.until {
             return;
         }
@@ -283,10 +293,23 @@ mod tests {
 
     #[test]
     fn a_node_that_keeps_up_once_it_is_split_never_goes_wide() {
-        for unsplit in [(100, 0), (50, 50)] {
+        for unsplit in [(100, 0), (50, 40)] {
             let mut load = Load::default();
-            run(&mut load, 9000, |load| if load.looked_at < load.split.until { (50, 50) } else { unsplit });
+            run(&mut load, 9000, |load| if load.looked_at < load.split.until { (50, 40) } else { unsplit });
             assert_eq!([load.split.length, load.wide.length], [LONGEST_STAY, Duration::ZERO]);
+        }
+    }
+
+    #[test]
+    fn long_turns_on_other_threads_keep_a_node_split_and_one_paused_turn_does_not() {
+        let mut load = Load::default();
+        run(&mut load, 1, |_| (10, 100_000));
+        assert!(load.split.until.is_zero());
+        let turns = |load: &Load| (10, if load.looked_at.as_millis().is_multiple_of(10) { 700 } else { 0 });
+        run(&mut load, 200, turns);
+        for _ in 0..5000 {
+            run(&mut load, 1, turns);
+            assert!(load.looked_at < load.split.until);
         }
     }
 

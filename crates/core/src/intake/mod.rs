@@ -195,7 +195,9 @@ impl Intake {
         all.retain(|checked| {
             let Checked::Ask { ask, committee, validity } = checked else { return true };
             // Another thread has made it. In this short loop, the waits for memory overlap.
-            std::hint::black_box(ask.ns().0[0]);
+            if let What::Write(write) = &ask.what {
+                write.warm();
+            }
             let Err(why) = validity else { return true };
             cx.counters.invalid_requests += 1;
             if *why == Refusal::BadSignature {

@@ -284,6 +284,7 @@ impl Lead {
         let (mut judged, mut has_other): (Vec<(Ask, Arc<Hashed>)>, _) = (Vec::new(), false);
         let expected_bytes = queue.size().1.min(share);
         draft.writes.reserve(expected_bytes);
+        draft.answers.expected = expected_bytes / OVERHEAD_BYTES;
         let (mut growing, mut taken) = (tip.grow(committee, ns, time, expected_bytes / OVERHEAD_BYTES), 0);
         let mut has_invitation = false;
         // A revocation opens a section, so a reader that it cuts off has had every entry before it.

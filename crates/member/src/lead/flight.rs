@@ -28,6 +28,8 @@ pub(super) struct Answers {
     pub bulk_bytes: usize,
     /// The heads that the members store.
     pub heads: Vec<Due>,
+    /// About how many answers the present section will have, so that no list is moved as it grows.
+    pub expected: usize,
 }
 
 impl Answers {
@@ -40,7 +42,11 @@ impl Answers {
     }
 
     pub fn push(&mut self, Asker { via, gateway, session }: Asker, tag: Tag, answer: Answer) {
-        self.of(via).push(Routed { gateway: ShortKey::of(gateway), session, tag, answer });
+        let (expected, list) = (self.expected, self.of(via));
+        if list.is_empty() {
+            list.reserve(expected);
+        }
+        list.push(Routed { gateway: ShortKey::of(gateway), session, tag, answer });
     }
 }
 
