@@ -42,7 +42,8 @@ In the simulator five members stand in three sites, whose round trips are 20, 28
 |---|---|---|
 | Off | 374 | 424 |
 | The first version | 114, 206, 122 | 152, 215, 122 |
-@@MORE
+
+Only the first of those three ran in turn with the run that had none. The later changes were measured in the simulator alone: their one run on processes met a host so full that its median was 172.
 
 On 15 machines the first version had 438, 319 and 10,213 for readers, beside 247 to 4,273 without it. Other tenants took 21 to 29 of the 120 cores, so that shows no gain. The run of ten seconds had [another cause](bugs/heavy-readers-stay-behind.md).
 
@@ -57,7 +58,7 @@ On 15 machines the first version had 438, 319 and 10,213 for readers, beside 247
 
 ## What stays
 
-Nothing was deleted. A deputy serves only busy gateways and proves nothing against a member, so witnesses, probes and canaries still find one that lies, and a quiet gateway still needs its search. The leader's watch on unsteady followers still moves gateways off one whose stalls would use up the budget.
+Nothing was deleted, and arrears, fills and pulses stay too: released clients ask for fills, and only busy streams with few gateways have cover. A deputy serves only busy gateways and proves nothing against a member, so witnesses, probes and canaries still find one that lies, and a quiet gateway still needs its search. The leader's watch on unsteady followers still moves gateways off one whose stalls would use up the budget.
 
 - A gateway that runs on a member's node has no deputy, and one whose member is the leader sends no copies.
 - A member with over 16 gateways for a stream gives them no cover.

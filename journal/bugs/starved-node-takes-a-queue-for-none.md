@@ -23,3 +23,4 @@ A stall that meets a node's first sounding [still passes for up to 150 ms of dis
 `bids_are_prompt_though_a_stall_has_met_the_first_sounding` failed until [pages fitted the window](thin-site-link-stops-writer-again.md).
 
 That window has since been [replaced](../pacing-readers.md), along with the tests of its own workings. With the new one, `site-link-holds-up-writes` [fails about one run in four](thin-site-link-stops-writer-again.md) on such a host.
+Since [a trial must save two fifths](../pacing-readers.md#wide-links-that-stall), it has passed 12 runs of 12 at loads of 135 to 210, with worst bids of 0.2 to 1.7 s against its limit of 2. The failures were never traced, so that change is not known to be the cure.
