@@ -22,7 +22,8 @@ While a committee is busy, a gateway names hubs to its writers, and they move th
 | Ordered writers | The move waits up to 4 s for a moment with none of their writes under way. One that never pauses stays, and bundles well anyway | Draining a writer first would hold a bid for a round trip |
 | The way back | The connection home stays open, at one ping in 20 s | A dial after the hub's death, in a crowd of dials |
 | Flapping | A client stays at its hub until that fails or sends it away, and tries each hub once. With none left it rests for 15 to 30 s | Returning to a better hub that has come back |
-| A full hub | It takes visitors for half of its connections and up to 12,000 receipts a second. It sheds an eighth of them twice a second above 24,000, and turns them out while its memory is short | |
+| A full hub | It takes visitors for half of its connections and up to 12,000 receipts a second. Above 24,000 it sheds the busiest, down to 18,000 and at most an eighth of a crowd twice a second. One with 1,500 of its own goes home, and the others to the next hub. It turns all out while its memory is short | The newest first, [as it was](#what-the-tests-of-shedding-showed) |
+| A hub that keeps pausing | After 2 s of that, it names hubs on other hosts of its site. A client takes such advice at most once in 15 to 30 s, and stays if it may use none of them | Sending its visitors home, or to the spares on its own host. Those mostly pause alike, and 80 cold gateways cost far more than one hub |
 | Readers that do not write | They stay. The auction has one or two on a machine, whose gateways are awake anyway | |
 
 A hub sends its visitors home after 30 s with no busy committee.
@@ -56,6 +57,34 @@ On 15 machines of 8 cores in three sites: 1,200 nodes, 4 million namespaces, the
 Of a machine's 80 clients, 76 to 79 were at one hub, and a hub that was killed showed no cost. With those other changes and clients that stay, one run gave 413 and 252. With 75 nodes, whose five gateways on a machine become one, the nodes took 9 cores in place of 14.
 
 On one crowded host, whose waits say nothing, `many-gateways.toml` for 8 s took the nodes 4.6 and 4.7 cores, against 6.3 and 7.5 with `--stay`. The busiest member got 3,100 messages a second in place of 5,800 and 6,800.
+
+## What the tests of shedding showed
+
+- **A client that was sent on waited 2 s at home,** until its old connection timed out, before it dialled the next hub. That connection now closes as soon as it owes nothing.
+- **A hub shed its newest visitors, whatever their load.** By reading, one old visitor that flooded it outlasted all the others, and those that were still leaving counted toward the next shedding.
+
+## A hub that pauses
+
+A hub with visitors keeps a timer 10 ms ahead, which each turn puts off, and so measures its own [jitter](unsteady-members.md). It is unsteady from 10 ms on.
+In the simulator, a hub that stands still for 70 ms of every 250 loses all its clients within 5 s, and one such pause moves nobody. Where all gateways pause, the clients move once in 14 s.
+
+**It has not run between machines.** The trial's clients run on their gateways' machine, and may use only its nodes, so they stay. Leaving would hardly help them: it spares two wake-ups, but each bid and receipt then crosses the starved machine's link alone, in about 10,000 more packets a second.
+Forwarding takes those machines 0.6 cores for 5,000. The advice is for clients that are elsewhere, as browsers are.
+
+## How soon the clients settle
+
+These are the simulator's times, in one site.
+
+| After | They are at a hub |
+|---|---|
+| The first bid | In 0.6 to 0.8 s: one count of 500 ms, and dials that are spread over 200 |
+| Their hub freezes | Home in 0.35 to 0.4 s, and at the next hub in 0.6 |
+| Their hub sends them on | In 0.1 to 0.2 s |
+
+A client with over 256 open writes does not move, so in an opening that stalls for seconds the busiest move only once it has drained.
+
+That is not what took seven seconds at 120,000 bids a second from a cold start. There the first leader's queue, checks and links had waits of 0.3 to 1 s, and the lead moved. **The writers were level in the third second, and only the readers stayed behind.**
+Their streams had gaps of up to 3 s, which they read as 1,803 fills, gaining about 0.4 s in each second. A client keeps 6 MiB of live pages behind a gap, which is a quarter of a second at that rate. So by reading, it got most entries twice, and each gap made the next.
 
 ## Wrong guesses
 

@@ -167,7 +167,8 @@ impl Outlet {
                 *tag
             }
             Reply::Policy { tag, .. } | Reply::Located { tag, .. } | Reply::Decree { tag, .. } => *tag,
-            Reply::Steer(steer) => {
+            // A visitor may stay on after advice.
+            Reply::Steer(steer @ (Steer::Welcome | Steer::Full | Steer::Over)) => {
                 self.is_visitor.store(*steer == Steer::Welcome, Relaxed);
                 return reply;
             }
@@ -400,6 +401,7 @@ mod tests {
         let [welcome, full] = [Steer::Welcome, Steer::Full].map(Reply::Steer);
         assert_eq!(told(0, welcome.clone()).await.len(), 1);
         assert_eq!(told(0, crowded(1)).await, [crowded(1)]);
+        assert_eq!(told(0, Reply::Steer(Steer::To(Vec::new()))).await.len(), 1);
         let _others = sessions.budget.common(200 << 20);
         assert_eq!(told(1, crowded(2)).await, [crowded(2)]);
         assert_eq!(told(0, crowded(3)).await, [crowded(3), full.clone()]);
