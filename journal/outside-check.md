@@ -173,6 +173,9 @@ The judge counts each write's first receipt. The links have a process for each n
 
 That run reported one lost write, which was the check's mistake. A new part of the load signed a creation afresh after `unknown`, and the repeat was told 1, as the guarantees say. The load now sends the same bytes, and the judge is unchanged.
 
+A roll between two real builds, `d00066b1` and `28129d9b`, passed on the shared host at 300 writes a second, with a replaced key and the raise that allows withdrawals.
+There, at a load average of 150 to 200, `--relays --nodes 12` still [left readers behind](bugs/heavy-readers-stay-behind.md) on `28129d9b`, but the check's own readers were starved too. `readers-hold-up-writes`, on one core with 16 busy loops, failed two runs of three, after 2.8 and 3.7 s. Neither is steady enough for the list of expected failures.
+
 ### What was found
 
 | Find | Outcome |
@@ -195,4 +198,4 @@ The proxy still keeps idle connections for ever, so 4,096 of them shut out a hea
 - Scripts that went from `needs` to `needs_beside` still run with every rule, and still fail without theirs.
 - Twenty-five rules lost their switches or were deleted. The scripts that remain demand what they did, but nothing shows any more that they would notice. All of those rules guarded speed, fairness or the old pins.
 - Two scripts in `uplinks.rs` had been given other workloads, so that a rule would matter. They now also run as they were.
-- The restores' operators vouch after any change of a key, and not only during one. That hides no loss, but could hide a stall.
+- The restores' operators vouched after any change of a key, which could have hidden a stall. They now vouch only while a former key still has a seat or an address.

@@ -1,6 +1,6 @@
 # One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason
 
-Scripts: `first-joiner-holds-rosters-moves`
+Scripts: `first-joiner-holds-rosters-moves`, `roster-move-waits-for-first-joiner`
 State: open
 
 A model that tested the core found it. It breaks the promises that a drained node gives up its seats, and that a move of the roster's committee waits for half of its outsiders.
@@ -17,7 +17,7 @@ The leader needs half of *every* list of outsiders since its members were seated
 
 A repair should wait in the same way, with a dead member among those whose majority it still needs. So should a former root, whose prefix covers the network ID. `ok-to-stop` was not asked about that node.
 
-`status` and the docs now state the true rule, so the script passes. The move still waits until that node is started or retired.
+`status` and the docs now state the true rule, so the script passes. The move still waits until that node is started or retired, which the second script shows by failing.
 
 `status` used to name the first eight of all the nodes that lacked the move, which could leave out the one that mattered. It now names only those on a list that falls short (`the_status_names_only_the_outsiders_that_hold_a_move_up`).
 The wait itself must stay. An image from just after the first node joined asks only that node, so `so_must_half_of_each_earlier_list` revives the old committee without it.
