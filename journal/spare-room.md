@@ -39,4 +39,5 @@ A sound write can still be displaced, if the whole spare room turns over within 
 ## A test of the brakes that went by the clock
 
 TypeScript's test of a backlog for a full node failed once on an overloaded machine. Its stand-in lets 20 writes through at a time, so its 1,000 need 50 round trips, and they had 30 s. It also never freed the place of a write that the real node declined.
-The brakes were not the cause: with each answer held for 200 ms they drain in 11.5 s, where 10 s is the least possible. The test now frees those places, waits, and counts requests apart from the probes that time allows.
+The brakes were not the cause: with each answer held for 300 ms they keep 19 of the 20 places full, and drain in 16.8 s where 15.8 is the least possible.
+It failed again once those places were freed, since the writes still had their default 30 s, which round trips of 600 ms use up. They now have minutes. The bound on requests is as it was, and `brakes.test.ts` checks on a simulated clock that the node is kept full.

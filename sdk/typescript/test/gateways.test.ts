@@ -236,7 +236,9 @@ async function sendBacklog(t: TestContext, count: number, slowMs: number) {
       return [];
     },
   });
-  (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid")))).forEach(saved);
+  // They need a round trip for each 20, however long a crowded host makes those.
+  const patient = { timeoutMs: 280_000, lifetimeMs: 280_000 };
+  (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid", patient)))).forEach(saved);
   assert(requests < 3 * count, `${requests} requests`);
 }
 
