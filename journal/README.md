@@ -117,6 +117,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Every member faces gateways](members-face-gateways.md)
 - [What a member costs, and a follower that falls behind](member-cost.md)
 - [Gathering work](gathering.md)
+- [Wake-ups and late threads](wake-ups.md)
 - [Atomic batches](batches.md)
 - [Ordered writers make batches by themselves](gathering-writes.md)
 - [The part of a write that one thread must do](serial-part.md)

@@ -7,7 +7,7 @@ Any saving was spent on smaller batches, until the host was full.
 
 ## The design
 
-- **One socket thread** reads all that is ready, takes one turn and sends. It keeps the core's deadline too. Once it has worked for more than 60% of the time, the node goes *wide* for 25 ms to 3 s: connections move to helpers, and the standby takes the turns.
+- **One socket thread** reads all that is ready, takes one turn and sends. It keeps the core's deadline too. Once it has worked for more than 60% of the time ([since changed](wake-ups.md)), the node goes *wide* for 25 ms to 3 s: connections move to helpers, and the standby takes the turns.
   That counts processor time, since a starved node must not answer by spending more. The thread that waited awake in a rush is gone.
 - **The beat.** Once a node's leaders together have 2,000 writes a second, they wait after each round of batches for 300 µs a member and 150 µs a gateway, and at most 6 ms. Both costs are estimates.
   So three members with their clients on the leader wait 1 ms, and the auction waits 6.

@@ -62,7 +62,34 @@ These ran `keelway bench auction --payload 64 --nodes 9 --members 3 --gateways 6
 A write waits for about ten turns of the members' cores, each of which takes some milliseconds at that rate. So the p99 passes 50 ms well before a thread is full.
 
 The core's profile is flat. On a follower, 20% is the first reading of writes that workers made, 18% the four hashes of the two trees, 17% the IDs and 9% the rights. On the leader no function has more than the 12% of copying.
-Lanes would take the IDs and rights off that thread, but not lower the host's total. So they were not built before a host with IFMA has shown that the thread is its limit.
+Lanes would take the IDs and rights off that thread, but not lower the host's total. So they were not built before a host with IFMA had shown that the thread is its limit.
+
+### With IFMA
+
+**There the thread is the limit.** Offered 450,000 a second for 5 s, the same nodes saved 317,000 on 12 of 32 cores, and the leader's core was busy for 94% of the time. That is 3 µs a write, in one run.
+
+| The leader's core at 280,000 a second | Share |
+|---|--:|
+| The first reading of writes that workers made | About 16% |
+| IDs | 10% |
+| Hashing the trees | 9% |
+| Copying, page faults and the allocator | 7%, 6% and 5% |
+| Rights | 5% |
+| Listing the answers | 5% |
+| Waking other threads | 5% |
+
+Most of it is waiting for memory. The core now fetches each write whole as its job comes back, and sizes its lists of answers ahead, which was not timed alone.
+450,000 needs about half of this cost gone, so tuning will not reach it. Workers would have to hand the core a job's writes as a few flat arrays, with the rights looked up, in place of one struct for each.
+
+### Beside NATS
+
+`peers/compare.py` ran three nodes with 16 connections on the leader and 64 bytes, for 3 s and once each, on 32 cores without IFMA. Waits are the median and p99, in ms.
+
+| | Checks and flushes | 150,000 a second | 300,000 |
+|---|---|---|---|
+| Keelway | TLS between nodes. Every member checks each signature, and a majority flushes | 19, 32 | 2,136, 4,542 |
+| NATS 2.15.1, in atomic batches | None of those | 33, 91 | Two fifths are not answered |
+| The same with `sync_interval: always` | A majority flushes | 1,047, 1,402 | Not run |
 
 ## Not built
 

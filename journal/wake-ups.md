@@ -41,7 +41,7 @@ In the simulator a leader made a batch every 4 ms, and one follower's threads we
 | The socket thread goes on with its own turns, and runs two jobs of checks between two looks at its sockets | A budget of work does not run out because the host has paused, as one of time does |
 | A node splits once that thread has been busy for 8 ms more than 75% of the time | It was 2 ms more than 60%. A turn with replies for over 1,024 connections makes it wide at once, so that crowds do not wait for that |
 | Busy means awake, but counts for at most three times the processor time | See the wrong guesses |
-| Turns that workers and the journal's thread take count toward that | See the wrong guesses |
+| Other threads' turns count too, and a node stays split while they take half of the time | See the wrong guesses |
 | A job goes to the first worker that is awake | It used to wait for one chosen thread. This was not timed alone |
 | A link's [remembered keys](packing-writes.md) are fetched 32 at a time | Those look-ups were 6% of a member's time beside its signatures. This was not timed alone |
 
@@ -59,6 +59,9 @@ One build with switches compared the first two with the old limits, on 32 cores 
 
 So a third of the members' sleeps and a twelfth of the processor time are gone. **With few gateways on a calm host that costs about 2 ms,** since one thread now does in turn what several did side by side.
 
+The final limits, without the rule for a heavy core, then took three turns with the build before them. The nodes shared 16 cores with 16 busy loops, at 40,000 bids a second through 10 gateways.
+The readers' p99 was 142, 167 and 170 ms, against 259, 149 and 187. **Those ranges overlap, so no gain is shown there.** Every stage is slow on such a host, and it differs from a starved virtual machine in that no core is ever idle.
+
 ## The timers
 
 The same build ran `auction.toml` on 70 nodes, once with each setting.
@@ -74,10 +77,13 @@ The same build ran `auction.toml` on 70 nodes, once with each setting.
 
 A bid that leaves a member sooner only waits longer for the beat, and a shorter beat costs a core for each millisecond or less. No timer was changed.
 
+With IFMA, the whole `auction.toml` had a median of 14.4 ms and a p99 of 24.6 on 13.2 cores, in one run of 8 s. The members took 5.7 of those cores, and their checks 2 ms of a bid's wait. So a p99 of 15 on 10 cores needs cheaper gateways and fewer rounds of gathering, and faster checks will not bring it.
+
 ## Wrong guesses
 
 - **That fewer threads are always better on a crowded host.** With the nodes on 16 cores beside 16 busy loops, at 60,000 bids a second, the first version had a median of 263 ms against 206 with the old limits.
   A member's socket thread needs 0.6 to 0.7 of a core there, and got half of one. Its processor time said that it had time to spare, and it was full. So the load is now the time for which it is awake.
 - **That time awake is enough.** On a host with seven times as many ready threads as cores, gateways that used a tenth of a core went wide. More threads gain nothing there, which is why the processor time still bounds it.
 - **That the socket thread sees all the load.** Offered 450,000 writes a second, the members hardly split, because workers and the journal's thread took the turns. They saved 216,000.
+  I then counted those turns, but each for no longer than the time since the last look, and under that load they are far longer. At 300,000 a second the p99 was 252 to 613 ms in three runs, against 62 to 69 before, and the leader's standby ran for only four fifths of the time that its turns took. Hence the rule for a heavy core.
 - **That a few large costs remain.** Beside its signatures, a leader's profile has only the packing above 5%. Huge pages for the heap doubled a member's memory, and saved no processor time in two pairs of runs on a crowded host.
