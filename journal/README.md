@@ -55,6 +55,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Clients move to a few gateways](steering.md)
 - [Hand-overs in the Rust client and the load generator](client-hand-overs.md)
 - [A crowd that falls behind](crowds-that-fall-behind.md)
+- [A second member stands in for one that stalls](deputies.md)
 - [A quiet link that turns busy](cold-links.md)
 - [A trace that stays in the product](trace.md)
 - [Who may send each message between nodes](senders.md)

@@ -37,3 +37,16 @@ The path must now shrink by a fifth and by 5 ms. A leader that is alone in the f
 Under a closing time, a bid from the leader's own site [waits for two round trips to a majority](closing-time.md#why-the-leaders-own-site-still-pays), and the path left that out.
 Three runs on 15 machines were led from the farthest site, which held two members. Its path was taken for 45.5 ms against the best one's 37.5, so the lead stayed. In the one run without a fault, that site's bids waited 71 ms at the median, and the other sites' 42 and 51.
 The true paths were 56 and 40 ms. A leader now counts that round trip if most of its writes are timed.
+
+## A late handover
+
+The opening's ten surveys ended after 2 s, and the next came 5 s later. In one run on 15 machines a starved leader in the farthest site handed over at just that survey, and its committee's backlog was 4 s by then. Why the first ten found nothing was not traced.
+The gap now doubles from 200 ms, so there are also surveys after 2.4, 3.2 and 4.8 s. In the simulator, with round trips that are spoilt for 2.5 s, the lead then moves within 3 s more. Its gain on the machines was not measured apart.
+
+Late handovers remain. With these sites the gain is 56 ms against 40, and another member's second best trips add 4 to 6 under load, so the rule of a fifth is only just met. In one of nine short runs the lead moved in the spike, and cost a p99 of 295 ms where the other seconds had 64 to 150.
+
+| Tried | Why it is not kept |
+|---|---|
+| Halving the pace only after every ten surveys | One lucky spell then spans two surveys, and moves the lead |
+| An eighth is enough in the first ten surveys | It also moves a lead for 45.5 ms against 37.5, which a script forbids, and its own script did not pass. It is still the likeliest cure |
+| No path leads to a follower whose signatures are uneven | A distant follower's jitter hid the pauses, so no script showed a gain |

@@ -104,6 +104,7 @@ The other files in that folder hold scripts of the same form for self-repair, ov
 | | A stream does not resume below a trim | `core.backlogs_stop_at_a_trim` | The reader gets trimmed entries |
 | `traffic.rs` | The leader's messages do not grow from 15 gateways to 75 | `gateway.busy_writes_use_a_member` | They double, and grow |
 | | The lead goes to the shortest path, and stays | `core.leaders_take_the_shortest_path`, `core.jitter_moves_no_leader` | It stays far away; it changes twice a second |
+| | It moves soon though the opening spoils the first round trips | `core.opening_surveys_thin_out` | It moves 5 s later |
 | `credit.rs` | A gateway has the same credit after each of eight faults | `gateway.writes_need_credit` | It sends all that it has |
 | | A quiet neighbour and a revocation pass a flood | `core.revocation_goes_first` | They wait behind it |
 

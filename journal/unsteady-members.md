@@ -21,7 +21,7 @@ The rule for a member that lags did not fire. It asks whether a majority has sig
 A follower's **jitter** is the root of the mean square, over about a second, of how much longer than its quickest of the last 100 to 200 ms it took to sign. One whose jitter passes 15 ms and twice the steadiest follower's is told so five times a second.
 It then sends one gateway away every 50 ms, and offers to serve only reluctantly, for twice as long at each relapse.
 
-A leader hands over if its own pauses give 15 ms for a second, while a follower's jitter and that follower's own pauses are under half of that. It is then benched like [a sick one](sick-leaders.md).
+A leader hands over if its own pauses give 15 ms for about a second, to a follower that is not uneven and whose own pauses are under half of that. It is then benched like [a sick one](sick-leaders.md).
 
 A leader under which a committee turns busy also looks for a better [placed](leader-placement.md) member ten times in the first two seconds. With three looks and then one every 5 s, a marginal case moved the lead in the 17th second of a run, which cost 330 ms.
 
@@ -44,6 +44,7 @@ A committee whose every write passes the follower that pauses makes no batch mea
 - **"A follower's gateways are the ones that use it."** It also remembers the hundreds whose clients have gone to hubs, and spent ten seconds sending those away before it drew a hub.
 - **"Followers that sign on time do not pause."** When all members pause together, as on one host, the leader makes no batch in the pause. So it saw steady followers, and handed over in vain. An heir now keeps a timer running while it is asked.
 - **"The quickest signature is the follower's usual time."** A path that had become 23 ms longer for good then counted as a pause for ten seconds. Six older scripts caught it.
+- **"An heir's signatures must be steadier than the leader."** A starved machine's links stall too, by 20 to 45 ms at the median in one run, so every follower looked worse than the leader and none was an heir. That leader stayed for 7 s. In the simulator such a leader now gives way within 2 s.
 - **"Slow disks make all followers alike."** They flush at different moments, so one always looked better. A follower now counts as steady only while it owes no late signature.
 
 `crates/sim/tests/traps/unsteady.rs` has the scripts.
