@@ -24,6 +24,9 @@ const WRITES_PER_THREAD: usize = 10_000;
 /// So many entries of a batch cost a client about what one write does.
 const ENTRIES_PER_WRITE: usize = 32;
 const MOST_PACERS: usize = 8;
+/// A pacer wakes no more often than this, and the delay counts against the network. A wake-up for each of the auction's
+/// bids would take a core or more from the nodes.
+const LEAST_NAP_US: u64 = 400;
 /// How soon an application tries again after `not_yet`, or after it has given up a call.
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 
@@ -88,12 +91,15 @@ impl Sending {
     }
 
     fn pace(self: &Arc<Self>, nth: usize, window: Window) -> Waits {
-        let mut lag = Waits::default();
+        let (mut lag, mut woke_at) = (Waits::default(), Moment(0));
         // Each connection is fed by one pacer, which keeps a creation ahead of its first write.
         let mine = |(_, planned): &(usize, &Planned)| planned.route as usize % self.pacers == nth;
         for (slot, planned) in self.stream.planned.iter().enumerate().filter(mine) {
             let write = self.stream.write(planned);
-            self.clock().sleep_until(planned.at);
+            if self.clock().now() < planned.at {
+                self.clock().sleep_until(planned.at.max(Moment(woke_at.0 + LEAST_NAP_US)));
+                woke_at = self.clock().now();
+            }
             self.send(slot, write);
             if let Some(second) = window.second(planned.at) {
                 lag.record(second, self.clock().now().micros_after(planned.at));
