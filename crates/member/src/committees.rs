@@ -472,7 +472,10 @@ impl Committees {
     pub fn fire_timers(&mut self, now: Duration) {
         while let Some(&(at, committee)) = self.timers.first().filter(|(at, _)| *at <= now) {
             self.timers.remove(&(at, committee));
-            self.touch(&committee).into_iter().for_each(|replica| replica.timer = None);
+            if let Some(replica) = self.touch(&committee) {
+                replica.timer = None;
+                replica.reminder.take_if(|at| *at <= now);
+            }
         }
     }
 
@@ -492,13 +495,15 @@ impl Committees {
         if replica.awaits_disk() {
             self.awaiting_disk.insert(committee);
         }
-        // A timer that is too early only costs a drive, so it is not moved each time.
-        let deadline = if replica.is_dormant(host) { replica.wake_at } else { replica.deadline() };
-        if let Some(at) = deadline.filter(|at| replica.timer.is_none_or(|set| *at < set)) {
-            if let Some(old) = replica.timer.replace(at) {
+        replica.reminder = replica.reminder.into_iter().chain(replica.wake_at).min();
+        let deadline = replica.deadline().filter(|_| !replica.is_dormant(host));
+        // A timer that outlived its deadline would wake a quiet node for nothing.
+        let timer = deadline.into_iter().chain(replica.reminder).min();
+        if timer != replica.timer {
+            if let Some(old) = std::mem::replace(&mut replica.timer, timer) {
                 self.timers.remove(&(old, committee));
             }
-            self.timers.insert((at, committee));
+            self.timers.extend(timer.map(|at| (at, committee)));
         }
         if replica.is_viable(host)
             && host.directory.latest(&committee).is_none()

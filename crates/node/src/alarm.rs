@@ -14,9 +14,8 @@ use tokio::io::{Interest, unix::AsyncFd};
 /// A later deadline takes several steps.
 const LONGEST_STEP: Duration = Duration::from_secs(3600);
 
-/// A timer that is about to ring is put off if its deadline has been by this much. That costs less than a wake-up in vain.
+/// The timer is put off if its deadline has been by this much. That costs less than a wake-up in vain.
 const PUT_OFF_BY: Duration = Duration::from_millis(10);
-const ABOUT_TO_RING: Duration = Duration::from_millis(60);
 
 pub struct Alarm {
     origin: Instant,
@@ -24,7 +23,7 @@ pub struct Alarm {
     times: Mutex<Times>,
 }
 
-/// Most turns put the deadline off. The timer is then mostly left as it is, which saves a system call.
+/// A busy node's turns put the deadline off by little. The timer is then left as it is, which saves a system call.
 #[derive(Default)]
 struct Times {
     deadline: Option<Duration>,
@@ -48,7 +47,7 @@ impl Alarm {
         times.deadline = deadline.map(|deadline| deadline.max(now));
         let (due, rings_at) =
             (times.deadline.unwrap_or(Duration::MAX), times.rings_at.unwrap_or(Duration::MAX));
-        if due < rings_at || (rings_at < now + ABOUT_TO_RING && rings_at + PUT_OFF_BY <= due) {
+        if due < rings_at || due - rings_at >= PUT_OFF_BY {
             self.arm(&mut times);
         }
     }

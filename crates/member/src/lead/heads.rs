@@ -41,7 +41,7 @@ impl Unsent {
         // A leader that is handing over may have no later chance.
         let is_lull = replica.raft.has_told_all_commits() && rule("core.heads_share_the_commits_flush");
         if host.now.elapsed < at && replica.raft.can_propose() && !is_lull {
-            return replica.wake_by(at);
+            return replica.due_by(at);
         }
         let mut certificates = Vec::from_iter(std::mem::take(self).latest.into_values());
         certificates.sort_unstable_by_key(|certificate| certificate.statement.index);

@@ -301,7 +301,7 @@ impl Lead {
         self.heads.send(replica, host);
         let warmed_at = self.warming.front().map(|(at, _)| *at);
         for at in warmed_at.into_iter().chain(self.expire_flights(replica.raft.commit(), now)) {
-            replica.wake_by(at);
+            replica.due_by(at);
         }
     }
 

@@ -117,6 +117,10 @@ pub struct Replica {
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     pub(crate) wake_at: Option<Duration>,
+    /// The first deadline that its last drive found. Unlike `wake_at`, it is worked out afresh in each.
+    due_at: Option<Duration>,
+    /// The first `wake_at` of any drive, until that time has come.
+    pub(crate) reminder: Option<Duration>,
     /// The node's timer for this replica.
     pub(crate) timer: Option<Duration>,
 }
@@ -190,6 +194,8 @@ impl Replica {
             is_said_to_be_viable: false,
             watched: None,
             wake_at: None,
+            due_at: None,
+            reminder: None,
             timer: None,
         }
     }
@@ -452,7 +458,7 @@ impl Replica {
     /// [`Self::serve`] follow. Between them the node may clear a cold quorum, and let a joint charter end.
     pub fn advance(&mut self, host: &mut Host) {
         let now = host.now.elapsed;
-        self.wake_at = None;
+        (self.wake_at, self.due_at) = (None, None);
         self.allow_slack(host);
         while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
             self.raft.flushed(now, ticket);
@@ -607,8 +613,14 @@ impl Replica {
         self.wake_at = Some(self.wake_at.map_or(at, |known| known.min(at)));
     }
 
-    pub fn deadline(&self) -> Option<Duration> {
-        self.raft.deadline().map(|at| at.max(self.defers_until)).into_iter().chain(self.wake_at).min()
+    /// As [`Replica::wake_by`], for a deadline that every drive names again for as long as it stands.
+    pub(crate) fn due_by(&mut self, at: Duration) {
+        self.due_at = Some(self.due_at.map_or(at, |known| known.min(at)));
+    }
+
+    /// The first deadline that stands, whatever it has asked to be woken for.
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.raft.deadline().map(|at| at.max(self.defers_until)).into_iter().chain(self.due_at).min()
     }
 
     /// The link to `node` broke (`reset`), or the node has gone silent. Raft hears of it in its turn.

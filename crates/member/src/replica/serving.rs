@@ -118,7 +118,7 @@ impl Replica {
     pub(super) fn drive_heads(&mut self, host: &mut Host) {
         let may_ask = self.raft.leader().is_some() && self.applied > 0 && self.import.is_none();
         if let Some(at) = self.certifier.heads.drive(self.committee, may_ask, host) {
-            self.wake_by(at);
+            self.due_by(at);
         }
     }
 
@@ -166,7 +166,7 @@ impl Replica {
         let (checked, committed) = (self.checked_index(), self.raft.commit());
         let progress = Progress { checked, signed: self.certifier.signed.max(committed), committed };
         if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
-            self.wake_by(at);
+            self.due_by(at);
         }
         if let Some(at) = self.drive_backlogs(host) {
             self.wake_by(at);
