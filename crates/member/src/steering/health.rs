@@ -157,7 +157,13 @@ impl Care {
         for voter in others() {
             host.steering.reports.ask(voter.node, ASK_EVERY, host.view.roster.size, now, &mut host.out);
         }
-        if self.health.survey_at <= now {
+        // A survey has the followers dial each other, which on a host that holds them all up makes things worse.
+        let says_well = |node| {
+            let report = host.steering.reports.within(&node, 2 * ASK_EVERY + self.health.last_flight, now);
+            report.is_some_and(|report| !report.is_held_up) || !rule("core.held_up_members_are_not_surveyed")
+        };
+        let may_have_heir = others().filter(|voter| says_well(voter.node)).count() >= voters.len() / 2;
+        if self.health.survey_at <= now && may_have_heir {
             let [last, present] = self.health.followers_trips;
             (self.health.survey_at, self.health.followers_trips) =
                 (now + ASK_EVERY, [present.or(last), None]);

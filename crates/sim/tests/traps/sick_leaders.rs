@@ -113,6 +113,18 @@ fn a_committee_that_is_slow_as_a_whole_keeps_its_leader() {
 }
 
 #[test]
+fn members_that_are_all_held_up_are_not_surveyed() {
+    needs("core.held_up_members_are_not_surveyed", "no survey", || {
+        let mut load = Load::new()?;
+        load.stage.hosts.iter_mut().for_each(|host| host.flush = ms(200));
+        load.go_on(4, &[])?;
+        load.stage.take_letters();
+        load.go_on(4, &[])?;
+        expect(load.stage.take_letters().iter().all(|one| one.kind != "Survey"), "no survey")
+    });
+}
+
+#[test]
 fn a_short_spell_on_a_thin_link_moves_no_leader() {
     holds(|| {
         let mut load = Load::new()?;
