@@ -11,7 +11,7 @@ use std::time::Duration;
 pub struct Context<'a> {
     /// Monotonic, from any origin.
     pub now: Duration,
-    /// Only for the trace.
+    /// Only for the trace, and to keep in step with other gateways.
     pub wall: Time,
     pub directory: &'a Directory,
     pub nodes: &'a BTreeMap<PublicKey, NodeInfo>,
@@ -45,8 +45,11 @@ pub enum Output {
     /// Report this node to [`crate::Gateway::silent`] if it goes silent, until a matching `Unwatch`.
     Watch(PublicKey),
     Unwatch(PublicKey),
-    /// An answer is due from this node, so even a short silence matters.
+    /// This node has sent a live page, and more may be due.
     Expect(PublicKey),
+    /// This member owes answers, so even a short silence matters. That may end with an `Answered`.
+    Asked(PublicKey, Prefix),
+    Answered(PublicKey, Prefix),
 }
 
 /// Totals since the gateway started.

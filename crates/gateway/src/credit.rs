@@ -10,11 +10,11 @@
 use crate::sessions::{Call, Open};
 use crate::{Gateway, Limits, Way};
 use foldhash::HashMap;
-use keelway_format::NsId;
 use keelway_format::wire::Reply;
+use keelway_format::{NsId, Prefix};
 use keelway_marks::{mark, rule};
 use keelway_peer::Session;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The checked writes of one namespace that wait at the gateway.
 #[derive(Clone, Copy)]
@@ -166,12 +166,12 @@ impl Credit {
 }
 
 impl Gateway {
-    /// Tells a client which committees' writes wait here only for credit. Another node may reach one that is mute.
-    pub fn tell_what_is_held(&mut self, session: Session) {
-        let answers = |committee: &_| self.routes.get(*committee).is_some_and(|route| !route.is_mute());
-        let held = Vec::from_iter(
-            self.holding.iter().copied().take(keelway_format::limits::HELD_COMMITTEES).filter(answers),
-        );
+    /// Tells a client which committees' writes wait here only for credit, or are among these `others` that have yet
+    /// to be asked. Another node may reach one that is mute.
+    pub fn tell_what_is_held(&mut self, session: Session, others: BTreeSet<Prefix>) {
+        let answers = |committee: &_| self.routes.get(*committee).is_none_or(|route| !route.is_mute());
+        let held = self.holding.union(&others).copied().take(keelway_format::limits::HELD_COMMITTEES);
+        let held = Vec::from_iter(held.filter(answers));
         if !held.is_empty() {
             self.out.reply(session, Reply::Held(held));
         }

@@ -642,6 +642,7 @@ impl Gateway {
                 && open.committee == committee
         };
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
+        self.routes.answered(committee);
         let route = self.routes.of(committee);
         route.answered(from, cx.now);
         // A request can be turned away on the spot, which shows nothing about those before it.

@@ -113,6 +113,8 @@ pub(crate) struct Route {
     pub canaries: Canaries,
     /// The nodes that hold open requests, and how many.
     targets: Vec<(PublicKey, usize)>,
+    /// Those that have been named in an [`Output::Asked`], and in no [`Output::Answered`] since.
+    pub asked: BTreeSet<PublicKey>,
     last_write_to: Option<PublicKey>,
     /// The best offer so far, and when it is taken.
     offer: Option<(PublicKey, Duration)>,
@@ -156,6 +158,7 @@ impl Route {
             probe: None,
             canaries: Canaries::default(),
             targets: Vec::new(),
+            asked: BTreeSet::new(),
             last_write_to: None,
             offer: None,
             doubted: None,
@@ -271,7 +274,10 @@ impl Route {
         }
         if target != out.me {
             out.outputs.extend(is_new.then_some(Output::Watch(target)));
-            out.outputs.extend((is_new || self.waiting == 1).then_some(Output::Expect(target)));
+            if is_new || self.waiting == 1 {
+                out.outputs.push(Output::Asked(target, self.committee));
+                self.asked.insert(target);
+            }
         }
         Some(target)
     }
@@ -462,7 +468,9 @@ impl Route {
         }
         if self.member.take_if(|member| *member == node).is_some() && self.open > 0 {
             // A member that drops requests has lost its leader, and the others may not have noticed.
-            if self.avoided.contains_key(&node) {
+            // But a lost operator voids thousands of quiet follows, and each of their dials is taken from the busy.
+            let is_sparing = self.may_be_in_crowd && self.pace.is_none() && self.waiting == 0;
+            if self.avoided.contains_key(&node) || (is_sparing && rule("gateway.quiet_follows_dial_nobody")) {
                 self.seek(out, cx)
             } else {
                 self.seek_everyone(out, cx)

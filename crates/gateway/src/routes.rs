@@ -2,16 +2,19 @@
 
 use crate::outbox::Outbox;
 use crate::route::{Route, STALL};
-use crate::{Context, Gateway};
+use crate::{Context, Gateway, Output};
 use foldhash::HashMap;
 use keelway_format::{NsId, Prefix, PublicKey};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Many routes stall at once only if nodes are slow, and questions about them all would keep them so. A member that has
 /// died or frozen is found without these.
 const QUIET_SEEKS_PER_CHECK: usize = 2;
+/// If this node is run late too, the next such questions wait so many times its lateness, up to the longest pause.
+const PAUSE_PER_LATENESS: u32 = 32;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -20,9 +23,12 @@ pub(crate) struct Routes {
     active: BTreeSet<Prefix>,
     /// Those that may have requests to send again.
     changed: BTreeSet<Prefix>,
+    /// Those that have been answered since the last check, and may wait for nothing more.
+    answered: Vec<Prefix>,
     /// When each offer is taken.
     offers: BTreeSet<(Duration, Prefix)>,
     check_at: Option<Duration>,
+    quiet_seeks_from: Duration,
 }
 
 /// The routes that have gone quiet while they owe answers.
@@ -71,6 +77,24 @@ impl Routes {
         route.add(me, cx);
     }
 
+    /// A route has had an answer.
+    pub fn answered(&mut self, committee: Prefix) {
+        self.answered.extend((self.answered.last() != Some(&committee)).then_some(committee));
+    }
+
+    /// A quiet committee that owes nothing needs neither pings nor a timer. A busy one is soon asked again.
+    fn rest(&mut self, out: &mut Outbox) {
+        for committee in self.answered.drain(..) {
+            let route = self.all.get_mut(&committee).expect("routes stay");
+            if route.waiting == 0 && route.pace.is_none() {
+                let asked = std::mem::take(&mut route.asked);
+                out.outputs.extend(asked.into_iter().map(|node| Output::Answered(node, committee)));
+                self.active.remove(&committee);
+            }
+        }
+        self.check_at.take_if(|_| self.active.is_empty());
+    }
+
     /// Lets `change` act on a route, if there is one, and notes what it leaves to do.
     pub fn change(&mut self, committee: Prefix, change: impl FnOnce(&mut Route)) {
         let Some(route) = self.all.get_mut(&committee) else { return };
@@ -104,10 +128,9 @@ impl Routes {
 
     /// Seeks members for the routes that have stalled.
     pub fn check(&mut self, give_up: Duration, out: &mut Outbox, cx: Context<'_>) -> Overdue {
+        self.rest(out);
         let mut overdue = Overdue::default();
-        if self.check_at.take_if(|at| *at <= cx.now).is_none() {
-            return overdue;
-        }
+        let Some(due) = self.check_at.take_if(|at| *at <= cx.now) else { return overdue };
         self.active.retain(|committee| self.all[committee].waiting > 0);
         let stalled = self.active.iter().map(|committee| (&self.all[committee], *committee));
         let mut quiet = Vec::from_iter(
@@ -117,7 +140,10 @@ impl Routes {
         );
         let is_rare = quiet.len() <= QUIET_SEEKS_PER_CHECK;
         quiet.sort_unstable();
-        quiet.truncate(QUIET_SEEKS_PER_CHECK);
+        quiet.truncate(if is_rare || self.quiet_seeks_from <= cx.now { QUIET_SEEKS_PER_CHECK } else { 0 });
+        if !is_rare && !quiet.is_empty() && rule("gateway.late_gateways_seek_less") {
+            self.quiet_seeks_from = cx.now + LONGEST_PAUSE.min((cx.now - due) * PAUSE_PER_LATENESS);
+        }
         for committee in &self.active {
             let route = self.all.get_mut(committee).expect("routes stay");
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);

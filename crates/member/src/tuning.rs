@@ -105,6 +105,11 @@ pub struct Tuning {
     pub ping_timeout: Duration,
     /// In a network with more nodes than this, gateways steer a busy committee's writers to hubs.
     pub most_gateways: usize,
+    /// In a network with more nodes than this, gateways spread waves out. A smaller one has few committees, whose
+    /// batches fill by themselves.
+    pub wave_nodes: usize,
+    /// A gateway passes on the first writes to so many namespaces at once. More are a wave. At least 1.
+    pub wakings_at_once: u64,
     /// A hub takes no more of them than this.
     pub most_visitors: usize,
     /// The receipts a second that a hub is meant to get.
@@ -171,6 +176,8 @@ impl Default for Tuning {
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
             most_gateways: 32,
+            wave_nodes: 32,
+            wakings_at_once: 8,
             most_visitors: 8000,
             hubs_load: 6000,
             committee_queue_bytes: 64 << 20,

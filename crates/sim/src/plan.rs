@@ -179,6 +179,9 @@ fn node_limits(dice: &mut Dice) -> Tuning {
     if limits.workers == 1 {
         limits.heavy_bytes_per_s = 1;
     }
+    if limits.signatures_per_job == 1 {
+        (limits.wave_nodes, limits.wakings_at_once) = (0, 1);
+    }
     // With the default, no run has enough writes to send them through followers.
     if dice.chance(0.5) {
         limits.busy_writes = dice.pick(&[Rate::new(1, 1), Rate::new(20, 2)]);

@@ -8,13 +8,15 @@ mod hubs;
 mod load;
 mod steering;
 mod visitors;
+mod waves;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
 use deferred::{Deferred, Waiting};
 use keelway_format::wire::{Reply, Request, VERSION};
-use keelway_format::{Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
+use keelway_format::{Action, Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
+use keelway_member::Tuning;
 use keelway_member::link::strain::Strain;
 use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
@@ -23,6 +25,7 @@ use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, requ
 use keelway_roster::version::Version;
 use std::time::Duration;
 use steering::Steering;
+use waves::Waves;
 
 const FULL_RETRY_MS: u32 = 100;
 /// A write that has not reached the gateway this long after it left the backlog is taken to have been turned away.
@@ -52,12 +55,15 @@ pub(crate) enum Call {
     Watch(PublicKey),
     Unwatch(PublicKey),
     Expect(PublicKey),
+    Asked(PublicKey, Prefix),
+    Answered(PublicKey, Prefix),
 }
 
 pub(crate) struct Edge {
     pub gateway: Gateway,
     pub intake: Intake,
     deferred: Deferred,
+    waves: Waves,
     steering: Steering,
     /// The backlogs that have been drawn on since `recounted_at`.
     drawn: Vec<NsId>,
@@ -66,8 +72,8 @@ pub(crate) struct Edge {
 
 impl Edge {
     pub fn new(gateway: Gateway) -> Self {
-        let (deferred, steering, drawn, recounted_at) = Default::default();
-        Self { gateway, intake: Intake::new(Side::Edge), deferred, steering, drawn, recounted_at }
+        let (deferred, waves, steering, drawn, recounted_at) = Default::default();
+        Self { gateway, intake: Intake::new(Side::Edge), deferred, waves, steering, drawn, recounted_at }
     }
 
     /// Answers a client's ping, with this node's own time.
@@ -105,7 +111,7 @@ impl Edge {
         cx.counters.requests += u64::from(!is_errand(session));
         let bytes = request_bytes(&request);
         match request {
-            Request::Write { tag, write } if self.defers(session, &write, view) => {
+            Request::Write { tag, write } if self.defers(session, &write, view, cx.tuning) => {
                 if self.gateway.has_room_beside(
                     session,
                     write.body.ns,
@@ -141,12 +147,26 @@ impl Edge {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.gateway.deadline().into_iter().chain(self.steering.deadline).min()
+        [self.gateway.deadline(), self.steering.deadline, self.waves.deadline()].into_iter().flatten().min()
     }
 
-    fn defers(&self, session: Session, write: &Write, view: &View) -> bool {
-        (self.deferred.has(write.body.ns) || self.gateway.is_stocked(write.body.ns, view.network))
-            && !(may_be_urgent(write) || is_errand(session))
+    /// Tells a client which committees' writes wait here through no fault of this node.
+    pub fn tell_what_is_held(&mut self, session: Session, view: &View) {
+        let in_wave = self.deferred.namespaces(session).filter(|_| self.waves.is_holding());
+        let committees = in_wave.map(|ns| view.network.directory.owner(ns).committee).collect();
+        self.gateway.tell_what_is_held(session, committees);
+    }
+
+    fn defers(&mut self, session: Session, write: &Write, view: &View, tuning: &Tuning) -> bool {
+        if may_be_urgent(write) || is_errand(session) {
+            return false;
+        }
+        let (ns, cx) = (write.body.ns, view.network);
+        let is_in_wave = matches!(write.body.action, Action::Data { .. })
+            && cx.nodes.len() > tuning.wave_nodes
+            && self.waves.holds(ns, |committee| self.gateway.is_busy(committee), tuning.wakings_at_once, cx)
+            && rule("core.waves_wait_for_slots");
+        is_in_wave || self.deferred.has(ns) || self.gateway.is_stocked(ns, cx)
     }
 
     /// Gives the gateway the requests whose checks are back.
@@ -168,7 +188,8 @@ impl Edge {
 
     /// Hands out checks, among them those of the backlogs whose stocks run low.
     pub fn dispatch(&mut self, view: &View, cx: &mut intake::Context) -> Vec<intake::Work> {
-        let mut due = Vec::from_iter(self.gateway.take_eased().filter(|ns| self.deferred.has(*ns)));
+        let due = self.gateway.take_eased().chain(self.waves.take_due(cx.now));
+        let mut due = Vec::from_iter(due.filter(|ns| self.deferred.has(*ns)));
         // A write that is turned away never eases a stock.
         if self.intake.queue.is_idle() || self.recounted_at + CHECK_WITHIN <= cx.now {
             self.drawn.iter().for_each(|ns| _ = self.deferred.checking_bytes(*ns).map(std::mem::take));
@@ -231,6 +252,8 @@ impl Edge {
                 Output::Watch(node) => calls.push(Call::Watch(node)),
                 Output::Unwatch(node) => calls.push(Call::Unwatch(node)),
                 Output::Expect(node) => calls.push(Call::Expect(node)),
+                Output::Asked(node, committee) => calls.push(Call::Asked(node, committee)),
+                Output::Answered(node, committee) => calls.push(Call::Answered(node, committee)),
             }
         }
         calls

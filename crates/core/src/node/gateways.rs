@@ -32,7 +32,9 @@ impl Node {
                 Call::Member(message) => self.on_gateway_message(self.host.out.me, message),
                 Call::Watch(node) => liveness.watch(&mut None, Some(node), now, tuning),
                 Call::Unwatch(node) => liveness.watch(&mut Some(node), None, now, tuning),
-                Call::Expect(node) => liveness.expect(node, now, tuning),
+                Call::Expect(node) => liveness.paged(node, now, tuning),
+                Call::Asked(node, committee) => liveness.asked(node, committee, now, tuning),
+                Call::Answered(node, committee) => liveness.answered(node, committee, tuning),
             }
         }
     }

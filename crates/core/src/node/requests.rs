@@ -72,7 +72,7 @@ impl Node {
                 Desk::show_decree((session, tag), era, host)
             }
             request if request == Request::STEWARDS => Desk::show_stewards(session, host),
-            request if request == Request::HELD => edge.gateway.tell_what_is_held(session),
+            request if request == Request::HELD => edge.tell_what_is_held(session, &host.for_edge().0),
             Request::Newest { tag, after } => {
                 edge.gateway.ask_for_newest(session, tag, after, host.now.elapsed)
             }

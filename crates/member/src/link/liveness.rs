@@ -2,8 +2,8 @@
 //! for each pair of nodes, however many committees they share.
 //!
 //! Any message shows life, so a busy pair sends no pings. A short silence earns a ping only while somebody waits for the
-//! peer: it has been sent a request, or has sent a batch and not yet said that it is committed. That silence doubles
-//! with each answer. A ping that goes unanswered makes the peer a suspect. So do several in a row from a peer that keeps
+//! peer: it owes an answer, has sent a batch and not yet said that it is committed, or is late with the next of a run of
+//! pages. That silence doubles with each answer. A ping that goes unanswered makes the peer a suspect. So do several in a row from a peer that keeps
 //! talking, since it may be deaf.
 //!
 //! Overload is not death. The wait for an answer stretches with this node's own stalls (`strain`), and
@@ -23,6 +23,10 @@ use std::time::Duration;
 pub const RECEIVING_EVERY: Duration = Duration::from_millis(50);
 /// For how long after a request or a batch somebody may be waiting for it.
 const BUSY_FOR: Duration = Duration::from_secs(2);
+/// A rare page is late after this many times the gap between the last two.
+const LATE_PAGE_GAPS: u32 = 4;
+/// What is left of an idle peer's time must still outlast a review.
+const IDLE_PING_STEPS: u32 = 8;
 /// Other messages put off a ping's time-out by at most this.
 const MAX_REPRIEVE: Duration = Duration::from_secs(1);
 /// This many pings in a row without an answer make a suspect, whatever else is heard.
@@ -38,15 +42,27 @@ const FEW_PEERS: usize = 64;
 /// How long an answer is reported.
 const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
 
+/// What a peer owes in one committee.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Debt {
+    /// As a leader that has had requests or sent batches, the word that all are committed.
+    Commit(Prefix),
+    /// As a member, answers to this node's gateway.
+    Answers(Prefix),
+}
+
 #[derive(Default)]
 struct Peer {
     watchers: usize,
     heard_at: Duration,
     busy_until: Duration,
-    /// The committees in which it has had requests or sent batches since it said that all were committed, and until when those count.
-    open_batches: BTreeSet<Prefix>,
+    /// What it owes, since when it has owed anything, and until when that counts.
+    debts: BTreeSet<Debt>,
+    open_since: Duration,
     open_until: Duration,
-    /// Whether its batches count as open until it has answered one ping.
+    /// When its last page came, and how long after the one before.
+    paged: Option<(Duration, Duration)>,
+    /// Whether it counts as owing until it has answered one ping.
     wants_round_trip: bool,
     /// The pings that it has answered since the last request or batch.
     idle_answers: u32,
@@ -66,6 +82,12 @@ struct Peer {
     receiving_at: Duration,
 }
 
+/// A gateway may watch hundreds of idle members, whose pings go a little early in order to share its wake-ups.
+fn idle_ping_at(heard_at: Duration, tuning: &Tuning) -> Duration {
+    let (due, step) = (heard_at + tuning.ping_idle, tuning.ping_idle / IDLE_PING_STEPS);
+    due - Duration::from_nanos((due.as_nanos() % step.as_nanos().max(1)) as u64)
+}
+
 impl Peer {
     fn deadline(&self, least_silence: Duration, tuning: &Tuning) -> Option<Duration> {
         (self.watchers > 0).then(|| match self.pinged_at {
@@ -74,25 +96,46 @@ impl Peer {
                 let timeout = (tuning.ping_timeout + round_trip).max(4 * round_trip);
                 self.spared_until.max(self.silent_since(pinged_at) + timeout)
             }
-            None if self.is_awaited() => {
-                let wait = tuning.ping_busy.saturating_mul(2u32.saturating_pow(self.idle_answers));
-                self.heard_at + wait.max(least_silence).min(tuning.ping_idle)
+            None => {
+                let ping_at = |(since, silence): (Duration, Duration)| {
+                    let wait = silence.saturating_mul(2u32.saturating_pow(self.idle_answers));
+                    since + wait.max(least_silence).min(tuning.ping_idle)
+                };
+                self.waits(tuning).map(ping_at).fold(idle_ping_at(self.heard_at, tuning), Duration::min)
             }
-            None => self.heard_at + tuning.ping_idle,
         })
     }
 
-    fn open(&mut self, committee: Prefix, now: Duration) {
+    fn open(&mut self, debt: Debt, now: Duration) {
         if self.open_until <= now {
-            self.open_batches.clear();
+            self.debts.clear();
         }
-        self.open_batches.insert(committee);
+        if self.debts.is_empty() && rule("core.silence_counts_from_the_request") {
+            self.open_since = now;
+        }
+        self.debts.insert(debt);
         (self.open_until, self.idle_answers) = (now + BUSY_FOR, 0);
     }
 
-    fn is_awaited(&self) -> bool {
-        let is_open = self.wants_round_trip || !self.open_batches.is_empty();
-        self.heard_at < self.busy_until || (self.heard_at < self.open_until && is_open)
+    /// Its first watch goes on, to measure the round trip. Or a first stall would pass for distance.
+    fn close(&mut self, debt: Debt) {
+        if self.debts.remove(&debt) {
+            self.wants_round_trip = self.round_trip.is_none();
+        }
+    }
+
+    /// For each reason to wait for it: when its silence began, and how long that may be before the first ping.
+    fn waits(&self, tuning: &Tuning) -> impl Iterator<Item = (Duration, Duration)> {
+        let Self { heard_at, .. } = *self;
+        let is_open = (self.wants_round_trip || !self.debts.is_empty()) && heard_at < self.open_until;
+        let paged = self.paged.filter(|(at, _)| heard_at < *at + BUSY_FOR);
+        let page_due = paged.map(|(_, gap)| gap.saturating_mul(LATE_PAGE_GAPS).max(tuning.ping_busy));
+        let waits = [
+            (heard_at < self.busy_until).then_some((heard_at, tuning.ping_busy)),
+            is_open.then_some((heard_at.max(self.open_since), tuning.ping_busy)),
+            page_due.filter(|silence| *silence < BUSY_FOR).map(|silence| (heard_at, silence)),
+        ];
+        waits.into_iter().flatten()
     }
 
     fn silent_since(&self, pinged_at: Duration) -> Duration {
@@ -151,7 +194,7 @@ impl Liveness {
 
     /// `leader` has sent a batch, whose writers wait for it until [`Liveness::settled`].
     pub fn batched(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
-        self.change(leader, tuning, |peer| peer.open(committee, now));
+        self.change(leader, tuning, |peer| peer.open(Debt::Commit(committee), now));
     }
 
     /// `leader` has been sent requests, which are waited for until [`Liveness::settled`].
@@ -159,14 +202,34 @@ impl Liveness {
         if !rule("core.commits_end_a_forwarders_watch") {
             self.expect(leader, now, tuning);
         }
-        self.change(leader, tuning, |peer| peer.open(committee, now));
+        self.change(leader, tuning, |peer| peer.open(Debt::Commit(committee), now));
     }
 
-    /// `leader` says that all the committee's batches are committed. Its first watch goes on, to measure the round trip.
+    /// `leader` says that all the committee's batches are committed.
     pub fn settled(&mut self, leader: PublicKey, committee: Prefix, tuning: &Tuning) {
-        self.relax(leader, tuning, |peer| {
-            if rule("core.commits_end_the_watch") && peer.open_batches.remove(&committee) {
-                peer.wants_round_trip = peer.round_trip.is_none();
+        if rule("core.commits_end_the_watch") {
+            self.relax(leader, tuning, |peer| peer.close(Debt::Commit(committee)));
+        }
+    }
+
+    /// This node's gateway has sent `member` requests, which are waited for until [`Liveness::answered`].
+    pub fn asked(&mut self, member: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
+        self.change(member, tuning, |peer| peer.open(Debt::Answers(committee), now));
+    }
+
+    pub fn answered(&mut self, member: PublicKey, committee: Prefix, tuning: &Tuning) {
+        if rule("core.answers_end_a_gateways_watch") {
+            self.relax(member, tuning, |peer| peer.close(Debt::Answers(committee)));
+        }
+    }
+
+    /// `member` has sent a live page. After two that came closely, even a short silence matters.
+    pub fn paged(&mut self, member: PublicKey, now: Duration, tuning: &Tuning) {
+        self.change(member, tuning, |peer| {
+            let gap = peer.paged.map_or(BUSY_FOR, |(at, _)| now.saturating_sub(at));
+            (peer.paged, peer.idle_answers) = (Some((now, gap)), 0);
+            if gap <= tuning.ping_busy || !rule("core.rare_pages_earn_no_pings") {
+                peer.busy_until = now + BUSY_FOR;
             }
         });
     }

@@ -1,5 +1,6 @@
 //! Slowness and failures must not have a large network ask, and so dial, more and more of its nodes.
 
+use crate::audience::audience;
 use crate::stage::*;
 use keelway_format::Prefix;
 use keelway_protocol::Draft;
@@ -68,6 +69,23 @@ fn with_stalled_writes(count: usize) -> Result<(Stage, usize), Failure> {
 }
 
 #[test]
+fn a_late_gateway_whose_quiet_committees_are_all_slow_asks_after_fewer_still() {
+    needs("gateway.late_gateways_seek_less", "it seldom asks", || {
+        let (mut stage, gateway) = with_stalled_writes(32)?;
+        stage.run_for(ms(200))?;
+        for _ in 0..10 {
+            stage.freeze(gateway);
+            stage.run_for(ms(170))?;
+            stage.thaw(gateway);
+            stage.run_for(ms(5))?;
+        }
+        let questions = addressees(&mut stage, gateway, "Who").len();
+        println!("There are {questions} questions.");
+        expect((1..=8).contains(&questions), "it seldom asks")
+    });
+}
+
+#[test]
 fn a_gateway_whose_quiet_committees_are_all_slow_asks_after_a_few() {
     holds(|| {
         let (mut stage, gateway) = with_stalled_writes(32)?;
@@ -122,5 +140,21 @@ fn a_new_gateway_whose_member_is_slow_to_answer_asks_the_others_one_at_a_time() 
         let (mut stage, gateway) = with_stalled_writes(1)?;
         stage.run_for(ms(450))?;
         expect(distinct(addressees(&mut stage, gateway, "Who")) == 1, "only its member is asked")
+    });
+}
+
+#[test]
+fn a_quiet_committees_follow_asks_only_its_own_member_when_the_leader_dies() {
+    needs("gateway.quiet_follows_dial_nobody", "only its member is asked", || {
+        let gateway = 5;
+        let plan = Plan::calm(60, &[&[A, B, C, D, E]]).near(B, [gateway]);
+        let (mut stage, readers) = audience(plan, [gateway])?;
+        stage.take_letters();
+        stage.kill(A);
+        stage.run_for(ms(200))?;
+        expect(addressees(&mut stage, gateway, "Who") == [B], "only its member is asked")?;
+        let seq = stage.bid(C, "under the next leader")?;
+        stage.run_for(ms(20))?;
+        expect(stage.reading(readers[0]).at == seq, "the reader is live")
     });
 }

@@ -1,5 +1,6 @@
 //! What quiet committees cost their members, when a write is alone, a disk is slow or a member is dead.
 
+use crate::audience::follow;
 use crate::stage::*;
 use keelway_sim::{Failure, Plan, ms};
 
@@ -68,6 +69,31 @@ fn a_follower_stops_pinging_once_what_it_forwarded_is_committed() {
         stage.run_for(ms(2_000))?;
         expect(sent(&mut stage, &["Ping"]) <= 1, "there is one ping at most")
     });
+}
+
+/// The pings of a gateway that follows the namespace, while it is written to once a second through `via`.
+fn pings_beside_a_follow(via: usize) -> Result<usize, Failure> {
+    let mut stage = Stage::with(Plan::calm(7, &[&MEMBERS]).near(A, [F]))?;
+    let owner = stage.app.owner.clone();
+    follow(&mut stage, F, &owner);
+    stage.run_for(ms(3_000))?;
+    stage.take_letters();
+    (0..5).try_for_each(|_| stage.bid(via, "alone").and_then(|_| stage.run_for(ms(1_000))))?;
+    let pings = stage.take_letters().iter().filter(|one| one.from == F && one.kind == "Ping").count();
+    println!("There are {pings} pings.");
+    Ok(pings)
+}
+
+#[test]
+fn a_gateway_does_not_ping_after_a_rare_page() {
+    needs("core.rare_pages_earn_no_pings", "no ping", || expect(pings_beside_a_follow(A)? == 0, "no ping"));
+}
+
+#[test]
+fn a_gateway_pings_neither_with_a_write_nor_after_its_receipt() {
+    for rule in ["core.silence_counts_from_the_request", "core.answers_end_a_gateways_watch"] {
+        needs(rule, "no ping", || expect(pings_beside_a_follow(F)? == 0, "no ping"));
+    }
 }
 
 #[test]

@@ -92,5 +92,6 @@ mod unsteady;
 mod upgrades;
 mod uplinks;
 mod urgency;
+mod waves;
 mod withdrawals;
 mod witnesses;
