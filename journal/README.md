@@ -29,6 +29,8 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Telling overload from failure](failure-detection.md)
 - [What a lone write costs afterwards](quiet-committees.md)
 - [What quiet committees cost a crowded host](lone-writes.md)
+- [Why the auction collapsed beside quiet namespaces](crowded-host.md)
+- [Spreading out a wave of writes to sleeping namespaces](waves.md)
 - [A failover at peak](failover-at-peak.md)
 - [A leader that is slow and still answers](sick-leaders.md)
 - [Members whose machines keep pausing](unsteady-members.md)

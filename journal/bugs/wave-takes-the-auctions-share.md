@@ -22,6 +22,8 @@ Each row is one run with 200,000 quiet namespaces, on 32 cores without IFMA, in 
 | 2 s | 6,046 | 3,414, 5,050 | 57 |
 | 4 s | 3,903 | 2,068, 4,049 | 9 |
 
-It is far from 100 ms, and would hold every write of such a gateway for seconds even where processors are free, so it is not kept. With 4 s the auction's members had short waits, and its bids were still held at a gateway for 300 ms on average. That was not traced, and is where to look next.
+It would hold every write of such a gateway for seconds even where processors are free, so it is not kept. These runs may also have met [the generator's limit on files](../crowded-host.md).
 
-Sharing the checks by key was weighed, but anybody can make keys. What is left to try is a share for the namespaces that a gateway has lately saved writes to, and slowing quiet committees as their flights lengthen. Judging either needs a host of its own.
+**Gateways now [spread a wave out](../waves.md) only while they are run late,** and a rare neighbour no longer caps the auction's rate. That took the bids' p99 from 6.8 s to 0.48 s, in single runs on two hosts. The aim is 100 ms, so the bug stays open.
+
+The first cause is untouched, and its script is still ignored. Sharing the checks by key was weighed, but anybody can make keys. What is left to try is one share for all the namespaces that a gateway wakes.
