@@ -168,10 +168,13 @@ The judge counts each write's first receipt. The links have a process for each n
 
 | Host | Result |
 |---|---|
-| Shared, at a load average of 60 to 110 on 32 cores, twice | Not held. Receipts took 0.7 s and more, and about 30,000 a second were saved. No other promise broke in the run that was judged, with 2.1 million entries |
+| Shared, at a load average of 60 to 200 on 32 cores, three times | Not held. Receipts took 0.7 s and more, and at best about 30,000 a second were saved. No other promise broke in the run that was judged, with 2.1 million entries |
 | Quiet, 32 AMD EPYC cores without IFMA, at `a25939e7` | **Held:** 40,045 a second over the 25 s of a freeze, a power cut, a kill, a cut, and a roll with a raise. The fewest in the second before a fault were 39,807. The load took about 18 cores, and the whole run 147 s |
+| The same, at `b560d9e0`, with withdrawals, and a roll to the same build | **Held, with no violation:** 40,068 a second over 22 s, and at least 39,326 before each fault. It judged 1,094,869 entries in 135 s. Deputies copied 31,059 writes |
 
-That run reported one lost write, which was the check's mistake. A new part of the load signed a creation afresh after `unknown`, and the repeat was told 1, as the guarantees say. The load now sends the same bytes, and the judge is unchanged.
+The command is `outside/run --rush 40000 --rate 300 --rounds 1 --hold 1 --nodes 5 --sdks= --sideshows batches,withdrawals,tickets,workers --power-cuts --faults kill,freeze,cut,reboot --roll-with BINARY --seed 40`. On that host and build, `--relays --nodes 12` passed too, with its readers level within 0.8 s of each fault.
+
+The run at `a25939e7` reported one lost write, which was the check's mistake. A new part of the load signed a creation afresh after `unknown`, and the repeat was told 1, as the guarantees say. The load now sends the same bytes, and the judge is unchanged.
 
 A roll between two real builds, `d00066b1` and `28129d9b`, passed on the shared host at 300 writes a second, with a replaced key and the raise that allows withdrawals.
 There, at a load average of 150 to 200, `--relays --nodes 12` still [left readers behind](bugs/heavy-readers-stay-behind.md) on `28129d9b`, but the check's own readers were starved too. `readers-hold-up-writes`, on one core with 16 busy loops, failed two runs of three, after 2.8 and 3.7 s. Neither is steady enough for the list of expected failures.
