@@ -128,9 +128,11 @@ class Network:
 
 def show_worst_seconds(report: Any, steps: list[tuple[float, str]]) -> None:
     """A bid counts in the second in which it was to be sent."""
-    for second in sorted(report["readers"][0]["by_second"], key=lambda one: one["max"])[-3:]:
-        near = [f"{at:.1f} s {step}" for at, step in steps if -1 <= at - second["second"] <= 1]
-        print(f"second {second['second']}: {second['max']:.0f} ms to a reader;", ", ".join(near))
+    for whom, group in [("writer", report["streams"][0]), ("reader", report["readers"][0])]:
+        for second in sorted(group["by_second"], key=lambda one: one["max"])[-2:]:
+            near = [f"{at:.1f} s {step}" for at, step in steps if -1 <= at - second["second"] <= 1.2]
+            waits = f"p99 {second['p99']:.0f} ms, longest {second['max']:.0f} ms"
+            print(f"a {whom} in second {second['second']}: {waits};", ", ".join(near))
 
 
 def play(scene: str, args: argparse.Namespace) -> None:
