@@ -66,6 +66,7 @@ mod restarts;
 mod restless;
 mod returns;
 mod revivals;
+mod rolls;
 mod rooms;
 mod salvage;
 mod seizures;
