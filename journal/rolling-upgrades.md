@@ -78,11 +78,34 @@ Holding the same code to a lower number could never have shown this, since that 
 `crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.
 `crates/sim/tests/traps/upgrades.rs` shows that each rule is needed. A quarter of the storms start at the older version, with installations, attempts to go back and raises among their other faults. So do a third of the restores.
 
-**No message has yet been converted between two real releases.** `workloads/roll.py` takes any two builds through the same steps under the auction's load.
+`workloads/roll.py` takes any two builds through the same steps under the auction's load. `traps/rolls.rs` bounds the waits of a roll between three sites, which one host cannot show.
 
 ## What a roll costs
 
-These figures are of `786e8e4e`, with `workloads/roll.py --nodes 5 OLD NEW -- --payload 64 --seconds S`, on one host with 32 AMD EPYC cores and no IFMA.
+The older build is `c1e42a72`, which speaks version 11 and cannot decode a [withdrawal](withdrawals.md). The newer is a later commit of 0.6.0, which speaks 12. So the pair differs in a real kind of entry, and in the clients' version.
+**Their messages between nodes have the same form, so no message has yet been converted between two releases.**
+
+```sh
+feature='keelway ns create lot; keelway key new x; keelway grant lot x; keelway withdraw lot x'
+workloads/roll.py --scene roll --feature "$feature" OLD NEW -- --seconds 36 --readers 5
+workloads/roll.py --scene roll --feature "$feature" --nodes 34 OLD NEW -- \
+    --payload 64 --seconds 135 --gateways 34 --connections 340 --readers 5
+```
+
+Both are release builds without LTO, on one otherwise idle host with 32 AMD EPYC cores and no IFMA. The older build sends 40,000 bids a second from 200,000 bidders, and checks every answer.
+Every node goes up, back and up again, and the version is then raised. The withdrawal was `network_outdated` after each of the three passes, and saved after the raise.
+
+| | Bids, all saved | Longest wait for a receipt | Longest to a reader | p99 to a reader |
+|---|--:|--:|--:|--:|
+| 7 nodes: 21 restarts in 22 to 24 s, three runs | 1,440,000 | 100, 80, 97 ms | 111, 97, 94 ms | 31, 26, 27 ms |
+| 34 nodes, which is enough for hubs: 102 restarts in 109 s, one run | 5,400,000 | 115 ms | 110 ms | 23 ms |
+
+I had expected that a stopping member, relay or hub would have to hand over as a leader does. None need: its sockets close, and its gateways and clients turn elsewhere at once.
+
+Rehearsals on a host whose load was 90 to 240 missed the 500 ms. With 7 and 5 nodes at the full rate they waited up to 2,589 and 1,016 ms, the second also with no restart near. With 34 nodes at 5,000 a second, one run had all bids stall for 1.5 s with no election, and one with its data in memory had no wait over 600 ms, so I blame the shared disk.
+In a third, some receipt took 2,331 ms although no reader waited over 615 ms. That is about a client's patience, so a receipt may have been lost until the write was sent again. **It has not recurred, and its cause is not known.** The script now names the steps near a writer's worst seconds.
+
+The following figures are of `786e8e4e` and its made-up version, with `workloads/roll.py --nodes 5 OLD NEW -- --payload 64 --seconds S`, on one host with 32 AMD EPYC cores and no IFMA.
 The auction sends 40,000 bids a second from 200,000 bidders. Every bid was saved, and no promise broke.
 
 | Three runs of each | Longest wait for a receipt | Longest to a reader | p99 to a reader |
@@ -90,8 +113,6 @@ The auction sends 40,000 bids a second from 200,000 bidders. Every bid was saved
 | On, back, on again and raised: 15 restarts in 19 s | 63, 72, 76 ms | 66, 76, 83 ms | 14, 16, 16 ms |
 | The leader is killed, once | 43, 44, 60 ms | 51, 48, 63 ms | 15, 15, 17 ms |
 | The leader freezes, once | 481, 465, 469 ms | 511, 505, 506 ms | 414, 385, 388 ms |
-
-The present design has had only a check that the script works: debug builds on a crowded host, at 500 bids a second. The 15 restarts and the raise took 17 s, all 25,000 bids were saved, and the longest wait was 196 ms.
 
 ## Adding a version
 

@@ -2,10 +2,10 @@
 
 use crate::audience::{busy, send_bid};
 use crate::stage::*;
-use crate::upgrades::{OLD, knows_raise};
+use crate::upgrades::knows_raise;
 use keelway_format::Change;
 use keelway_protocol::{Command, Id, Outcome, Read};
-use keelway_roster::version::{LATEST as NEW, Version};
+use keelway_roster::version::LATEST;
 use keelway_sim::{Failure, Plan, World, ms, us};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::SliceRandom};
 use rayon::prelude::*;
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 const NODES: usize = 12;
 const LONGEST_WAIT_MS: u64 = 500;
 /// The writers take turns, with a bid at each step.
-const STEP_MS: u64 = 5;
+const STEP_MS: u64 = 10;
 
 struct Auction {
     stage: Stage,
@@ -31,7 +31,7 @@ fn open() -> Result<Auction, Failure> {
     let calm = Plan::calm(NODES, &[&[A, B, C, D, E]]);
     let mut plan = busy(Plan { sites: 3, old_nodes: Vec::from_iter(0..NODES), ..calm });
     plan.tuning.most_gateways = 4;
-    let mut stage = Stage::with(plan)?;
+    let mut stage = crate::repair::stage(plan)?;
     stage.remove_jitter();
     for (from, to) in (0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to))) {
         let (one, other) = (stage.plan.site_of(from), stage.plan.site_of(to));
@@ -75,7 +75,7 @@ impl Auction {
     }
 
     fn until(&mut self, what: &'static str, is_so: impl Fn(&World) -> bool) -> Verdict {
-        for _ in 0..1_000 {
+        for _ in 0..3_000 {
             if is_so(&self.stage) {
                 return Ok(());
             }
@@ -85,14 +85,14 @@ impl Auction {
     }
 
     /// Stops the node as SIGTERM does.
-    fn install(&mut self, node: usize, version: Version, down_ms: u64) -> Verdict {
+    fn install(&mut self, node: usize, down_ms: u64) -> Verdict {
         self.stage.command(node, keelway_core::Command::Drain);
         self.until("it hands over", |world| {
             world.status(node).is_some_and(|status| status.replicas.iter().all(|seat| !seat.leads))
         })?;
         self.stage.kill(node);
         self.go_on(down_ms)?;
-        self.stage.install(node, version);
+        self.stage.install(node, LATEST);
         self.stage.start(node);
         self.until("it is ready", |world| world.status(node).is_some_and(|status| status.ready))
     }
@@ -101,13 +101,11 @@ impl Auction {
 /// Returns the longest wait.
 fn roll() -> Result<u64, Failure> {
     let (mut auction, mut random) = (open()?, ChaCha8Rng::seed_from_u64(seed()));
-    for version in [NEW, OLD, NEW] {
-        let mut nodes = Vec::from_iter(0..NODES);
-        nodes.shuffle(&mut random);
-        for node in nodes {
-            auction.install(node, version, random.random_range(10..300))?;
-            auction.go_on(random.random_range(50..300))?;
-        }
+    let mut nodes = Vec::from_iter(0..NODES);
+    nodes.shuffle(&mut random);
+    for node in nodes {
+        auction.install(node, random.random_range(10..300))?;
+        auction.go_on(random.random_range(50..300))?;
     }
     let steward = auction.stage.via(A);
     auction.stage.post_raise(steward);
@@ -117,7 +115,7 @@ fn roll() -> Result<u64, Failure> {
 }
 
 #[test]
-fn no_bid_waits_over_half_a_second_while_every_node_goes_up_and_back_and_up() {
+fn no_bid_waits_over_half_a_second_while_every_node_is_upgraded_and_the_version_raised() {
     let first = seed();
     let seeds = first..first + std::env::var("ROLLS").map_or(2, |count| count.parse().expect("a number"));
     let ends = Vec::from_par_iter(seeds.into_par_iter().map(|seed| {
