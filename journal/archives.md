@@ -61,18 +61,18 @@ The first guess was the follow with which it waits for more entries. That was wr
 
 ## Faults under load
 
-`crates/archive/speed 40000 30 faults` has four spells of load, and after each compares every byte of the archive and the live log with what was sent. Three runs shared a host with IFMA whose load was 60 to 190, so the writer did not always reach its rate.
+`crates/archive/speed 40000 30 faults` has four spells of load, and after each compares every byte of the archive and the live log with what was sent. Two runs, and a third at 15,000 a second that also passed, shared a host with IFMA whose load was 60 to 190. So the writer did not always reach its rate.
 
 | Spell | Entries a second | Not yet archived | Read back |
 |---|--:|---|---|
-| No fault, in the calmest run | 39,000 | 604,000 at 15 s, while a new SeaweedFS stored nothing. 13,000 at 31 s | All 1,200,000 |
+| No fault, in the calmer run | 39,000 | 604,000 at 15 s, while a new SeaweedFS stored nothing. 13,000 at 31 s | All 1,200,000 |
 | Two kills of the archiver, and one each of the leader and the store, in that run | 38,000 | 61,000 to 130,000, and 262,000 just after the store's | All 2,400,000 |
-| The same two spells in a crowded run | 20,000 | Up to 533,000, and 1,052,000 while the store came back | All 2,400,000 |
+| The same two spells in the crowded run | 20,000 | Up to 533,000, and 1,052,000 while the store came back | All 2,400,000 |
 | A backup, more writes, the loss of every disk and a recovery, in the crowded run | 30,000, and then 36,000 | 102,000 to 519,000 | All 4,431,683 that remained, and none of the 368,317 that were lost |
 
 One archiver ran through the recovery. Its peak memory was 0.7 to 1.0 GB.
 
-The calmest run failed its last comparison, at the first line after the backup's export. The script had taken that export for the recovered log, but an export ends at the last certified head, and a recovery keeps all that is committed.
+The calmer run failed its last comparison, at the first line after the backup's export. The script had taken that export for the recovered log, but an export ends at the last certified head, and a recovery keeps all that is committed.
 In 24 backups under load, 12 held 15 to 135 entries more than their exports. The script now asks the recovered log where it ends, and demands that it reach the export's end. In the two runs since, the ends were the same.
 
 Two runs at once hung, in separate network namespaces, because SeaweedFS has sockets at fixed paths in `/tmp`. They now take turns.

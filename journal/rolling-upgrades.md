@@ -102,6 +102,8 @@ Every node goes up, back and up again, and the version is then raised. The withd
 
 I had expected that a stopping member, relay or hub would have to hand over as a leader does. None need: its sockets close, and its gateways and clients turn elsewhere at once.
 
+In the simulator, with 12 nodes in three sites, hubs and 100 bids a second, 170 seeds of one pass and the raise had longest waits of 170 to 360 ms.
+
 Rehearsals on a host whose load was 90 to 240 missed the 500 ms. With 7 and 5 nodes at the full rate they waited up to 2,589 and 1,016 ms, the second also with no restart near. With 34 nodes at 5,000 a second, one run had all bids stall for 1.5 s with no election, and one with its data in memory had no wait over 600 ms, so I blame the shared disk.
 In a third, some receipt took 2,331 ms although no reader waited over 615 ms. That is about a client's patience, so a receipt may have been lost until the write was sent again. **It has not recurred, and its cause is not known.** The script now names the steps near a writer's worst seconds.
 
