@@ -566,6 +566,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A relay could read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A lot that was listed again missed a ban's fall](relisted-lot-keeps-fallen-grants.md) | `relisted-lot-keeps-fallen-grants` |
+| [A repair was begun and called off for ever](repair-is-called-off-for-ever.md) |  |
 | [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
 | [A command with `--close-at 1h` was refused when it was repeated](repeat-with-close-at-is-refused.md) | `repeat-with-close-at-is-refused` |

@@ -199,6 +199,29 @@ fn a_move_that_its_members_no_longer_approve_is_called_off() {
 }
 
 #[test]
+fn a_move_goes_on_though_a_member_on_a_new_disk_must_go_and_cannot() {
+    holds(|| {
+        let mut stage = stage(6)?;
+        for node in [B, C] {
+            stage.hosts[node].withholds = vec!["Approved"];
+        }
+        stage.wipe(C);
+        stage.start(C);
+        for node in [B, C] {
+            stage.run_for(DEAD_AFTER)?;
+            stage.set(node, keelway_roster::Standing::Drained)?;
+        }
+        stage.take_letters();
+        stage.run_for(2 * DEAD_AFTER)?;
+        let is_dismissed = stage.take_letters().iter().any(|one| one.kind == "Dismiss" && one.to == F);
+        expect(!is_dismissed, "the newcomer stays")?;
+        stage.hosts[B].withholds.clear();
+        stage.await_members(root(), |members| members.contains(&F))?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_move_goes_on_though_the_one_after_it_cannot_be_approved() {
     holds(|| {
         let mut stage = stage(6)?;

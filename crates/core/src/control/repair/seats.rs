@@ -117,10 +117,11 @@ impl Review<'_> {
         let (present, aim) = (&replica.raft.config().voters, replica.aimed_at());
         let lacks_room = aim.iter().any(|one| is_full_newcomer(one, replica, host))
             && rule("core.full_newcomers_give_way");
+        // A node that only takes its own seat again, on a new disk, is no newcomer, and has nothing to go back to.
+        let is_new = |member: &Member| !present.iter().any(|one| one.node == member.node);
         let (mut caps, mut has_unfit_newcomer) = (Vec::new(), lacks_room);
         while let Some((plan, why)) = self.plan(lead, replica, (scale, tidy), &caps, host) {
-            has_unfit_newcomer |=
-                aim.iter().any(|one| !present.contains(one) && !plan.members.contains(&one.node));
+            has_unfit_newcomer |= aim.iter().any(|one| is_new(one) && !plan.members.contains(&one.node));
             let verdict = replica.judge_move(&plan.members, host);
             let listings = plan.members.iter().filter_map(|node| host.control.folded.roster.nodes.get(node));
             let seats_of = |operator| listings.clone().filter(|one| one.info.operator == operator).count();
@@ -141,9 +142,7 @@ impl Review<'_> {
                 Err(CommandError::NeedsConsent(_) | CommandError::WrongSize(_))
             )
         };
-        // A node that only takes its own seat again, on a new disk, has nothing to go back to.
-        let is_under_way = aim.len() != present.len()
-            || aim.iter().any(|member| !present.iter().any(|one| one.node == member.node));
+        let is_under_way = aim.len() != present.len() || aim.iter().any(is_new);
         (is_under_way
             && (has_unfit_newcomer || is_hopeless(host))
             && rule("core.unapprovable_moves_are_called_off"))
