@@ -49,6 +49,9 @@ Each script fails without its rule. On processes, an earlier form of the first t
 
 **The price:** a member that freezes between two rare pages is found by its witness in about 1.5 s, and no longer by a ping in 0.4. A frozen node that is sent a lone request is pinged 75 ms later.
 
+**What that uncovered.** The script of readers that can reach no follower failed, and on 13 of 48 seeds. Without the new rules for pings and surveys it failed on 9. On a thin link, the writers' backlog took the room that a cut of the readers' window left, so the delay was excused, and each excuse made the next longer: 77, 116, 141 and 246 ms.
+Such a delay must now stay for 2 s, and the link counts as thin meanwhile. None of the 48 fails. Refusing the excuse while letting the link's thinness lapse left 11, and only keeping the link thin left one.
+
 ## Measured
 
 The last three rows are one build on one host, in turn, with a switch for the rule of company. The first two are an earlier build on a host where other tenants took 1 to 2 cores. One more run, from before the changes in the table above, did not report in time.

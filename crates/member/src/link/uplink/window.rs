@@ -33,6 +33,9 @@ const SHORTEST_ROUND: Duration = Duration::from_millis(20);
 const STANDS_FOR: Duration = Duration::from_millis(200);
 /// The first rounds may have met a queue or a stall. A longer path than this is excused as any other delay is.
 const MOST_USUAL: Duration = Duration::from_millis(50);
+/// On a thin link a delay must stay for this long to be excused. The writers' backlog takes the room that a cut leaves,
+/// and each excuse for it would let readers make the next one longer.
+const BACKLOG_LASTS: Duration = Duration::from_secs(2);
 /// How long an excuse lasts. It doubles each time that the delay fails to yield again.
 const FIRST_EXCUSE: Duration = Duration::from_secs(2);
 const EXCUSED_TRIPS: u32 = 8;
@@ -75,6 +78,8 @@ pub(super) struct Window {
     /// A round trip that is not the readers' doing, and until when that is believed.
     excuse: Option<(Duration, Duration)>,
     excuse_lasts: Duration,
+    /// When a cut first failed to shorten the trips on a thin link, if no round has been quick since.
+    stayed_since: Option<Duration>,
 }
 
 impl Default for Window {
@@ -89,6 +94,7 @@ impl Default for Window {
             usual: MOST_USUAL,
             trial: None,
             excuse: None,
+            stayed_since: None,
             excuse_lasts: FIRST_EXCUSE,
         }
     }
@@ -181,7 +187,13 @@ impl Window {
             let is_tested = out_bytes <= FIRST_BYTES.max(before.out_bytes / 2);
             let has_stayed =
                 is_tested && took > before.took * 3 / 5 && rule("core.delays_that_stay_are_excused");
-            if has_stayed {
+            let may_be_backlog = has_stayed
+                && is_thin
+                && now < *self.stayed_since.get_or_insert(now) + BACKLOG_LASTS
+                && rule("core.writers_backlog_is_no_excuse");
+            if may_be_backlog {
+                self.thin_until = now + THIN_FOR;
+            } else if has_stayed {
                 mark("core.delay_excused");
                 let excused = if is_thin { took } else { took.max(before.took) };
                 self.excuse = Some((excused, now + self.excuse_lasts.max(EXCUSED_TRIPS * took)));
@@ -199,6 +211,7 @@ impl Window {
         }
         let is_wide = self.ample_bytes >= WIDE_BYTES && took <= 2 * AMPLE;
         if is_quick {
+            self.stayed_since = None;
             let growth = self.limit().div_duration_f64(took).clamp(GROWTH.0, GROWTH.1);
             // A small page can pass ranges that fill the link, since they take another connection.
             self.bytes = self.bytes.max((out_bytes.min(quick_bytes) as f64 * growth) as usize);
