@@ -47,6 +47,21 @@ Only the first of those three ran in turn with the run that had none. The later 
 
 On 15 machines the first version had 438, 319 and 10,213 for readers, beside 247 to 4,273 without it. Other tenants took 21 to 29 of the 120 cores, so that shows no gain. The run of ten seconds had [another cause](bugs/heavy-readers-stay-behind.md).
 
+## Copies filled a busy leader
+
+With three members, six gateways and 280,000 writes a second on one host with IFMA, the leader's thread is nine tenths full. Its own delays then look like stalls, and a tenth more writes to check tips it over. These are p99s in ms of runs of 3 s, and each group ran in turn.
+
+| | p99 |
+|---|---|
+| Before deputies | 619, 46, 42 |
+| With them | 103, 203, 383 |
+| With them, and the [socket thread's earlier limits](wake-ups.md), which were the first suspect | 218, 180, 178 |
+| With them turned off | 45, 43, 40 |
+| **Each stall in which no copy wins halves the budget** | **48, 61, 165** |
+| Turned off, in turn with that | 58, 46, 64 |
+
+So a full leader still pays something. The price of the cure is that after five stalls in vain, a follower's first real one finds little saved up, and only some of the writes that it holds are copied.
+
 ## Wrong guesses
 
 - **"A write that is sent twice is already safe."** It is, but its second verdict shares a proof with other writes' first ones, and a client that has forgotten the write cannot check that proof. It sent all of those again, and a stall of 70 ms cost 160, which is worse than no deputy. The gateway now cuts the proof down, so released clients gain too.

@@ -5,7 +5,8 @@
 //! the member has caught up.
 //!
 //! Copies must not add to an overload. They are at most a tenth of the bytes that are answered, where one that is answered
-//! first counts half, and there are none while writes wait for credit.
+//! first counts half, and there are none while writes wait for credit. When it is the leader that is slow, no copy is
+//! answered first. So each stall in which none is halves that share, until one is again.
 //! A deputy whose leader has gone quiet passes on only one of each bundle.
 
 use super::usual::{Usual, as_ms};
@@ -22,6 +23,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 const ANSWERS_PER_COPY: usize = 10;
+/// The share and what may be saved up are halved no more often than this.
+const MOST_HALVINGS: u32 = 5;
 const MOST_SAVED_BYTES: usize = 2 << 20;
 /// A member that answers nothing is given up long before so many writes have gone to it.
 const MOST_WATCHED: usize = 1 << 16;
@@ -47,6 +50,8 @@ pub(super) struct Copies {
     was_held: bool,
     stall: Option<Stall>,
     saved_bytes: usize,
+    /// The stalls that have ended since a copy was last answered first.
+    stalls_in_vain: u32,
     bundle: Bundle<Forwarded>,
 }
 
@@ -57,6 +62,12 @@ impl Copies {
 
     pub fn is_stalled(&self) -> bool {
         self.stall.is_some()
+    }
+
+    fn end_stall_if(&mut self, is_over: impl FnOnce(&mut Stall) -> bool) {
+        let was_vain = self.stall.take_if(is_over).is_some_and(|stall| stall.won.is_none());
+        let more = u32::from(was_vain && rule("gateway.vain_copies_back_off"));
+        self.stalls_in_vain = MOST_HALVINGS.min(self.stalls_in_vain + more);
     }
 
     /// There is a new deputy, which has none of the copies.
@@ -107,8 +118,10 @@ impl Deputies {
     /// `from` is the first to answer a write.
     pub(crate) fn answered(&mut self, open: &Open, from: PublicKey, now: Duration) {
         let Some((post, sent_at)) = self.posts.get_mut(&open.committee).zip(open.sent_at) else { return };
-        let Copies { usual, watched, stall, saved_bytes, .. } = &mut post.copies;
-        *saved_bytes = MOST_SAVED_BYTES.min(*saved_bytes + open.ask.bytes / ANSWERS_PER_COPY);
+        let Copies { usual, watched, stall, saved_bytes, stalls_in_vain, .. } = &mut post.copies;
+        let halvings = *stalls_in_vain;
+        let earned = (open.ask.bytes / ANSWERS_PER_COPY) >> halvings;
+        *saved_bytes = (MOST_SAVED_BYTES >> halvings).min(*saved_bytes + earned.max(1));
         if post.member != open.sent_to {
             return;
         }
@@ -117,18 +130,18 @@ impl Deputies {
                 usual.note(as_ms(*oldest), now);
             }
             while watched.pop_front_if(|(at, _)| *at <= sent_at).is_some() {}
-            stall.take_if(|stall| stall.since <= sent_at);
+            post.copies.end_stall_if(|stall| stall.since <= sent_at);
         } else if let Some(stall) = stall {
             mark("gateway.copy_answered_first");
             stall.won = stall.won.max(Some(sent_at));
-            *saved_bytes += open.ask.bytes / 2;
+            (*saved_bytes, *stalls_in_vain) = (*saved_bytes + open.ask.bytes / 2, 0);
         }
     }
 
     /// A member has answered this request, first or not.
     pub(crate) fn heard_of(&mut self, (committee, from): Seat, call: Call) {
         if let Some(post) = self.posts.get_mut(&committee).filter(|post| post.member == Some(from)) {
-            post.copies.stall.take_if(|stall| stall.last == Some(call));
+            post.copies.end_stall_if(|stall| stall.last == Some(call));
         }
     }
 }

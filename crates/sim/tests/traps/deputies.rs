@@ -134,6 +134,30 @@ fn copies_are_a_small_share_of_the_writes_however_often_the_members_stall() {
 }
 
 #[test]
+fn a_leader_that_is_often_late_gets_ever_fewer_copies_and_a_followers_stall_is_still_noticed() {
+    const FEW: &str = "at most one write in fifty is copied";
+    needs("gateway.vain_copies_back_off", FEW, || {
+        let mut rush = rush()?;
+        let mut stalls = |count| {
+            for _ in 0..count {
+                rush.stage.freeze(A);
+                rush.go_on(60)?;
+                rush.stage.thaw(A);
+                rush.go_on(440)?;
+            }
+            Ok::<_, Failure>((extra(&rush.stage).0, total(&rush.stage, |all| all.writes_accepted)))
+        };
+        let (before, after) = (stalls(12)?, stalls(12)?);
+        expect(50 * (after.0 - before.0) <= after.1 - before.1, FEW)?;
+        rush.stage.freeze(LONE);
+        rush.go_on(200)?;
+        expect(extra(&rush.stage).0 > after.0, "a follower's stall still brings copies")?;
+        rush.stage.thaw(LONE);
+        rush.stage.end()
+    });
+}
+
+#[test]
 fn a_reader_that_is_revoked_in_a_stall_gets_no_later_entry_from_the_deputy() {
     const ENDS: &str = "it gets nothing from its revocation on";
     needs("feed.covers_stop_at_a_change", ENDS, || {
