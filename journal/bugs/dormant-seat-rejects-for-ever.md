@@ -8,4 +8,6 @@ A dormant seat performs none of Raft's effects, so it rejected the batch again a
 
 A dormant seat now checks only what is committed.
 
-The test is `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch`. The fix costs nothing.
+Storm 950019215 then reached the same panic with a committed batch, on a node that was made to judge by a stale policy. So a dormant seat now rejects nothing, and waits at a batch that it finds wanting.
+
+The tests are `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch` and `a_dormant_seat_rejects_no_committed_batch`, which is only that seed. The fix costs nothing.

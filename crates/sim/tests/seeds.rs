@@ -43,3 +43,8 @@ fn no_client_calls_an_honest_certificate_false() {
 fn a_leader_makes_no_batch_behind_an_entry_that_has_no_slot() {
     run(440_019_104, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+fn a_dormant_seat_rejects_no_committed_batch() {
+    run(950_019_215, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}

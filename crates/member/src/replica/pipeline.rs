@@ -191,7 +191,7 @@ impl Replica {
         // A log that cannot lead may wait long for a leader. Its tail must not keep a namespace from a child meanwhile.
         let is_idle =
             self.raft.leader().is_none() && self.raft.is_outrun() && rule("core.old_tails_hold_no_namespace");
-        // A dormant seat cannot cut its log, so it must not find a batch wanting.
+        // A dormant seat cannot cut its log, so it judges only what is committed, and rejects nothing.
         let is_dormant = self.is_dormant(host) && rule("core.dormant_tails_are_not_judged");
         let due = if is_idle || is_dormant { self.committed_slots() } else { self.slots.len() };
         if self.checked > due {
@@ -228,6 +228,10 @@ impl Replica {
                     mark("core.start_renounced");
                     self.rewind(host);
                     host.storage.renounce(why);
+                    break;
+                }
+                Check::Invalid(_) if is_dormant => {
+                    self.rewind(host);
                     break;
                 }
                 Check::Invalid(why) => {
