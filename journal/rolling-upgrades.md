@@ -98,6 +98,7 @@ Every node goes up, back and up again, and the version is then raised. The withd
 | | Bids, all saved | Longest wait for a receipt | Longest to a reader | p99 to a reader |
 |---|--:|--:|--:|--:|
 | 7 nodes: 21 restarts in 22 to 24 s, three runs | 1,440,000 | 100, 80, 97 ms | 111, 97, 94 ms | 31, 26, 27 ms |
+| The same from `c1e42a72` to `8457dba1` | 1,440,000 | 121, 87, 105 ms | 119, 111, 101 ms | 31, 28, 27 ms |
 | 34 nodes, which is enough for hubs: 102 restarts in 109 s, one run | 5,400,000 | 115 ms | 110 ms | 23 ms |
 
 I had expected that a stopping member, relay or hub would have to hand over as a leader does. None need: its sockets close, and its gateways and clients turn elsewhere at once.

@@ -14,6 +14,7 @@ These need the machines, since one host has neither their links nor their limits
 5. What do the final build, `09b51ef6`, clients that stay and the sketch of the floor give in turn?
 6. How long does a bare thread pause on a starved machine, and is it waking that costs or running?
 7. What do a second member for each hub, and fewer hand-overs between threads, each gain there?
+8. What do the final build and `09b51ef6` give in turn?
 
 ## The limit
 
@@ -24,63 +25,65 @@ The work that cannot be avoided is five checks of 4.6 µs for each bid, which is
 
 ## The table
 
-"Before" is one run of `9f03475f`, in which other tenants took 29 cores, so it shows robustness more than speed. "Now" is the middle one of three runs of `7bdb7c27`, with 7 taken, on other machines.
+"Before" is one run of `9f03475f`, in which other tenants took 29 cores. "Steered" is the middle one of three runs of `7bdb7c27`, with 7 taken, and "Now" the middle one of three of `8457dba1`, with 10 taken. Each ran on other machines.
 
-| | Limit | Before | Now |
-|---|--:|--:|--:|
-| **Send to reader, p99** | **42** | **11,276** | **332** |
-| Send to reader, typical | 20 to 42 | 2,764 | 56 |
-| Send to receipt, typical and p99 | The same | 257, 3,238 | 56, 301 |
-| A machine's own readers' p99: half of the machines, 90%, the last | 42 | 8,716, 11,501, 12,449 | 128, 474, 626 |
-| The same for its writers | 42 | 3,175, 3,505, 3,575 | 134, 367, 413 |
-| Cores in use, of 120 | | 48 | 37 |
-| Of those, nodes, load generators, and forwarding between machines | 1.1 for the checks | 33, 9, 6 | 17, 9, 11 |
+| | Limit | Before | Steered | Now |
+|---|--:|--:|--:|--:|
+| **Send to reader, p99** | **42** | **11,276** | **332** | **187** |
+| Send to reader, typical | 20 to 42 | 2,764 | 56 | 60 |
+| Send to receipt, typical and p99 | The same | 257, 3,238 | 56, 301 | 59, 176 |
+| A machine's own readers' p99: half of the machines, 90%, the last | 42 | 8,716, 11,501, 12,449 | 128, 474, 626 | 169, 257, 262 |
+| The same for its writers | 42 | 3,175, 3,505, 3,575 | 134, 367, 413 | 180, 195, 224 |
+| A bare thread's lateness, typical and p99 | | | | 1, 3 |
+| What a bare round trip takes beyond its least | | | | 2, 15 |
+| Cores in use, of 120 | | 48 | 37 | 36 |
+| Of those, nodes, load generators, and forwarding between machines | 1.1 for the checks | 33, 9, 6 | 17, 9, 11 | 17, 6, 13 |
 
 The phases of a bid in the run called "Now" follow, as typical and p99. Each is the upper end of a bucket that doubles, so they do not add up.
 
-| Phase | It waits for | Sound members | The last follower |
+| Phase | It waits for | The leader | The slowest follower |
 |---|---|---|---|
-| In its gateway | Credit and the pace | 0.1, 1 | |
-| The leader's check | Computing | 1, 8 | |
+| In a member's own gateway | Credit and the pace | 0.1, 8 | 0.3, 66 |
+| The leader's check | Computing | 0.5, 8 | |
 | In the leader's queue | The clocks' round trip, and the next batch | 8, 66 | |
 | From the batch to its certificate | A round trip, and the next two rows | 33, 66 | |
-| A follower's check | Computing | 1, 8 | 2, **262** |
-| A member's flush | The disk | 1 to 4, 8 to 16 | 8, 66 |
-| From a certified page to its link | The readers' window | 0.1, 0.1 | 0.1, **524** |
+| A follower's check | Computing | | 2, 33 |
+| A member's flush | The disk | 4, 8 | 4, **131** |
+| From a certified page to its link | The readers' window | 0.1, 0.1 | 0.1, 0.1 |
 
-These are the cores of each machine in that run, out of 8. "Queued" is the mean number of the member's threads that were ready and had no processor.
+These are the cores of the members' machines and of two others in that run, out of 8.
 
-| Machine | Receipt p99 | Read p99 | Member | Other nodes | Of both, in the kernel | Load | Forwarding and the rest | Idle, for a disk | Idle | Stolen | Member's threads queued | 1,000 packets/s |
+| Machine | Receipt p99 | Read p99 | Bare pause p99 | Bare trip p99 | Member | Other nodes | Of both, in the kernel | Load | Forwarding and the rest | Idle, for a disk | Idle | Stolen |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 4 in a | 94 | 94 | 0.0 | 0.7 | 0.2 | 0.5 | 0.6 | 0.2 | 5.7 | 0.2 | 0.0 | 7 |
-| 1 in a | 97 | 101 | 0.0 | 1.1 | 0.4 | 0.8 | 0.7 | 0.1 | 5.0 | 0.3 | 0.0 | 6 |
-| 3 in a, follower | 97 | 95 | 0.8 | 0.7 | 0.4 | 0.5 | 1.1 | 0.3 | 4.3 | 0.1 | 0.1 | 17 |
-| 5 in b, follower | 105 | 107 | 0.8 | 0.9 | 0.4 | 0.7 | 1.0 | 0.3 | 4.1 | 0.3 | 0.1 | 12 |
-| 7 in b, follower | 105 | 107 | 0.3 | 0.7 | 0.3 | 0.5 | 0.7 | 0.2 | 5.4 | 0.0 | 0.0 | 9 |
-| 2 in a | 114 | 103 | 0.0 | 0.9 | 0.3 | 0.6 | 0.6 | 0.2 | 5.4 | 0.4 | 0.0 | 6 |
-| 0 in a, leader | 119 | 116 | 0.9 | 0.9 | 0.5 | 0.6 | 1.0 | 0.4 | 3.3 | 0.8 | 0.2 | 13 |
-| 9 in b | 134 | 156 | 0.0 | 1.2 | 0.4 | 0.8 | 0.7 | 0.3 | 4.1 | 0.9 | 0.0 | 5 |
-| 8 in b | 136 | 131 | 0.0 | 0.7 | 0.2 | 0.6 | 0.5 | 0.2 | 6.0 | 0.1 | 0.0 | 5 |
-| 6 in b | 142 | 128 | 0.0 | 0.9 | 0.3 | 0.7 | 0.6 | 0.2 | 5.1 | 0.4 | 0.0 | 6 |
-| 13 in c | 360 | 397 | 0.0 | 0.9 | 0.3 | 0.6 | 0.5 | 0.2 | 5.6 | 0.2 | 0.0 | 5 |
-| 14 in c, follower | 360 | 474 | 0.8 | 1.2 | 0.6 | 0.7 | 0.9 | 0.5 | 2.2 | 1.7 | 0.4 | 9 |
-| 10 in c | 367 | 626 | 0.0 | 1.0 | 0.3 | 0.7 | 0.7 | 0.2 | 4.8 | 0.6 | 0.0 | 6 |
-| 11 in c | 367 | 413 | 0.0 | 0.8 | 0.3 | 0.6 | 0.6 | 0.2 | 5.3 | 0.5 | 0.0 | 6 |
-| 12 in c | 413 | 421 | 0.0 | 0.9 | 0.3 | 0.6 | 0.6 | 0.2 | 5.6 | 0.1 | 0.0 | 6 |
+| 9 in b, the first | 150 | 160 | 2 | 10 | 0.0 | 0.7 | 0.3 | 0.4 | 0.7 | 0.2 | 5.5 | 0.5 |
+| 14 in c, follower | 153 | 139 | 1 | 11 | 0.7 | 0.7 | 0.4 | 0.4 | 1.1 | 0.4 | 4.7 | 0.0 |
+| 6 in b, leader | 160 | 160 | 1 | 11 | 0.9 | 0.8 | 0.4 | 0.4 | 1.2 | 0.4 | 4.1 | 0.2 |
+| 4 in a, the middle one | 180 | 247 | 1 | 11 | 0.0 | 0.8 | 0.3 | 0.4 | 0.7 | 0.2 | 5.6 | 0.3 |
+| 1 in a, follower, killed in the spike | 191 | 183 | 1 | 10 | 0.3 | 0.8 | 0.4 | 0.4 | 0.9 | 0.3 | 5.1 | 0.1 |
+| 8 in b, follower | 191 | 166 | 3 | 14 | 0.8 | 0.8 | 0.5 | 0.4 | 1.1 | 0.5 | 2.9 | 1.4 |
+| 3 in a, follower, the last | 224 | 262 | 10 | 32 | 0.7 | 0.9 | 0.5 | 0.5 | 1.1 | 0.5 | 2.9 | 1.3 |
 
-**Up to the 90%, the machines mostly wait.** They are idle for 40 to 75% of their time, and wait for a disk for 1 to 5%. Nodes compute for 9 to 22%, of which about a third is in the kernel, and forwarding takes 6 to 14%. A typical bid spends 20 to 42 of its 56 ms between sites.
+**The machines mostly wait,** and a typical bid spends 20 to 42 of its 60 ms between sites. The first six seconds had a p99 of 63 to 69, and the spike 183 to 272.
+**No machine is far behind the others any more.** The tail is the spike's, in which the nearest majority rested on two followers whose machines lost over a core each, and whose flushes took up to 66 and 131 ms.
 
-**Why the last were last,** in the three runs:
+## What a starved machine does
 
-| Run | p99 | The last machines | Why |
-|---|--:|---|---|
-| 1 | 346 | Two in site b | Each lost 4.3 or 4.4 of its 8 cores to other tenants, and its own clients, hub and generator stood still with it. One held a follower and a second follower was killed, so every second's p99 was 140 or more |
-| 2 | 191 | Two in site b | They lost 3.4 and 4.3 cores, and held no member. Sites a and c had 75 and 90 |
-| 3 | 332 | All five of site c | Its only follower's machine lost 1.7 cores, and its checks and pages stalled in the spike. The other seconds had 64 to 131 |
+`trials/probe.py` runs beside each trial. On machines that lost 18 to 29 of their 120 cores, a bare thread woke 8 to 31 ms late at the p99, but **a bare round trip stretched by 35 to 106 ms.** It was 34 with hardly any load. So such a machine stalls its links more than its threads.
+
+I had guessed that the cost lay in waking a sleeping processor, and that fewer hand-overs would cure it. With a busy loop of the lowest priority on every processor, the stolen cores fell from about 20 to 6, and the calm seconds' p99 stayed at 130 to 220, in one run. [Fewer hand-overs](wake-ups.md) showed no gain on the machines either.
+
+The runs that took seconds had other causes, each of which made a stall of 100 ms last:
+
+| What showed | Cause |
+|---|---|
+| Readers on sound machines stopped until the load ended | [The readers' window took jitter for a thin link](bugs/heavy-readers-stay-behind.md) |
+| Half of the goodput, with the backlog in the gateways | Probably that [one neighbour's write capped the auction](crowded-host.md), which was traced on one host |
+| A starved follower's checks waited for up to a second | [It had only eight batches out for checking](wake-ups.md) |
+| A starved leader stayed for 7 s | [No follower passed for an heir](unsteady-members.md), and [the next survey was 5 s away](leader-placement.md) |
 
 ## What each change gained
 
-The rows are separate runs on four sets of machines, with the p99s of each. Some have a million quiet namespaces in place of four. Only rows with the same set ran in turn, and other tenants took 7 to 29 cores.
+The rows are separate runs on eight sets of machines, with the p99s of each. Some have a million quiet namespaces in place of four. Only rows with the same set ran in turn, and other tenants took 7 to 29 cores.
 
 | Set | Build | Readers | Writers |
 |---|---|---|---|
@@ -95,20 +98,36 @@ The rows are separate runs on four sets of machines, with the p99s of each. Some
 | 4 | **`7bdb7c27`** | **346, 191, 332** | 319, 160, 301 |
 | 4 | `09b51ef6`, in turn with those | 5,983, 6,349, 2,933 | 2,013, 1,328, 2,933 |
 | 4 | `7bdb7c27`, with clients that stay | 301 | 262 |
+| 5 | `e4fb402b`, with the same nodes as `7bdb7c27` but for small fixes | 360, 224, 484, 1,203 | 257, 191, 413, 567 |
+| 6 | `e4fb402b` | 4,273, 247 | 1,180, 198 |
+| 6 | And [a generator with fewer hand-overs](client-hand-overs.md) | 224, 2,764 | 198, 2,764 |
+| 6 | And the first [deputies](deputies.md) | 438, 319, 10,213 | 352, 252, 810 |
+| 7 | `e4fb402b` | 163, 153 | 114, 131 |
+| 7 | Deputies, and the cures of the four causes above | 163, 678, 763 | 145, 678, 733 |
+| 7 | The same, with the allocator's purges off | 278, 237 | 233, 202 |
+| 8 | **`8457dba1`,** in which vain copies back off and waves are spread out | **187, 145, 262** | 176, 139, 262 |
+| 8 | `09b51ef6`, in turn with those, under the same generator | 11,966, 22,550, 12,952 | 10,417, 11,731, 11,966 |
+| 8 | `8457dba1`, with clients that stay | 242 | 242 |
 
 Sets 3 and 4 ran nearly the same code, so **the machines move the figure between 107 and 346.**
 I had taken steering for the whole cure. But clients that stay now have 301 to 413, on 31 to 33 cores of nodes in place of 17, so the other changes remove most of the seconds by themselves.
+
+**Set 7 does not show that the later build is better.** Its worse runs had a leader that moved in the spike, or whose machine stalled. So both builds then ran nine short trials each in turn, with 75 nodes and one generator.
+`e4fb402b` had 86, 150, 156, 173, 180, 180, 233, 295 and 826, and the later one 95, 123, 160, 163, 166, 180, 183, 295 and 295. That is no loss, and at most a small gain. Its copies could still [fill a busy leader](deputies.md#copies-filled-a-busy-leader) then.
+
+On the eighth set with 75 nodes, readers had 95, 80 and 94. The sketch had 80 some minutes later, and two more runs of it left bids unanswered, probably because its machines did not start together. A killed leader cost readers 272 and 332 at most, and a frozen one 949 and 626.
 
 On the fourth set with 75 nodes, readers had 85, 88 and 121, in turn with 60, 67 and 63 for [the sketch](members-face-gateways.md). A killed leader cost them 247 and 484 at most, and a frozen one 794 and 778.
 
 ## Past the main job
 
-One run offered 120,000 bids a second from a cold start, with the same fault. Every bid was saved, and readers had a median of 116 and a p99 of 2,267.
-The p99 fell from 2,992 in the first second to under 600 by the seventh, and was 173 to 195 in the last three. So the opening's backlog drains slowly at that rate. Members took 1.0 to 1.5 cores, and sent up to 127 MB/s.
+One run of `7bdb7c27` offered 120,000 bids a second from a cold start, with the same fault. Every bid was saved, and readers had a median of 116 and a p99 of 2,267.
+The p99 fell from 2,992 in the first second to under 600 by the seventh, and was 173 to 195 in the last three. The writers were level by the third second, so it is the readers who catch up slowly at that rate. Members took 1.0 to 1.5 cores, and sent up to 127 MB/s.
 
 ## What stands in the way
 
-- **A starved machine's own clients.** A machine has a fifteenth of the bids, so one that loses half of its cores sets the p99 whatever the members do. In the first run such a machine's generator itself sent 28 ms late at the p99. A hub on another machine would spare its clients one starved process, and has not been tried.
-- **The first second of a follower's trouble.** Leaving it takes some hundreds of ms, and a move costs readers 200 to 300. A spike of 3 s can bear 200 ms in all. My guess is that only a second member that answers too would hide it.
-- **The leader's own site pays two round trips,** so a calm second's p99 is 64 to 80. That leaves 20 to 35 for the spike.
-- **One host still collapses under 1,200 nodes.** With IFMA and nothing else running, `tidewell.toml` for 20 s with 100,000 namespaces did not end within 100 s. [What quiet committees cost](lone-writes.md) has its counts.
+- **The spike on machines that others share.** It doubles every link's and every disk's load at once, and a majority needs two of four followers. Deputies hide one follower's stall from its site, but not a majority's.
+- **A leader on a machine that is only somewhat starved.** One that loses 2 or 3 cores pauses too little to hand over, and its site's median is then about 95 and not 60.
+- **[A late handover](leader-placement.md#a-late-handover)** costs 300 to 800 ms when it falls in the spike.
+- **The leader's own site pays two round trips,** so a calm second's p99 is 63 to 80. That leaves 20 to 35 for the spike.
+- **On one host,** [the shared disk and the dials after a kill](crowded-host.md).

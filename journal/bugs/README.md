@@ -9,11 +9,12 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
-| [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves` |
+| [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves`, `roster-move-waits-for-first-joiner` |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
+| [Idle connections can shut out the proxy's health probes](idle-connections-shut-out-probes.md) |  |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 
