@@ -17,8 +17,10 @@ pub const V0_6: Version = 10;
 pub const BATCHES: Version = 11;
 /// The first with [withdrawals](keelway_format::Change::Withdraw).
 pub const WITHDRAWALS: Version = 12;
+/// That of release 0.7.0.
+pub const V0_7: Version = 13;
 /// The highest that this release speaks.
-pub const LATEST: Version = WITHDRAWALS;
+pub const LATEST: Version = V0_7;
 
 const NAME_START: &str = "roster v";
 
